@@ -84,6 +84,16 @@ final class LargeItems {
     }
   }
 
+  /** The specimen's own holder may be the convict, and serve whom it likes. */
+  void askAlso(Specimens.Case given, PeerId holder) {
+    Fetch fetch = fetches.get(given.basis());
+    if (fetch != null) {
+      // The convict's referrals may have used up the round.
+      fetch.asked().clear();
+      ask(fetch, holder);
+    }
+  }
+
   void receive(Identity from, SpecimenMessage message) {
     Hash basis = Hash.from(message.getBasis());
     Fetch fetch = fetches.get(basis);

@@ -1,6 +1,5 @@
 package quarry.core.checks;
 
-import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,12 +15,14 @@ import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.KnownVoters;
 import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Bulletins;
+import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.CheckItem;
@@ -58,10 +59,15 @@ public final class Screening {
 
   private static final int REMEMBERED = 256;
 
+  /** Passes reach a job's keepers this far apart on average, even if the whole grid has the job. */
+  private static final long PASS_GAP_MS = 10;
+
   /** What has come of an item here. */
   private enum Result {
     /** The ration had no room for it, or a run that no fact waited for reached no answer. */
     SKIPPED,
+    /** Its item is large, and nobody served it. */
+    UNFETCHED,
     /** The panel's answer, or none: an item that cannot be run must not stall its job. */
     PASSED,
     /** A wrong answer of its own, which shows that it lacks the convict's bug. */
@@ -141,14 +147,39 @@ public final class Screening {
     Trial trial = running.get(name);
     if ((done != null && (done.result() == Result.PASSED || done.result() == Result.DIFFERED))
         || (trial != null && trial.ranMs() > message.getRollCall().getLongestMs())) {
-      ByteString jobId = Hash.from(message.getRollCall().getJobId()).bytes();
-      var passed = SpecimenMessage.Passed.newBuilder().setJobId(jobId);
-      specimens.all().stream()
-          .filter(it -> it.name().equals(name))
-          .findFirst()
-          .ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
+      var passed =
+          SpecimenMessage.Passed.newBuilder()
+              .setJobId(Hash.from(message.getRollCall().getJobId()).bytes());
+      named(name).ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
       WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(passed));
+    } else if (!message.getRollCall().getItemHolder().isEmpty()) {
+      PeerId holder = PeerId.from(message.getRollCall().getItemHolder());
+      named(name)
+          .filter(Case::isLarge)
+          .ifPresent(given -> {
+            if (done != null && done.result() == Result.UNFETCHED) {
+              tryIfAffordable(given);
+            }
+            largeItems.askAlso(given, holder);
+          });
     }
+  }
+
+  private Optional<Case> named(Hash name) {
+    return specimens.all().stream().filter(it -> it.name().equals(name)).findFirst();
+  }
+
+  /** This peer may be gone by the roll call, and the job would wait for it and be done again. */
+  private void tellKeepersOfPass(Case given) {
+    Members members = certifier.standing.members();
+    Runnable tell =
+        () -> {
+          var pass = SpecimenMessage.newBuilder().setBasis(given.name().bytes());
+          pass.getPassedBuilder().setJobId(given.job().id().bytes());
+          Discords.likelyKeepers(members, given.job())
+              .forEach(keeper -> WorkMessages.send(env, keeper.peer(), pass));
+        };
+    env.clock().after(env.random().nextLong(1 + PASS_GAP_MS * members.size()), tell);
   }
 
   public boolean hasOutbreak(Job job) {
@@ -172,6 +203,7 @@ public final class Screening {
     boolean isDue =
         before == null
             || before.result() == Result.SKIPPED
+            || before.result() == Result.UNFETCHED
             || env.clock().nowMs() - before.atMs() > Timings.SPECIMEN_RETRY_MS;
     if (isDue && job.reliesOn(env.self(), env.trust()) && mayRun(outbreak)) {
       start(outbreak, true);
@@ -330,7 +362,6 @@ public final class Screening {
     charge(claimedMs + (certifier.library.has(job) ? 0 : job.blobBytes() / BYTES_PER_MS));
     Vote rival = given.proof().getPanel(env.random().nextInt(given.proof().getPanelCount()));
     long dueMs = isAwaited ? maxMs : 2 * certifier.itemTimes.longestMs(job);
-    Runnable unanswered = () -> record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
     Consumer<CheckItem> run =
         item -> {
           Trial.Listener listener =
@@ -338,7 +369,7 @@ public final class Screening {
                 running.remove(given.name());
                 charge(Math.max(0, micros / 1000 - claimedMs));
                 if (fact == null) {
-                  unanswered.run();
+                  record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
                 } else {
                   answered(given, item, rival, fact, 1 + micros / 1000);
                 }
@@ -348,7 +379,8 @@ public final class Screening {
           trial.start(rival);
         };
     if (given.isLarge()) {
-      largeItems.fetch(given, run, unanswered);
+      largeItems.fetch(
+          given, run, () -> record(given, isAwaited ? Result.PASSED : Result.UNFETCHED, 0));
     } else {
       run.accept(given.item());
     }
@@ -429,6 +461,9 @@ public final class Screening {
 
   private void record(Case given, Result result, long tookMs) {
     tried.put(given.name(), new Tried(result, env.clock().nowMs(), tookMs));
+    if ((result == Result.PASSED || result == Result.DIFFERED) && !hasOutbreak(given.job())) {
+      tellKeepersOfPass(given);
+    }
     busy.remove(given.job().scope());
     if (busy.isEmpty()) {
       outvoted.clear();

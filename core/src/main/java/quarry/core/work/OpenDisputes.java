@@ -43,6 +43,9 @@ final class OpenDisputes {
 
     int unanswered;
 
+    /** Whether a second member has told of it. */
+    boolean isSeconded;
+
     Dispute(List<Identity> parties, LieProof votes) {
       this.parties = parties;
       this.votes = votes;
@@ -87,7 +90,9 @@ final class OpenDisputes {
     Dispute dispute = byBasis.get(basis);
     if (dispute == null) {
       return;
-    } else if (from.peer().equals(dispute.informants.peekFirst())) {
+    }
+    dispute.isSeconded |= !from.person().equals(dispute.parties.getLast().person());
+    if (from.peer().equals(dispute.informants.peekFirst())) {
       dispute.unanswered = 0;
     } else if (dispute.informants.size() < MAX_INFORMANTS
         && !dispute.informants.contains(from.peer())) {
@@ -121,6 +126,10 @@ final class OpenDisputes {
       WorkMessages.send(env, dispute.informants.getFirst(), request.setPursue(job.id().bytes()));
     });
     return !byBasis.isEmpty();
+  }
+
+  boolean isAnySeconded() {
+    return byBasis.values().stream().anyMatch(it -> it.isSeconded);
   }
 
   /** When a conviction was last found to have closed one. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Alarms;
@@ -40,6 +41,7 @@ import quarry.wire.Vote;
  */
 final class Quarantine {
   private static final int MAX_LEASES = 256;
+  private static final int MAX_PASSES = 4096;
   private static final long LEASE_MS = Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
 
   /** An audit or a panel waits for cores and runs, and so do those whom a second dissent calls. */
@@ -79,19 +81,28 @@ final class Quarantine {
 
   private record Free() implements State {}
 
-  private record Disputed(Held held, long leastUntilMs, long mostUntilMs) implements State {}
+  /**
+   * @param loneUntilMs the end for disputes that only one member has told of. That one may hold the
+   *     root too, and have said how long the job's steps are
+   */
+  private record Disputed(Held held, long leastUntilMs, long loneUntilMs, long mostUntilMs)
+      implements State {}
 
   /**
+   * @param unheard the voters who have yet to say whose votes they have seen
    * @param confirmed the voters whose votes a peer that has passed has seen
+   * @param witnesses those who have answered, and so have the specimen's item
    * @param dueMs when the voters who are there will have been tested
    * @param untilMs when the wait for the others ends
    */
   private record RollCall(
       Held held,
+      Hash specimen,
       Person convict,
       int called,
-      List<Fact.Voter> untested,
+      List<Fact.Voter> unheard,
       Set<Fact.Voter> confirmed,
+      List<PeerId> witnesses,
       long sinceMs,
       long dueMs,
       long untilMs)
@@ -107,9 +118,14 @@ final class Quarantine {
   private final Supplier<List<PeerId>> keepers;
   private final Runnable over;
   private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
+
+  /** The specimen that each peer has last passed. Many have left by the end of the job. */
+  private final Lru<PeerId, Hash> passes = new Lru<>(MAX_PASSES);
+
   private final Map<PeerId, Vote> alarms = new LinkedHashMap<>();
   private final OpenDisputes disputes;
   private State state = new Free();
+  private long firstWitnessMs;
   private Clock.Timer timer = () -> {};
 
   /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
@@ -132,7 +148,8 @@ final class Quarantine {
     long graceMs = outcome.getContested() ? Timings.BULLETIN_MS : auditMs;
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
-    state = new Disputed(held, nowMs + graceMs, nowMs + SLACK_MS + MAX_STEPS * stepMs);
+    long fromMs = nowMs + SLACK_MS;
+    state = new Disputed(held, nowMs + graceMs, fromMs + ageMs, fromMs + MAX_STEPS * stepMs);
     reviewAfter(graceMs);
   }
 
@@ -183,17 +200,26 @@ final class Quarantine {
   }
 
   private void passed(Identity from, SpecimenMessage message) {
-    if (state instanceof RollCall call
-        && call.untested().removeIf(it -> it.getMachine().equals(from.peer().bytes()))) {
-      if (job.reliesOn(from, env.trust()) && !from.person().equals(call.convict())) {
-        Set<Long> known = new HashSet<>(message.getPassed().getVotersList());
-        call.untested().stream()
-            .filter(it -> known.contains(KnownVoters.digest(it)))
-            .forEach(call.confirmed()::add);
+    passes.put(from.peer(), Hash.from(message.getBasis()));
+    if (!(state instanceof RollCall call)) {
+      return;
+    }
+    Set<Long> known = new HashSet<>(message.getPassed().getVotersList());
+    if (!known.isEmpty()
+        && call.unheard().removeIf(it -> it.getMachine().equals(from.peer().bytes()))
+        && job.reliesOn(from, env.trust())
+        && !from.person().equals(call.convict())) {
+      call.unheard().stream()
+          .filter(it -> known.contains(KnownVoters.digest(it)))
+          .forEach(call.confirmed()::add);
+      if (call.witnesses().isEmpty()) {
+        firstWitnessMs = env.clock().nowMs();
+        reviewAfter(Timings.TICK_MS);
       }
-      if (isComplete(call)) {
-        release();
-      }
+      call.witnesses().add(from.peer());
+    }
+    if (isComplete(call)) {
+      release();
     }
   }
 
@@ -224,7 +250,8 @@ final class Quarantine {
     Optional<Suspicion> lie = screening.suspicionIn(job, held.stepMs());
     long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
     if (disputes.pursue(held.stepMs())) {
-      untilMs = Long.MAX_VALUE;
+      untilMs =
+          disputes.isAnySeconded() ? Long.MAX_VALUE : Math.max(untilMs, disputed.loneUntilMs());
     } else if (lie.isEmpty()) {
       // The specimen may be slower than the proof that has closed a dispute.
       untilMs = Math.max(untilMs, disputes.settledMs() + Timings.BULLETIN_MS);
@@ -250,18 +277,25 @@ final class Quarantine {
     state =
         new RollCall(
             held,
+            lie.name(),
             lie.convict(),
             voters.size(),
             new ArrayList<>(voters),
             new HashSet<>(),
+            new ArrayList<>(),
             nowMs,
             dueMs,
             untilMs);
     review();
   }
 
+  private Stream<Fact.Voter> untested(RollCall call) {
+    return call.unheard().stream()
+        .filter(it -> !call.specimen().equals(passes.get(PeerId.from(it.getMachine()))));
+  }
+
   private boolean isComplete(RollCall call) {
-    long members = call.untested().stream().map(Fact.Voter::getMember).distinct().count();
+    long members = untested(call).map(Fact.Voter::getMember).distinct().count();
     boolean listsAll = call.called() > 0 && call.called() < Sources.MAX_VOTERS;
     return (listsAll && members <= job.collusion())
         || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
@@ -273,14 +307,28 @@ final class Quarantine {
     long nowMs = env.clock().nowMs();
     if (lie == null || isComplete(call)) {
       release();
-    } else if (nowMs < call.untilMs()) {
+      return;
+    }
+    // The convict may have served a large item to one voter alone, and at the last moment.
+    List<PeerId> witnesses = call.witnesses();
+    long untilMs =
+        mayRedo(held) && !witnesses.isEmpty()
+            ? Math.max(call.untilMs(), firstWitnessMs + 2 * lie.testMs())
+            : call.untilMs();
+    if (nowMs < untilMs) {
       var message = SpecimenMessage.newBuilder().setBasis(lie.name().bytes());
       message.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(lie.longestMs());
-      call.untested().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
-      long leftMs = (nowMs < call.dueMs() ? call.dueMs() : call.untilMs()) - nowMs;
-      long gapMs = Math.max(Timings.TICK_MS, (nowMs - call.sinceMs()) / WAIT_PER_CALL);
+      if (!witnesses.isEmpty()) {
+        PeerId holder = witnesses.get(env.random().nextInt(witnesses.size()));
+        message.getRollCallBuilder().setItemHolder(holder.bytes());
+      }
+      call.unheard().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
+      long leftMs = (nowMs < call.dueMs() ? call.dueMs() : untilMs) - nowMs;
+      long gapMs =
+          Math.max(
+              Timings.TICK_MS, (nowMs - Math.max(call.sinceMs(), firstWitnessMs)) / WAIT_PER_CALL);
       reviewAfter(Math.min(leftMs, gapMs));
-    } else if (mayRedo(held) && call.untested().stream().anyMatch(call.confirmed()::contains)) {
+    } else if (mayRedo(held) && untested(call).anyMatch(call.confirmed()::contains)) {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
       long waitMs = lie.testMs() + held.rollCallMs();

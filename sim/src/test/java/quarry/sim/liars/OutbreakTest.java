@@ -43,6 +43,7 @@ import quarry.wire.Fact;
 import quarry.wire.MembersMessage.Bulletin;
 import quarry.wire.Message;
 import quarry.wire.Specimen;
+import quarry.wire.SpecimenMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -313,6 +314,83 @@ class OutbreakTest {
   }
 
   @Test
+  void votersWhoPassAndThenLeaveHoldNothingUp() {
+    infect(pair.getFirst(), 2000);
+    Order order = submit(2000);
+    runUntilDone(order, 0.3);
+    meetOne(pair);
+    grid.world().runUntil(() -> others.stream().allMatch(it -> trialMicros(it) > 0), 100_000);
+    grid.world().runFor(1000);
+    assertThat(order.isClosed()).isFalse();
+    others.subList(0, 2).forEach(host -> new Faults(grid).destroy(host, false));
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(grid.report("leavers").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_alarms")).isZero();
+  }
+
+  @Test
+  void aLargeItemThatIsServedToOneVoterAloneGetsNothingDoneAgain() {
+    infect(pair.getFirst(), 2000);
+    runUntilDone(submit(2000), 0.5);
+    advice = ByteString.copyFrom(new byte[2 * Bulletins.MAX_NEWS_BYTES]);
+    List<Machine> servers = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          SpecimenMessage specimen = message.getWork().getSpecimen();
+          if (from.equals(to) || !(specimen.hasItem() || specimen.hasAskInstead())) {
+            return true;
+          }
+          servers.add(from);
+          return servers.size() == 1 || !from.equals(servers.getFirst());
+        });
+    keepFaultyRunsFromBeingWithdrawn();
+    meetOne(pair);
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(servers).isNotEmpty();
+    assertThat(grid.report("withheld item").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_outbreaks")).isZero();
+  }
+
+  @Test
+  void oneMembersDisputeAndFalseStepsHoldAnEndForNoLongerThanTheJobTook() {
+    Order plain = submit(2000);
+    assertThat(grid.finish(120_000)).isTrue();
+    makeGrid(1);
+    for (Host host : grid.hosts()) {
+      changeMessages(
+          host,
+          (_, message) -> {
+            Order order = grid.orders().isEmpty() ? null : grid.orders().getFirst();
+            ByteString task = message.getWork().getLoan().getResult().getCertified().getTaskId();
+            if (order != null
+                && order.isSaved()
+                && task.equals(order.chain().job().rootId().bytes())) {
+              var result = message.getWorkBuilder().getLoanBuilder().getResultBuilder();
+              result.getProgressBuilder().setLongestStepMicros(Long.MAX_VALUE);
+            }
+          });
+    }
+    infect(pair.getFirst(), 2000);
+    List<Machine> informants = new ArrayList<>();
+    keepPanelsFromSitting();
+    grid.world()
+        .network()
+        .filter((from, _, message) ->
+            !message.getWork().getSpecimen().hasDispute()
+                || (informants.add(from) && informants.getFirst().equals(from)));
+    Order order = submit(2000);
+    runUntilDone(order, 0.5);
+    meetOne(pair);
+
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("stretched hold").violations()).isEmpty();
+    assertThat(order.tookMs()).isBetween(2 * plain.tookMs(), 3 * plain.tookMs());
+  }
+
+  @Test
   void aLoneLiarWhoPadsItsListsOfVotersGetsNothingDoneAgain() {
     Set<PeerId> madeUp = new HashSet<>();
     Set<PeerId> called = new HashSet<>();
@@ -385,17 +463,7 @@ class OutbreakTest {
     assertThat(grid.finish(120_000)).isTrue();
     makeGrid(1);
     infect(pair.getFirst(), 2000);
-    Set<ByteString> disputed = new HashSet<>();
-    grid.world()
-        .network()
-        .filter((_, _, message) -> {
-          if (message.getWork().getSpecimen().hasDispute()) {
-            disputed.add(message.getWork().getSpecimen().getBasis());
-            faultyTasks.clear();
-          }
-          return message.getWork().getCheck().getRequest().getEntriesList().stream()
-              .noneMatch(it -> disputed.contains(it.getVote().getBasis()));
-        });
+    keepPanelsFromSitting();
     Order order = submit(2000);
     runUntilDone(order, 0.5);
     meetOne(pair);
@@ -442,6 +510,20 @@ class OutbreakTest {
     var claim = Facts.Claim.of(told, basis, second.id());
     publish(outbreak.setSecondVote(Facts.sign(List.of(claim), second.env().signer()).getFirst()));
     assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
+  }
+
+  private void keepPanelsFromSitting() {
+    Set<ByteString> disputed = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          if (message.getWork().getSpecimen().hasDispute()) {
+            disputed.add(message.getWork().getSpecimen().getBasis());
+            faultyTasks.clear();
+          }
+          return message.getWork().getCheck().getRequest().getEntriesList().stream()
+              .noneMatch(it -> disputed.contains(it.getVote().getBasis()));
+        });
   }
 
   private static void changeMessages(Host host, BiConsumer<PeerId, Message.Builder> change) {
