@@ -19,6 +19,7 @@ import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
+import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
@@ -522,8 +523,24 @@ public final class TaskGraph {
     } else {
       if (edge.hinter != null) {
         placer().overturned(edge.hinter);
+        forgetHints(edge.from, edge.hinter);
       }
       open(parent, edge.from.spawn);
+    }
+  }
+
+  /**
+   * A join that ends drops the guesses that it does not rest on. On its other false hints it would
+   * end again, and have all of those made anew for each.
+   */
+  private void forgetHints(Branches branches, PeerId hinter) {
+    for (Edge edge : branches.edges()) {
+      Node child = edge.child;
+      if (child.evidence instanceof Evidence.Hinted hint && hinter.equals(hint.hinter())) {
+        child.outcome = null;
+        child.evidence = null;
+        want(child);
+      }
     }
   }
 

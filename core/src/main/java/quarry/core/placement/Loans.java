@@ -10,6 +10,7 @@ import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Hints;
 import quarry.core.graph.Node;
+import quarry.core.graph.Root;
 import quarry.core.graph.Tally;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -30,6 +31,9 @@ import quarry.wire.Progress;
 final class Loans implements Lent {
   private static final int MAX_TRAIL = 48;
   private static final int MAX_CUT_BYTES = 64 << 10;
+
+  /** Twice the most that an overdue loan has waited for a core. */
+  private static final long STARVED_MS = 2 * Timings.MAX_DISPLACING_MS;
 
   private final Placement placement;
   private final Place place;
@@ -69,6 +73,17 @@ final class Loans implements Lent {
 
   boolean isBouncing() {
     return lending != null && lending.isBouncing();
+  }
+
+  /**
+   * Whether an overdue backup is not to wait while the job has other work here, which may be a
+   * liar's and never end: its root has long had nothing to run, or only suspects have the task.
+   */
+  boolean isPressing() {
+    Root root = node.root();
+    return site.nowMs() - root.servedMs()
+            > Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs())
+        || all().stream().allMatch(loan -> site.suspects().doubts(loan.holder()));
   }
 
   boolean refuses(PeerId thief) {

@@ -40,6 +40,10 @@ final class Shelf implements Offering {
   private final TreeSet<Place> speculative = new TreeSet<>(SHALLOW_FIRST);
   private final Set<Place> late = new LinkedHashSet<>();
   private final Set<Place> overdue = new LinkedHashSet<>();
+
+  /** Those of the overdue that are not to wait for the job's other work here. */
+  private final Set<Place> pressing = new LinkedHashSet<>();
+
   private final List<Place> lentAhead = new ArrayList<>(0);
 
   private boolean isClosed;
@@ -66,9 +70,15 @@ final class Shelf implements Offering {
   void setDue(Place place, Deadline.Due due) {
     late.remove(place);
     overdue.remove(place);
+    pressing.remove(place);
     switch (due) {
       case AN_IDLE_CORE -> late.add(place);
-      case ANY_CORE -> overdue.add(place);
+      case ANY_CORE -> {
+        overdue.add(place);
+        if (place.loans.isPressing()) {
+          pressing.add(place);
+        }
+      }
       case NOTHING -> {}
     }
   }
@@ -92,7 +102,7 @@ final class Shelf implements Offering {
   }
 
   @Nullable Place firstOverdue() {
-    return urgent().isEmpty() ? null : overdue.iterator().next();
+    return urgent().isEmpty() ? null : urgent().iterator().next();
   }
 
   @Override
@@ -123,7 +133,7 @@ final class Shelf implements Offering {
   }
 
   private Set<Place> urgent() {
-    return overdue.isEmpty() || isBusy.getAsBoolean() ? Set.of() : overdue;
+    return overdue.isEmpty() || isBusy.getAsBoolean() ? pressing : overdue;
   }
 
   private Set<Place> speculativeOnOffer() {

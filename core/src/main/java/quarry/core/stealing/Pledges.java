@@ -64,6 +64,7 @@ final class Pledges {
 
   void called(PeerId caller, Call call) {
     if (!workload.accepting()
+        || thief.avoids(caller)
         || Integer.compareUnsigned(call.getMemoryMib(), workload.heapMib()) > 0) {
       return;
     }
@@ -101,7 +102,8 @@ final class Pledges {
     if (patron == null || (patronsJob != null && workload.isFilledBriefly(patronsJob))) {
       return;
     }
-    if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)) {
+    if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)
+        || thief.avoids(patron)) {
       setPatron(null);
       return;
     }

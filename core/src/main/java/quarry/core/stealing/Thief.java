@@ -122,6 +122,12 @@ final class Thief {
     return unclaimedSlots() > 0;
   }
 
+  /** Whether the lender has wasted too much to get a core now. */
+  boolean avoids(PeerId lender) {
+    long idleMs = workload.idleFirstMs(lender);
+    return idleMs > 0 && idleSinceMs > env.clock().nowMs() - idleMs;
+  }
+
   /** The patron hears of idle cores anyway, and has enough requests from those it called. */
   void setPatron(@Nullable PeerId patron) {
     this.patron = patron;
@@ -185,6 +191,7 @@ final class Thief {
   void introduced(PeerId victim, Offer offer) {
     long nowMs = env.clock().nowMs();
     if (idleSlots() > 0
+        && !avoids(victim)
         && (!offer.getOnlyBackups() || takesBackups())
         && introductionsPaidMs < nowMs) {
       introductionsPaidMs =
@@ -199,6 +206,11 @@ final class Thief {
     if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.has(victim))) {
       lifelines.keep(victim);
     }
+    if (avoids(victim)) {
+      env.monitor().count("stealing_offers_of_debtors", 1);
+      pass(victim);
+      return;
+    }
     boolean crossesPledge = pledged && victim.equals(patron) && !offer.getOnlyBackups();
     if (hasUnclaimedSlot()
         && !crossesPledge
@@ -212,13 +224,17 @@ final class Thief {
           && (passedUp == null || offer.getTasks() >= passedUp.tasks())) {
         passedUp = new Passed(victim, offer.getTasks());
       }
-      Wire.send(env, victim, StealingMessage.newBuilder().setPass(Pass.getDefaultInstance()));
+      pass(victim);
     }
+  }
+
+  private void pass(PeerId victim) {
+    Wire.send(env, victim, StealingMessage.newBuilder().setPass(Pass.getDefaultInstance()));
   }
 
   /** Asks for one task, even with no idle core. Says whether it did. */
   boolean askWhileBusy(PeerId victim, Ask.Builder ask) {
-    if (!workload.accepting() || pending.containsKey(victim)) {
+    if (!workload.accepting() || pending.containsKey(victim) || avoids(victim)) {
       return false;
     }
     // Memory is made free once the task is here, unless its own job has that.
@@ -262,6 +278,7 @@ final class Thief {
   private boolean isCovered(PeerId peer) {
     return pending.containsKey(peer)
         || peer.equals(patron)
+        || avoids(peer)
         || (asksOnlyColleagues() && !lifelines.isColleague(peer));
   }
 

@@ -1,17 +1,39 @@
 package quarry.core.work;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Evidence;
+import quarry.core.graph.Node;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.kernel.Timings;
 import quarry.model.Weight;
 import quarry.wire.LoanMessage;
 
-/** What each member's loans take of this peer's room. A lender can keep a loan open for ever. */
+/**
+ * What each member's loans take of this peer's room and time. A lender can keep a loan open for
+ * ever.
+ */
 final class Borrowed {
   private static final long MAX_BYTES_PER_OWNER = 64 << 20;
 
-  private record Loan(OwnerId owner, long bytes) {}
+  /** Work goes on for so long after its lender has fallen silent. */
+  private static final long UNNOTICED_MS = Timings.SILENT_TICKS * Timings.TICK_MS;
+
+  private static final class Loan {
+    final Identity lender;
+    final long bytes;
+    long workedMs;
+    boolean isReleased;
+    boolean isCharged;
+
+    Loan(Identity lender, long bytes) {
+      this.lender = lender;
+      this.bytes = bytes;
+    }
+  }
 
   private record Sum(int loans, long bytes) {
     @Nullable Sum plus(Sum more) {
@@ -19,8 +41,14 @@ final class Borrowed {
     }
   }
 
-  private final Map<Holding, Loan> loans = new HashMap<>();
+  private final Map<Holding, Loan> loans = new LinkedHashMap<>();
   private final Map<OwnerId, Sum> sums = new HashMap<>();
+  private final Credit credit;
+  private long nextReviewMs = Long.MIN_VALUE;
+
+  Borrowed(Credit credit) {
+    this.credit = credit;
+  }
 
   /** One member gets no more holdings than the {@code spare} ones that it leaves to others. */
   boolean hasRoomFor(OwnerId owner, int spare) {
@@ -28,16 +56,66 @@ final class Borrowed {
     return sum == null || (sum.loans() < spare && sum.bytes() < MAX_BYTES_PER_OWNER);
   }
 
-  void add(Holding holding, OwnerId owner, LoanMessage.Lend lend) {
+  void add(Holding holding, Identity lender, LoanMessage.Lend lend) {
     long bytes = Weight.of(lend.toBuilder().clearSubmission().build());
-    loans.put(holding, new Loan(owner, bytes));
-    sums.merge(owner, new Sum(1, bytes), Sum::plus);
+    loans.put(holding, new Loan(lender, bytes));
+    sums.merge(lender.owner(), new Sum(1, bytes), Sum::plus);
   }
 
-  void remove(Holding holding) {
-    Loan loan = loans.remove(holding);
+  /** A short loan is seldom renewed, and counts as a whole tick if it is. */
+  void renewed(Holding holding, long nowMs) {
+    Loan loan = loans.get(holding);
+    if (loan != null && holding.node().outcome() == null && !holding.root.isResting()) {
+      loan.workedMs = Math.max(Timings.TICK_MS, nowMs - holding.root.sinceMs());
+    }
+  }
+
+  /** An orphan waits long to be adopted, and its lender is not to lend more meanwhile. */
+  void chargeForOrphans(long nowMs) {
+    if (nowMs >= nextReviewMs) {
+      nextReviewMs = nowMs + Timings.TICK_MS;
+      loans.forEach((holding, loan) -> {
+        if (holding.root.isResting() && holding.claims.isEmpty() && !isFinished(holding)) {
+          charge(loan, UNNOTICED_MS);
+        }
+      });
+    }
+  }
+
+  void released(Holding holding) {
+    Loan loan = loans.get(holding);
     if (loan != null) {
-      sums.merge(loan.owner(), new Sum(-1, -loan.bytes()), Sum::plus);
+      loan.isReleased = true;
+    }
+  }
+
+  /** A loan that this peer has handed over or given back counts neither way. */
+  void remove(Holding holding, boolean hasJobEnded) {
+    Loan loan = loans.remove(holding);
+    if (loan == null) {
+      return;
+    }
+    sums.merge(loan.lender.owner(), new Sum(-1, -loan.bytes), Sum::plus);
+    if (isFinished(holding)) {
+      credit.finished(loan.lender, loan.workedMs);
+    } else if (loan.isReleased || hasJobEnded) {
+      charge(loan, 0);
+    } else if (holding.root.isResting()) {
+      charge(loan, UNNOTICED_MS);
+    }
+  }
+
+  /** Or the lender could finish it at once, with false hints for the parts that it borrows back. */
+  private static boolean isFinished(Holding holding) {
+    Node node = holding.node();
+    return node.outcome() != null
+        && (!node.isWanted() || node.evidence() instanceof Evidence.Sound);
+  }
+
+  private void charge(Loan loan, long sinceRenewalMs) {
+    if (!loan.isCharged) {
+      loan.isCharged = true;
+      credit.dropped(loan.lender, loan.workedMs + sinceRenewalMs);
     }
   }
 }

@@ -48,7 +48,8 @@ final class Holdings {
 
   final EndedJobs endedJobs = new EndedJobs();
   final ResultOutbox results;
-  private final Borrowed borrowed = new Borrowed();
+  final Credit credit;
+  private final Borrowed borrowed;
   private int count;
 
   Holdings(Site.Services services, Library library, Function<Job, Share> newShare) {
@@ -57,6 +58,8 @@ final class Holdings {
     this.newShare = newShare;
     env = services.env();
     results = new ResultOutbox(env);
+    credit = new Credit(env.clock());
+    borrowed = new Borrowed(credit);
   }
 
   Collection<Share> shares() {
@@ -117,12 +120,14 @@ final class Holdings {
       }
       return;
     }
+    borrowed.chargeForOrphans(env.clock().nowMs());
     // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
     boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
     // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
     boolean welcome =
         lender.peer().equals(env.self().peer())
             || (finder.claimAsked(lender.peer())
+                && !credit.unmasks(lender)
                 && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
     if (job == null
         || endedJobs.has(job)
@@ -146,6 +151,7 @@ final class Holdings {
       Share share = shares.get(entry.getJob());
       Holding holding = share == null ? null : share.holdings.get(Hash.from(entry.getTaskId()));
       if (holding != null && claim(holding, lender, entry.getTicket(), entry.getTerms())) {
+        borrowed.renewed(holding, env.clock().nowMs());
         report.addEntries(holding.report(entry.getTicket()));
       } else {
         report.addEntriesBuilder().setTicket(entry.getTicket());
@@ -165,6 +171,9 @@ final class Holdings {
     for (long ticket : release.getTicketsList()) {
       Holding holding = byTicket.get(ticket);
       if (holding != null && !holding.claims.isAnothers(ticket, from.peer())) {
+        if (!release.getHandedOn()) {
+          borrowed.released(holding);
+        }
         holding.release(ticket, release);
       }
     }
@@ -186,7 +195,7 @@ final class Holdings {
     share.holdings.remove(holding.node().id());
     loading.remove(holding);
     arriving.remove(holding);
-    borrowed.remove(holding);
+    borrowed.remove(holding, endedJobs.has(share.job));
     count--;
     if (share.holdings.isEmpty()) {
       shares.remove(share.job.id().a());
@@ -227,7 +236,7 @@ final class Holdings {
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
-    borrowed.add(holding, lender.owner(), lend);
+    borrowed.add(holding, lender, lend);
     heedUnserved(holding, lend);
     claim(holding, lender, lend.getTicket(), lend.getTerms());
     holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());

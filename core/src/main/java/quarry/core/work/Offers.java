@@ -96,6 +96,11 @@ final class Offers implements Workload {
   }
 
   @Override
+  public long idleFirstMs(PeerId lender) {
+    return holdings.credit.idleFirstMs(lender);
+  }
+
+  @Override
   public int heapMib() {
     return services.env().workers().heapMib();
   }

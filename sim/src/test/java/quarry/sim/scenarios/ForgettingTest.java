@@ -31,6 +31,7 @@ class ForgettingTest {
           "stealing.",
           "checks.Checker$Answer",
           "checks.Deck",
+          "work.Credit",
           "transfer.Transfers.standings",
           "transfer.Standing",
           "transfer.Window",
