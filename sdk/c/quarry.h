@@ -44,6 +44,7 @@ static inline quarry_value quarry_text(const char *text) { return quarry_utf8(te
 // ---- Reading values. One of another kind fails the task.
 
 QUARRY_IMPORT(is_none) bool quarry_is_none(quarry_value value);
+QUARRY_IMPORT(is_list) bool quarry_is_list(quarry_value value);
 QUARRY_IMPORT(as_bool) bool quarry_as_bool(quarry_value value);
 QUARRY_IMPORT(as_int) int64_t quarry_as_int(quarry_value value);
 QUARRY_IMPORT(as_real) double quarry_as_real(quarry_value value);

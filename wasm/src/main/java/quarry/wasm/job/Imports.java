@@ -2,6 +2,7 @@ package quarry.wasm.job;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import quarry.api.Inputs;
@@ -45,6 +46,7 @@ final class Imports {
 
     grid(
         "is_none", "I>I", (run, a) -> Optional.empty().equals(run.handles.value(a.i32(0))) ? 1 : 0);
+    grid("is_list", "I>I", (run, a) -> run.handles.value(a.i32(0)) instanceof List ? 1 : 0);
     grid("as_bool", "I>I", (run, a) -> run.handles.as(Boolean.class, a.i32(0), "a bool") ? 1 : 0);
     grid("as_int", "I>J", (run, a) -> run.handles.asInt(a.i32(0)));
     grid("as_real", "I>D", (run, a) -> Double.doubleToLongBits(run.handles.asReal(a.i32(0))));

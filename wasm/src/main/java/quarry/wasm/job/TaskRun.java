@@ -20,6 +20,9 @@ import quarry.wasm.translate.Translation;
 final class TaskRun extends Instance {
   static final int FUEL_PER_IMPORT = 200;
 
+  /** The JVM cuts a trace off at 1,024 frames, and how many of those are its own may vary. */
+  private static final int MAX_FUNCTIONS = 200;
+
   private interface Entry {
     int enter() throws Throwable;
   }
@@ -90,6 +93,7 @@ final class TaskRun extends Instance {
     List<String> functions =
         Translation.functionsIn(thrown).stream()
             .filter(function -> function >= module.imports.size())
+            .limit(MAX_FUNCTIONS)
             .map(module::nameOf)
             .toList();
     // The innermost functions are often the C library's, such as abort.

@@ -27,7 +27,8 @@ final class Toolchain {
           + " -Wl,--strip-debug,--compress-relocations,--stack-first,-z,stack-size=1048576";
 
   private static final String RUSTC_FLAGS =
-      "--target=wasm32-unknown-unknown --edition=2021 -Copt-level=3 -Cstrip=debuginfo";
+      "--target=wasm32-unknown-unknown --edition=2021 -Copt-level=3 -Cstrip=debuginfo"
+          + " -Csymbol-mangling-version=v0 -Clink-arg=--demangle";
 
   private static final String GET_CLANG =
       """
@@ -56,9 +57,9 @@ final class Toolchain {
     if (!Files.isDirectory(job)) {
       return isClangs(job.toString()) || job.toString().matches(".*\\.(wasm|rs)");
     }
-    List<String> names = namesIn(job);
-    return names.stream().anyMatch(Toolchain::isClangs)
-        && names.stream().noneMatch(name -> name.endsWith(".java"));
+    try (Stream<Path> all = Files.walk(job)) {
+      return !sourcesIn(job).isEmpty() && all.noneMatch(file -> file.toString().endsWith(".java"));
+    }
   }
 
   private static boolean isClangs(String name) {
@@ -77,7 +78,7 @@ final class Toolchain {
     Path module = scratch.resolve(name.replaceFirst("\\.\\w+$", "") + ".wasm");
     try {
       if (Files.isDirectory(job)) {
-        clang(folder, namesIn(job).stream().filter(Toolchain::isClangs).toList(), module);
+        clang(folder, sourcesIn(job), module);
       } else if (isClangs(name)) {
         clang(folder, List.of(name), module);
       } else {
@@ -171,11 +172,12 @@ final class Toolchain {
     }
   }
 
-  private static List<String> namesIn(Path folder) throws IOException {
+  private static List<String> sourcesIn(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files
+          .filter(Files::isRegularFile)
           .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> !name.startsWith("."))
+          .filter(name -> isClangs(name) && !name.startsWith("."))
           .sorted()
           .toList();
     }

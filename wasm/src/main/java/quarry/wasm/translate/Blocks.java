@@ -42,10 +42,12 @@ final class Blocks {
 
   private final Ops ops;
   private final Operands stack;
+  private final Locals locals;
   private final List<Block> open = new ArrayList<>();
   private int unpaidFuel;
 
-  Blocks(Ops ops, Operands stack) {
+  Blocks(Ops ops, Operands stack, Locals locals) {
+    this.locals = locals;
     this.ops = ops;
     this.stack = stack;
     open.add(new Block(new Signature(List.of(), ops.signature.results()), 0, false));
@@ -70,6 +72,11 @@ final class Blocks {
     }
   }
 
+  private void endStraightCode() {
+    locals.endStraightCode();
+    pay();
+  }
+
   void block(Signature signature) {
     BadModule.supports(depth() < MAX_DEPTH, "blocks that are nested more than 20,000 deep");
     stack.spill();
@@ -85,7 +92,7 @@ final class Blocks {
     block(signature);
     Block loop = open.getLast();
     loop.isLoop = true;
-    pay();
+    endStraightCode();
     Target outer = new Target();
     ops.mark(outer);
     ops.add(Simple.REFUEL_IF_EMPTY);
@@ -107,7 +114,7 @@ final class Blocks {
     }
     Target otherwise = new Target();
     open.getLast().otherwise = otherwise;
-    pay();
+    endStraightCode();
     ops.jump(Ops.opposite(branch), otherwise);
   }
 
@@ -119,7 +126,7 @@ final class Blocks {
     }
     block.otherwise = null;
     finishArm(block);
-    pay();
+    endStraightCode();
     ops.jump(Opcode.GOTO, block.target);
     ops.mark(otherwise);
     stack.hasJumped = false;
@@ -135,7 +142,7 @@ final class Blocks {
     Block block = open.removeLast();
     finishArm(block);
     if (!block.isLoop && block.target.isUsed) {
-      pay();
+      endStraightCode();
       ops.mark(block.target);
     }
     stack.floor = open.isEmpty() ? 0 : open.getLast().floor;
@@ -150,7 +157,7 @@ final class Blocks {
   }
 
   void jump(int label) {
-    pay();
+    endStraightCode();
     leaveFor(labelled(label));
     stack.jumped();
   }
@@ -159,7 +166,7 @@ final class Blocks {
     Block block = labelled(label);
     Opcode branch = ops.takeCondition();
     stack.pop(Type.I32);
-    pay();
+    endStraightCode();
     if (stack.height() == stack.floor) {
       ops.jump(branch, block.target);
     } else {
@@ -175,7 +182,7 @@ final class Blocks {
 
   void jumpByTable(List<Integer> labels, int otherwise) {
     Variable key = stack.popToVariable(Type.I32);
-    pay();
+    endStraightCode();
     stack.spill();
     Map<Integer, Target> exits = new LinkedHashMap<>();
     SortedMap<Integer, Target> cases = new TreeMap<>();

@@ -2,7 +2,6 @@ package quarry.wasm.translate;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,12 +12,9 @@ import quarry.wasm.binary.Type;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.machine.Instance;
 import quarry.wasm.translate.Op.Simple;
-import quarry.wasm.translate.Op.Variable;
 
 /** Validates one function's body, and turns it into {@link Ops}. */
 final class FunctionTranslator {
-  private static final int MAX_LOCALS = 50_000;
-
   /** A frame also holds what the JIT inlines, and an indirect call has one of its own. */
   private static final int LEAST_FRAME_BYTES = 512;
 
@@ -31,7 +27,7 @@ final class FunctionTranslator {
   private final Ops ops;
   private final Operands stack;
   private final Blocks blocks;
-  private final List<Variable> locals;
+  private final Locals locals;
   private int calls;
 
   FunctionTranslator(WasmModule module, Callees callees, int function) {
@@ -40,35 +36,22 @@ final class FunctionTranslator {
     in = module.bodies.get(function - module.imports.size()).copy();
     ops = new Ops(module.functions.get(function));
     stack = new Operands(ops);
-    blocks = new Blocks(ops, stack);
-    locals = new ArrayList<>(ops.params);
+    locals = new Locals(ops, stack);
+    blocks = new Blocks(ops, stack, locals);
   }
 
   Ops translate() {
     int size = in.remaining();
-    declareLocals();
+    locals.declare(in, blocks::count);
     while (blocks.depth() > 0) {
       blocks.count();
       instruction(in.u8());
     }
     BadModule.unless(in.remaining() == 0, "code follows its end");
     leave();
+    locals.dropNeedless();
     ops.prepend(() -> enter(LEAST_FRAME_BYTES + 8 * ops.slots + 16 * calls + size / 8));
     return ops;
-  }
-
-  private void declareLocals() {
-    for (int groups = in.count(MAX_LOCALS, "local variables"); groups > 0; groups--) {
-      long count = in.u32();
-      Type type = in.type();
-      BadModule.supports(locals.size() + count <= MAX_LOCALS, "more than 50,000 local variables");
-      for (; count > 0; count--) {
-        blocks.count();
-        locals.add(ops.variable(type));
-        ops.push(type, 0);
-        ops.store(locals.getLast());
-      }
-    }
   }
 
   private void enter(int frameBytes) {
@@ -123,9 +106,9 @@ final class FunctionTranslator {
         BadModule.unless(in.u32() == 1, "a select must have one type");
         select(in.type());
       }
-      case 0x20 -> getLocal(in.oneOf(locals, "local"));
-      case 0x21 -> setLocal();
-      case 0x22 -> getLocal(setLocal());
+      case 0x20 -> locals.get(locals.named(in));
+      case 0x21 -> locals.set(locals.named(in));
+      case 0x22 -> locals.get(locals.set(locals.named(in)));
       case 0x23 -> getGlobal(in.index(module.globals.size(), "global"));
       case 0x24 -> setGlobal(in.index(module.globals.size(), "global"));
       case 0x3F -> onMemory("size", ">I", 1);
@@ -235,19 +218,6 @@ final class FunctionTranslator {
     Opcode branch = ops.takeCondition();
     stack.pop(Type.I32);
     stack.select(declared, branch);
-  }
-
-  private void getLocal(Variable local) {
-    ops.load(local);
-    stack.push(local.type());
-  }
-
-  private Variable setLocal() {
-    Variable local = in.oneOf(locals, "local");
-    stack.canonicalise(1);
-    stack.pop(local.type());
-    ops.store(local);
-    return local;
   }
 
   private void getGlobal(int index) {

@@ -55,6 +55,11 @@ class MethodWriter {
       case Op.Plain plain -> plain.code().accept(code);
       case Op.Load(Variable variable) -> load(variable);
       case Op.Store(Variable variable) -> store(variable);
+      case Op.Canonicalise(Variable variable) -> {
+        load(variable);
+        Ops.canonicalise(variable.type(), code);
+        store(variable);
+      }
       case Op.Mark(Target target) -> code.labelBinding(label(target));
       case Op.Jump(Opcode opcode, Target target) -> code.branch(opcode, label(target));
       case Op.Switch table -> writeSwitch(table);

@@ -23,6 +23,9 @@ sealed interface Op {
 
   record Store(Variable variable) implements Op {}
 
+  /** Replaces any NaN in the variable by the canonical one. */
+  record Canonicalise(Variable variable) implements Op {}
+
   record Mark(Target target) implements Op {}
 
   record Jump(Opcode opcode, Target target) implements Op {}
@@ -54,6 +57,7 @@ sealed interface Op {
   default int bytes() {
     return switch (this) {
       case Mark _ -> 0;
+      case Canonicalise _ -> 18;
       case Load _, Store _, Jump _ -> 4;
       case Switch it -> 16 + 8 * it.cases.size();
       case Simple.SEAM -> 0;

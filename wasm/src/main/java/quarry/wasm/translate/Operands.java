@@ -126,7 +126,7 @@ final class Operands {
     push(type);
   }
 
-  private boolean isAnyLoose(int count) {
+  boolean isAnyLoose(int count) {
     int first = loose.nextSetBit(Math.max(floor, height() - count));
     return first >= 0 && first < height();
   }
@@ -186,18 +186,10 @@ final class Operands {
     canonicaliseTop(at, typeAt(at));
   }
 
-  /** It is a branch, which the processor predicts, and so adds nothing to a chain of arithmetic. */
   private void canonicaliseTop(int at, Type type) {
     if (loose.get(at)) {
       loose.clear(at);
-      Target isNumber = new Target();
-      ops.duplicate(type);
-      ops.duplicate(type);
-      ops.add(Ops.instruction(type == Type.F32 ? Opcode.FCMPL : Opcode.DCMPL));
-      ops.jump(Opcode.IFEQ, isNumber);
-      ops.pop(type);
-      ops.push(type, type == Type.F32 ? 0x7FC00000 : 0x7FF8000000000000L);
-      ops.mark(isNumber);
+      ops.add(10, code -> Ops.canonicalise(type, code));
     }
   }
 

@@ -94,6 +94,15 @@ final class Ops {
     return new Op.Plain(3, code -> code.invokestatic(type, name, method));
   }
 
+  /** It is a branch, which the processor predicts, and so adds nothing to a chain of arithmetic. */
+  static void canonicalise(Type type, CodeBuilder code) {
+    if (type == Type.F32) {
+      code.dup().dup().fcmpl().ifThen(nan -> nan.pop().loadConstant(Float.NaN));
+    } else {
+      code.dup2().dup2().dcmpl().ifThen(nan -> nan.pop2().loadConstant(Double.NaN));
+    }
+  }
+
   /** Turns a value into a long that holds its bits. */
   static void toBits(Type type, CodeBuilder code) {
     switch (type) {

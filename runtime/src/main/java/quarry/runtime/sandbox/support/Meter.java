@@ -24,6 +24,8 @@ public final class Meter {
           "-XX:LoopStripMiningIter=1000",
           // The rare call to refill causes spills, and to vector registers they can triple a loop.
           "-XX:-UseFPUForSpilling",
+          // A C function such as malloc passes the 8,000 bytes above which nothing is compiled.
+          "-XX:-DontCompileHugeMethods",
           // A young profile can make these look cold in a lambda, and they then stay calls.
           "-XX:CompileCommand=quiet",
           "-XX:CompileCommand=inline,quarry.runtime.sandbox.support.Meter::current",
