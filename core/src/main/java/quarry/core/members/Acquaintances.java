@@ -32,6 +32,9 @@ final class Acquaintances {
     long soughtMs = NEVER;
     private long heardMs = NEVER;
     private long currentMs = NEVER;
+
+    /** Whether the ways in its entry have failed since a registrar last gave it. */
+    boolean hasFailed;
   }
 
   private final Clock clock;
@@ -70,6 +73,7 @@ final class Acquaintances {
   void found(Member member) {
     Acquaintance it = of(member.peer());
     it.member = member;
+    it.hasFailed = false;
     it.absent = false;
     it.signMs = clock.nowMs();
     it.currentMs = it.signMs;
@@ -79,7 +83,7 @@ final class Acquaintances {
   void drawn(Member member) {
     Acquaintance it = of(member.peer());
     it.absent = false;
-    if (!isCurrent(it)) {
+    if (!isCurrent(it) && !hasStandingRelays(it)) {
       it.member = member;
     }
   }
@@ -88,6 +92,7 @@ final class Acquaintances {
   void missed(PeerId peer) {
     Acquaintance it = of(peer);
     it.absent = it.heardMs < it.soughtMs;
+    it.hasFailed = true;
     it.currentMs = NEVER;
     if (it.absent && it.member != null) {
       it.member = new Member(it.member.identity(), Member.Presence.UNKNOWN, it.member.abilities());
@@ -97,6 +102,7 @@ final class Acquaintances {
   void unreachable(PeerId peer) {
     Acquaintance it = get(peer);
     if (it != null) {
+      it.hasFailed = true;
       it.signMs = NEVER;
       it.heardMs = NEVER;
       it.currentMs = NEVER;
@@ -105,7 +111,15 @@ final class Acquaintances {
 
   /** Whether a message to it is likely to arrive with no look-up. */
   boolean hasWayTo(Acquaintance it) {
-    return isCurrent(it) || clock.nowMs() - it.heardMs < WAY_BACK_MS;
+    return isCurrent(it) || clock.nowMs() - it.heardMs < WAY_BACK_MS || hasStandingRelays(it);
+  }
+
+  /** A peer behind NAT keeps its relays wherever it wakes, and they say at once if it has gone. */
+  private static boolean hasStandingRelays(Acquaintance it) {
+    return !it.hasFailed
+        && it.member != null
+        && it.member.presence().address().isEmpty()
+        && !it.member.presence().relays().isEmpty();
   }
 
   private boolean isCurrent(Acquaintance it) {

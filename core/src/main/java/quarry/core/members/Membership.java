@@ -1,5 +1,6 @@
 package quarry.core.members;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collections;
@@ -137,13 +138,22 @@ public final class Membership {
     return lookups;
   }
 
-  /** The peers at which others look this one up. None unless it is unlisted. */
+  /**
+   * The registrars to which others are likeliest to have a link: one that has drawn this peer, and
+   * one that has looked it up by its key. None unless it is unlisted.
+   */
   public List<PeerId> registrars() {
-    return enlistment.isUnlisted() && repair.settled()
-        ? topology.registrars(gossip.self()).getFirst().stream()
-            .filter(it -> !links.isFull(it))
-            .toList()
-        : List.of();
+    if (!enlistment.isUnlisted() || !repair.settled()) {
+      return List.of();
+    }
+    List<PeerId> first = new ArrayList<>(Registrars.PAIR);
+    for (List<PeerId> pair : topology.registrars(gossip.self()).reversed()) {
+      pair.stream()
+          .filter(it -> !links.isFull(it) && !first.contains(it))
+          .findFirst()
+          .ifPresent(first::add);
+    }
+    return first;
   }
 
   /** While this holds, the peer stays in the list even if it is casual. */

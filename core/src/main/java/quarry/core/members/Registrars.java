@@ -1,5 +1,6 @@
 package quarry.core.members;
 
+import quarry.core.identity.Identity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +48,12 @@ final class Registrars {
     return IntStream.range(0, Math.min(PAIR, count(roster)))
         .mapToObj(i -> machines(roster, rankAt(roster, position) + i).getFirst().peer())
         .toList();
+  }
+
+  /** The same, in the order in which the peer takes them as its relay. */
+  static List<PeerId> byPosition(Roster roster, Identity peer) {
+    List<PeerId> pair = byPosition(roster, Listing.positionOf(peer.owner()));
+    return peer.peer().key().d() % 2 == 0 ? pair : pair.reversed();
   }
 
   /** How many owners have a registrar, and so into how many segments they cut the ring. */

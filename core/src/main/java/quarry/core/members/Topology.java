@@ -82,7 +82,7 @@ final class Topology {
       registrars =
           List.of(
               Registrars.byKey(list.roster(), self.peer()),
-              Registrars.byPosition(list.roster(), self.position));
+              Registrars.byPosition(list.roster(), self.member().identity()));
     }
     return registrars;
   }

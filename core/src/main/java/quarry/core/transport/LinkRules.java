@@ -19,6 +19,9 @@ public final class LinkRules {
   /** On a full link, lost packets stall each connection for many seconds at a time. */
   public static final int CROWDED_TICKS = 20;
 
+  /** A crowded peer with more links says so on each only along with its next frame. */
+  public static final int LINKS_TOLD_AT_ONCE = 16;
+
   public static final int SLOW_TICKS = 5;
 
   public static final int DIALS_PER_SECOND = 50;

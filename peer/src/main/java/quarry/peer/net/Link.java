@@ -1,5 +1,6 @@
 package quarry.peer.net;
 
+import quarry.core.transport.LinkTimers;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,16 +53,9 @@ final class Link implements Connection<Frame>, Wire.Reader {
   private final Listener listener;
   private final Trickle trickle = new Trickle();
 
-  private boolean awaitingSign;
-  private int silentTicks;
-  private int idleTicks;
+  private final LinkTimers timers = new LinkTimers();
   private int stalledTicks;
   private int missingBytes;
-
-  // How many more ticks each of these holds for.
-  private int readSlowlyTicks;
-  private int crowdedThereTicks;
-  private int toldCrowdedTicks;
 
   private boolean retired;
   private boolean byeSent;
@@ -122,7 +116,11 @@ final class Link implements Connection<Frame>, Wire.Reader {
 
   @Override
   public int idleTicks() {
-    return idleTicks;
+    return timers.idleTicks();
+  }
+
+  double dispensability() {
+    return timers.dispensability();
   }
 
   boolean isRetired() {
@@ -132,30 +130,32 @@ final class Link implements Connection<Frame>, Wire.Reader {
   /** Whether a ping has gone unanswered. */
   @Override
   public boolean isSuspect() {
-    return silentTicks > LinkRules.PING_AFTER_TICKS;
+    return timers.isSuspect();
   }
 
   /** Whether a long frame has lately crossed it slowly, in either direction. */
   boolean isSlow() {
-    return sendsSlowly() || readSlowlyTicks > 0;
+    return sendsSlowly() || timers.isReadSlowly();
   }
 
   /** Whether either side has lately said that it has such a link. */
   @Override
   public boolean isCrowded() {
-    return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
+    return timers.isCrowded();
   }
 
-  /**
-   * Tells the other side that answers may be late. An idle link needs none, and is left to be
-   * retired.
-   */
-  void tellCrowded() {
-    if (toldCrowdedTicks <= LinkRules.CROWDED_TICKS - LinkRules.SLOW_TICKS
-        && idleTicks < LinkRules.SLOW_TICKS
-        && !isClient()
-        && !byeSent) {
-      toldCrowdedTicks = LinkRules.CROWDED_TICKS;
+  /** Tells the other side that answers may be late: now, or in one write with the next frame. */
+  void tellCrowded(boolean now) {
+    if (!isClient() && !byeSent) {
+      timers.noteCrowded();
+      if (now) {
+        sendCrowdedNews();
+      }
+    }
+  }
+
+  private void sendCrowdedNews() {
+    if (timers.takeCrowdedNews()) {
       wire.send(signal(Signal.CROWDED));
     }
   }
@@ -166,9 +166,9 @@ final class Link implements Connection<Frame>, Wire.Reader {
 
   @Override
   public void send(Frame frame) {
-    idleTicks = 0;
     // A client may be stopped at a terminal for as long as its user likes.
-    awaitingSign = !isClient();
+    timers.sent(!isClient());
+    sendCrowdedNews();
     wire.send(frame);
   }
 
@@ -198,16 +198,13 @@ final class Link implements Connection<Frame>, Wire.Reader {
     int missing = wire.decoder().missingBytes();
     stalledTicks = missing > 0 && missing == missingBytes ? stalledTicks + 1 : 0;
     missingBytes = missing;
-    idleTicks = !isClient() && wire.hasUnsent() ? 0 : idleTicks + 1;
-    silentTicks = awaitingSign || byeSent ? silentTicks + 1 : 0;
-    readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
-    crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
-    toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
-    if (silentTicks >= LinkRules.BROKEN_AFTER_TICKS || stalledTicks >= STALLED_AFTER_TICKS) {
+    boolean isSending = !isClient() && wire.hasUnsent();
+    LinkTimers.Due due = timers.tick(isSending, isSending || byeSent);
+    if (due == LinkTimers.Due.BREAK || stalledTicks >= STALLED_AFTER_TICKS) {
       wire.close(new IOException("the other side went silent"));
       return;
     }
-    if (silentTicks == LinkRules.PING_AFTER_TICKS && !byeSent) {
+    if (due == LinkTimers.Due.PING && !byeSent) {
       wire.send(signal(Signal.PING));
     }
     if (sendsSlowly() && !isClient() && !byeSent) {
@@ -219,11 +216,6 @@ final class Link implements Connection<Frame>, Wire.Reader {
 
   @Override
   public void read(@Nullable Frame frame) {
-    // While frames are queued the other side must keep showing that it reads them.
-    awaitingSign = !isClient() && wire.hasUnsent();
-    silentTicks = 0;
-    // Else two crowded peers would keep a link open only to tell each other so.
-    idleTicks = frame != null && frame.getSignal() == Signal.CROWDED ? idleTicks : 0;
     trickle.note(wire.decoder().missingBytes(), clock.nowMs());
     long delayMs =
         rate.delayMs(
@@ -237,6 +229,14 @@ final class Link implements Connection<Frame>, Wire.Reader {
       onSign = null;
       action.run();
     }
+    if (frame != null && frame.getSignal() == Signal.CROWDED) {
+      timers.heardCrowded();
+    } else {
+      timers.heard(!isClient() && wire.hasUnsent(), () -> handle(frame));
+    }
+  }
+
+  private void handle(@Nullable Frame frame) {
     if (frame == null) {
       return;
     }
@@ -256,11 +256,10 @@ final class Link implements Connection<Frame>, Wire.Reader {
 
   private void onSignal(Signal signal) {
     if (signal == Signal.PING) {
+      sendCrowdedNews();
       wire.send(signal(Signal.PONG));
     } else if (signal == Signal.SLOW) {
-      readSlowlyTicks = LinkRules.SLOW_TICKS;
-    } else if (signal == Signal.CROWDED) {
-      crowdedThereTicks = LinkRules.CROWDED_TICKS;
+      timers.heardSlow();
     } else if (signal == Signal.BYE && byeSent) {
       wire.closeAfterFlush(new IOException("retired"));
     } else if (signal == Signal.BYE) {

@@ -115,7 +115,7 @@ final class Links {
 
   void tick() {
     if (isCrowded()) {
-      all().forEach(Link::tellCrowded);
+      all().forEach(link -> link.tellCrowded(open.size() <= LinkRules.LINKS_TOLD_AT_ONCE));
     }
     List<Link> quiet = new ArrayList<>();
     int kept = 0;
@@ -217,7 +217,7 @@ final class Links {
     if (open.size() > LinkRules.makesRoomAbove(limits.links())) {
       open.stream()
           .filter(spare -> !spare.isRetired() && !spare.isClient())
-          .max(Comparator.comparingInt(Link::idleTicks))
+          .max(Comparator.comparingDouble(Link::dispensability))
           .ifPresent(Link::retire);
     }
   }

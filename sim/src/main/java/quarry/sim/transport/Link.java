@@ -1,5 +1,6 @@
 package quarry.sim.transport;
 
+import quarry.core.transport.LinkTimers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
@@ -29,12 +30,7 @@ final class Link implements Connection<Frame> {
   /** Only its own machine's events may touch it. The acceptor's is known before it is read. */
   private @Nullable Link otherEnd;
 
-  private boolean awaitingSign;
-  private int silentTicks;
-  private int idleTicks;
-  private int readSlowlyTicks;
-  private int crowdedThereTicks;
-  private int toldCrowdedTicks;
+  private final LinkTimers timers = new LinkTimers();
   private long arrivingUntilMs = Long.MIN_VALUE;
   private long slowUntilMs = Long.MIN_VALUE;
   private State state = State.OPEN;
@@ -76,7 +72,11 @@ final class Link implements Connection<Frame> {
 
   @Override
   public int idleTicks() {
-    return idleTicks;
+    return timers.idleTicks();
+  }
+
+  double dispensability() {
+    return timers.dispensability();
   }
 
   /** The simulator has no copies of one data folder. */
@@ -96,7 +96,7 @@ final class Link implements Connection<Frame> {
 
   @Override
   public boolean isSuspect() {
-    return silentTicks > LinkRules.PING_AFTER_TICKS;
+    return timers.isSuspect();
   }
 
   boolean sendsSlowly() {
@@ -104,27 +104,26 @@ final class Link implements Connection<Frame> {
   }
 
   boolean isSlow() {
-    return sendsSlowly() || readSlowlyTicks > 0;
+    return sendsSlowly() || timers.isReadSlowly();
   }
 
   @Override
   public boolean isCrowded() {
-    return crowdedThereTicks > 0 || toldCrowdedTicks > 0;
+    return timers.isCrowded();
   }
 
-  void tellCrowded() {
-    if (toldCrowdedTicks <= LinkRules.CROWDED_TICKS - LinkRules.SLOW_TICKS
-        && idleTicks < LinkRules.SLOW_TICKS
-        && isOpen()) {
-      toldCrowdedTicks = LinkRules.CROWDED_TICKS;
-      write(Signal.CROWDED);
+  void tellCrowded(boolean now) {
+    if (isOpen()) {
+      timers.noteCrowded();
+      if (now && timers.takeCrowdedNews()) {
+        write(Signal.CROWDED);
+      }
     }
   }
 
   @Override
   public void send(Frame frame) {
-    idleTicks = 0;
-    awaitingSign = true;
+    timers.sent(true);
     write(frame);
   }
 
@@ -146,16 +145,12 @@ final class Link implements Connection<Frame> {
   }
 
   void tick() {
-    idleTicks = owner.clock.nowMs() < arrivingUntilMs ? 0 : idleTicks + 1;
-    silentTicks = awaitingSign || !isOpen() ? silentTicks + 1 : 0;
-    readSlowlyTicks = Math.max(0, readSlowlyTicks - 1);
-    crowdedThereTicks = Math.max(0, crowdedThereTicks - 1);
-    toldCrowdedTicks = Math.max(0, toldCrowdedTicks - 1);
-    if (silentTicks >= LinkRules.BROKEN_AFTER_TICKS) {
+    LinkTimers.Due due = timers.tick(owner.clock.nowMs() < arrivingUntilMs, !isOpen());
+    if (due == LinkTimers.Due.BREAK) {
       breakOff();
       return;
     }
-    if (silentTicks == LinkRules.PING_AFTER_TICKS && isOpen()) {
+    if (due == LinkTimers.Due.PING && isOpen()) {
       write(Signal.PING);
     }
     if (sendsSlowly() && isOpen()) {
@@ -175,6 +170,9 @@ final class Link implements Connection<Frame> {
       bytes -= glossary.savedBytes(it.message()) + glossary.savedBytes(it.sender());
     }
     int packets = Math.ceilDiv(bytes, LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES);
+    // The signal shares the frame's write and its TLS record, and so costs only its bytes.
+    boolean saysCrowded = timers.takeCrowdedNews();
+    bytes += saysCrowded ? LinkRules.PACKET_HEADER_BYTES + Signal.CROWDED.bytes() : 0;
     int wireBytes = bytes + packets * (LinkRules.PACKET_HEADER_BYTES + RECORD_BYTES);
     String kind = frame.kind();
     String sentAs = kind;
@@ -191,9 +189,9 @@ final class Link implements Connection<Frame> {
           receivedAs,
           wireBytes,
           ms -> reader.expect(wireBytes, ms),
-          () -> reader.read(frame));
+          () -> reader.read(frame, saysCrowded));
     } else {
-      socket.send(sentAs, receivedAs, wireBytes, () -> reader.read(frame));
+      socket.send(sentAs, receivedAs, wireBytes, () -> reader.read(frame, saysCrowded));
     }
   }
 
@@ -206,24 +204,30 @@ final class Link implements Connection<Frame> {
     }
   }
 
-  private void read(Frame frame) {
+  private void read(Frame frame, boolean saysCrowded) {
     if (state == State.BROKEN) {
       Link writer = Objects.requireNonNull(otherEnd);
       socket.send(TrafficKinds.SIGNALS, TrafficKinds.SIGNALS, 0, writer::breakOff);
       return;
     }
-    awaitingSign = false;
-    silentTicks = 0;
-    idleTicks = frame == Signal.CROWDED ? idleTicks : 0;
     spendOn(frame);
+    if (saysCrowded || frame == Signal.CROWDED) {
+      timers.heardCrowded();
+    }
+    if (frame != Signal.CROWDED) {
+      timers.heard(false, () -> handle(frame));
+    }
+  }
+
+  private void handle(Frame frame) {
     switch (frame) {
       case Signal.PING -> write(Signal.PONG);
       case Signal.PONG -> {}
       case Signal.SLOW -> {
-        readSlowlyTicks = LinkRules.SLOW_TICKS;
+        timers.heardSlow();
         owner.links.noteSlow(this);
       }
-      case Signal.CROWDED -> crowdedThereTicks = LinkRules.CROWDED_TICKS;
+      case Signal.CROWDED -> {}
       case Signal.BYE -> {
         retire();
         state = State.ENDED;

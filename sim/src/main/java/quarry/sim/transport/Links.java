@@ -172,13 +172,10 @@ final class Links {
     owner.relaying.opened(link);
     if (open.size() > LinkRules.makesRoomAbove(LinkRules.MAX_LINKS)) {
       machine.monitor().count(SimTransport.LINKS_EVICTED, 1);
-      Link idlest = link;
-      for (Link other : open.reversed()) {
-        if (other.isOpen() && other.idleTicks() >= idlest.idleTicks()) {
-          idlest = other;
-        }
-      }
-      idlest.retire();
+      open.stream()
+          .filter(Link::isOpen)
+          .max(Comparator.comparingDouble(Link::dispensability))
+          .ifPresent(Link::retire);
     }
   }
 
@@ -188,7 +185,7 @@ final class Links {
     int kept = 0;
     for (Link link : all()) {
       if (crowded) {
-        link.tellCrowded();
+        link.tellCrowded(open.size() <= LinkRules.LINKS_TOLD_AT_ONCE);
       }
       link.tick();
       if (link.isOpen()) {
