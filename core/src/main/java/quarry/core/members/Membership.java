@@ -1,8 +1,8 @@
 package quarry.core.members;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;

@@ -1,11 +1,11 @@
 package quarry.core.members;
 
-import quarry.core.identity.Identity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 
 /**

@@ -1,6 +1,5 @@
 package quarry.peer.net;
 
-import quarry.core.transport.LinkTimers;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +8,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Trickle;
 import quarry.core.transport.Connection;
-import quarry.core.transport.LinkRules;
+import quarry.core.transport.LinkTimers;
 import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Address;
 import quarry.wire.Frame;

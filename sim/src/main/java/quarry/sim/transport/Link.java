@@ -1,6 +1,5 @@
 package quarry.sim.transport;
 
-import quarry.core.transport.LinkTimers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
@@ -8,6 +7,7 @@ import quarry.core.kernel.Network;
 import quarry.core.kernel.Trickle;
 import quarry.core.transport.Connection;
 import quarry.core.transport.LinkRules;
+import quarry.core.transport.LinkTimers;
 import quarry.sim.transport.Frame.Signal;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Socket;
