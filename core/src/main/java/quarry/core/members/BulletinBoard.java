@@ -1,5 +1,7 @@
 package quarry.core.members;
 
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -38,6 +40,11 @@ final class BulletinBoard implements Bulletins {
   private static final byte ANSWER_BURST = 127;
   private static final long ANSWER_REFILL_MS = 250;
 
+  /** After a burst, offers wait to go together, since a grid's news grows with its size. */
+  private static final long OFFER_GAP_MS = 1000;
+
+  private static final int OFFER_BURST = 8;
+
   private record Held(Bulletin bulletin, long rank, long expiresMs, long fingerprint) {}
 
   private final Env env;
@@ -47,14 +54,23 @@ final class BulletinBoard implements Bulletins {
   private final Set<Bulletin> bulletins = new HashSet<>();
   private final Map<Long, Held> byFingerprint = new HashMap<>();
   private final Lru<Long, Boolean> asked = new Lru<>(MAX_BATCH);
+
+  /** The fingerprints that wait to be offered, and who each came from. */
+  private final Map<Long, PeerId> unoffered = new LinkedHashMap<>();
+
+  private final BooleanSupplier passesOn;
+
   private final Ration answers;
+  private long offersPaidMs = Long.MIN_VALUE;
   private long digest;
   private long heldBytes;
   private long nextExpiryMs = Long.MAX_VALUE;
   private long nextPullMs = Long.MIN_VALUE;
   private long pullGapMs = MIN_PULL_GAP_MS;
 
-  BulletinBoard(Env env, Supplier<List<PeerId>> neighbours) {
+  /** Unless it {@code passesOn}, this peer offers only what it has published itself. */
+  BulletinBoard(Env env, Supplier<List<PeerId>> neighbours, BooleanSupplier passesOn) {
+    this.passesOn = passesOn;
     this.env = env;
     this.neighbours = neighbours;
     answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
@@ -72,7 +88,7 @@ final class BulletinBoard implements Bulletins {
     Bulletin bulletin = Bulletin.newBuilder().setTopic(topic).setNews(news).build();
     Held one = admit(bulletin);
     if (one != null) {
-      offer(one, null);
+      offer(one, env.self().peer());
     }
   }
 
@@ -149,21 +165,23 @@ final class BulletinBoard implements Bulletins {
       return;
     }
     Set<Long> known = new HashSet<>(theirs.getFingerprintsList());
-    BulletinBatch.Builder batch = BulletinBatch.newBuilder();
+    List<Held> lacked = held.values().stream().filter(it -> !known.contains(it.fingerprint)).toList();
+    if (!lacked.isEmpty()) {
+      send(asker.peer(), lacked, BulletinBatch.newBuilder());
+    }
+  }
+
+  private void send(PeerId to, List<Held> all, BulletinBatch.Builder batch) {
     long bytes = 0;
-    for (Held one : held.values()) {
-      if (!known.contains(one.fingerprint)) {
-        if (batch.getBulletinsCount() == MAX_BATCH || bytes > MAX_NEWS_BYTES) {
-          batch.setMore(true);
-          break;
-        }
-        batch.addBulletins(one.bulletin);
-        bytes += one.bulletin.getNews().size();
+    for (Held one : all) {
+      if (batch.getBulletinsCount() == MAX_BATCH || bytes > MAX_NEWS_BYTES) {
+        batch.setMore(true);
+        break;
       }
+      batch.addBulletins(one.bulletin);
+      bytes += one.bulletin.getNews().size();
     }
-    if (batch.getBulletinsCount() > 0) {
-      Outbox.send(env, asker.peer(), MembersMessage.newBuilder().setBulletins(batch));
-    }
+    Outbox.send(env, to, MembersMessage.newBuilder().setBulletins(batch));
   }
 
   void receive(PeerId from, BulletinBatch batch) {
@@ -174,7 +192,7 @@ final class BulletinBoard implements Bulletins {
       if (one != null) {
         gained = true;
         // What was pulled is old, and neighbours that lack it will pull it too.
-        if (batch.getFresh()) {
+        if (batch.getFresh() && passesOn.getAsBoolean()) {
           offer(one, from);
         }
       }
@@ -253,27 +271,59 @@ final class BulletinBoard implements Bulletins {
     env.disk().write(List.of(new Disk.Change(TABLE, key, value)), _ -> {});
   }
 
-  private void offer(Held one, @Nullable PeerId except) {
-    var message = Outbox.wrap(MembersMessage.newBuilder().setBulletinOffer(one.fingerprint));
+  private void offer(Held one, PeerId source) {
+    boolean isFirst = unoffered.isEmpty();
+    // Any more are pulled, once the digests on the beats differ.
+    if (unoffered.size() < MAX_BATCH) {
+      unoffered.put(one.fingerprint, source);
+    }
+    if (!isFirst) {
+      return;
+    }
+    long nowMs = env.clock().nowMs();
+    offersPaidMs = Math.max(offersPaidMs, nowMs - OFFER_BURST * OFFER_GAP_MS) + OFFER_GAP_MS;
+    if (offersPaidMs <= nowMs) {
+      sendOffers();
+    } else {
+      env.clock().after(offersPaidMs - nowMs, this::sendOffers);
+    }
+  }
+
+  private void sendOffers() {
     for (PeerId peer : neighbours.get()) {
-      if (!peer.equals(except)) {
-        env.network().send(peer, message);
+      BulletinsHeld.Builder offer = BulletinsHeld.newBuilder();
+      unoffered.forEach((fingerprint, source) -> {
+        if (!peer.equals(source)) {
+          offer.addFingerprints(fingerprint);
+        }
+      });
+      if (offer.getFingerprintsCount() > 0) {
+        Outbox.send(env, peer, MembersMessage.newBuilder().setBulletinOffer(offer));
       }
     }
+    unoffered.clear();
   }
 
-  /** Asks the first to offer it. If that one fails, the digests on the beats still differ. */
-  void offered(PeerId from, long fingerprint) {
-    if (!byFingerprint.containsKey(fingerprint) && asked.put(fingerprint, true) == null) {
-      Outbox.send(env, from, MembersMessage.newBuilder().setBulletinWant(fingerprint));
+  /** Asks the first to offer each. If that one fails, the digests on the beats still differ. */
+  void offered(PeerId from, BulletinsHeld offer) {
+    Malformed.unless(offer.getFingerprintsCount() <= MAX_BATCH, "too many bulletins offered");
+    BulletinsHeld.Builder want = BulletinsHeld.newBuilder();
+    for (long fingerprint : offer.getFingerprintsList()) {
+      if (!byFingerprint.containsKey(fingerprint) && asked.put(fingerprint, true) == null) {
+        want.addFingerprints(fingerprint);
+      }
+    }
+    if (want.getFingerprintsCount() > 0) {
+      Outbox.send(env, from, MembersMessage.newBuilder().setBulletinWant(want));
     }
   }
 
-  void serve(Identity to, long fingerprint) {
-    Held one = byFingerprint.get(fingerprint);
-    if (one != null && answers.take(to.owner())) {
-      var batch = BulletinBatch.newBuilder().addBulletins(one.bulletin).setFresh(true);
-      Outbox.send(env, to.peer(), MembersMessage.newBuilder().setBulletins(batch));
+  void serve(Identity to, BulletinsHeld want) {
+    Malformed.unless(want.getFingerprintsCount() <= MAX_BATCH, "too many bulletins wanted");
+    List<Held> wanted =
+        want.getFingerprintsList().stream().map(byFingerprint::get).filter(Objects::nonNull).toList();
+    if (!wanted.isEmpty() && answers.take(to.owner())) {
+      send(to.peer(), wanted, BulletinBatch.newBuilder().setFresh(true));
     }
   }
 }

@@ -1,5 +1,6 @@
 package quarry.core.members;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -182,9 +183,7 @@ final class Lookups implements Network {
     if (search.guided) {
       search.unasked.add(guides.get(env.random().nextInt(guides.size())).peer);
     } else if (list.mayOmitPeers()) {
-      // In either order, so that one which gives an old entry is not believed every time.
-      List<PeerId> pair = Registrars.byKey(list.roster(), peer);
-      search.unasked.addAll(env.random().nextBoolean() ? pair : pair.reversed());
+      search.unasked.addAll(registrarsToAsk(peer));
     }
     if (!search.unasked.isEmpty()) {
       env.monitor().count("members_lookups", 1);
@@ -192,6 +191,26 @@ final class Lookups implements Network {
       acquaintances.of(peer).soughtMs = env.clock().nowMs();
       askNext(peer, search);
     }
+  }
+
+  /**
+   * At first one that is the peer's relay too, which spares a dial. Later in either order, so that
+   * one which gives an old entry is not believed every time.
+   */
+  private List<PeerId> registrarsToAsk(PeerId peer) {
+    Acquaintance known = acquaintances.of(peer);
+    List<PeerId> pair = Registrars.byKey(list.roster(), peer);
+    if (known.hasFailed || env.clock().nowMs() - known.soughtMs < QUIET_MS) {
+      return env.random().nextBoolean() ? pair : pair.reversed();
+    } else if (known.member == null) {
+      return pair;
+    }
+    return Stream.concat(
+            Registrars.byPosition(list.roster(), known.member.identity()).stream().limit(1),
+            pair.stream())
+        .distinct()
+        .limit(Registrars.PAIR)
+        .toList();
   }
 
   private void askNext(PeerId peer, Search search) {

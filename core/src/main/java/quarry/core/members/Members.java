@@ -82,6 +82,11 @@ public interface Members {
     return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));
   }
 
+  /** A random number that stays the same, by which a caller can keep to one of several arcs. */
+  default long lot() {
+    return 0;
+  }
+
   /** A draw from the whole grid has found nobody, so later ones should see other unlisted peers. */
   default void sampleFurther() {}
 

@@ -106,7 +106,8 @@ public final class Membership {
     board =
         new BulletinBoard(
             env,
-            () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList());
+            () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList(),
+ () -> !enlistment.isUnlisted());
     saved = new SavedList(env, list);
     lookups = new Lookups(env, list, gossip, links, repair, registry, acquaintances);
     view =

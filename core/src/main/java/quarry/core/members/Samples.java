@@ -173,10 +173,14 @@ final class Samples {
         : sample(arc, held, (double) spanned / held.size());
   }
 
+  long lot() {
+    salt = salt == 0 ? env.random().nextLong() : salt;
+    return salt;
+  }
+
   /** A random one of the arc's segments, which mostly stays the same while the arc grows. */
   private int startIn(Arc arc, int spanned) {
-    salt = salt == 0 ? env.random().nextLong() : salt;
-    SplittableRandom lots = new SplittableRandom(salt ^ arc.first());
+    SplittableRandom lots = new SplittableRandom(lot() ^ arc.first());
     int start = 0;
     // Jump consistent hashing.
     for (double next = 0; next < spanned; next = (start + 1) / (1 - lots.nextDouble())) {

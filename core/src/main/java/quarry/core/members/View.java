@@ -120,6 +120,11 @@ record View(
   }
 
   @Override
+  public long lot() {
+    return samples.lot();
+  }
+
+  @Override
   public void sampleFurther() {
     samples.search();
   }

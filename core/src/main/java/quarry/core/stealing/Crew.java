@@ -27,6 +27,8 @@ public record Crew(List<Long> starts, double fraction) {
   /** With one arc, two crews that met would share nearly all their members. */
   private static final int ARCS = 3;
 
+  private static final int ENOUGH_TO_DRAW_FROM = 16;
+
   /** Each arc moves once in this time, at an hour of its own. */
   static final long TERM_MS = 24 * 3_600_000;
 
@@ -70,7 +72,7 @@ public record Crew(List<Long> starts, double fraction) {
       return members.sampleWith(runtime, count, wanted);
     }
     Map<Person, Member> found = new LinkedHashMap<>();
-    for (long start : starts) {
+    for (long start : drawnStarts(members)) {
       // With only `count` from each, a member who is alone on an arc would be drawn more often.
       members
           .sampleIn(arc(start), runtime, count == 0 ? 0 : Math.max(count, 8), wanted)
@@ -79,6 +81,20 @@ public record Crew(List<Long> starts, double fraction) {
     List<Member> drawn = new ArrayList<>(found.values());
     Collections.shuffle(drawn, random);
     return drawn.subList(0, Math.min(count, drawn.size()));
+  }
+
+  /**
+   * Each arc costs links to its registrars, so of a large crew a peer keeps to one or two, by lot.
+   * Every member still has the same odds.
+   */
+  private List<Long> drawnStarts(Members members) {
+    if (!members.mayOmitPeers()) {
+      return starts;
+    }
+    List<Long> inTurn = new ArrayList<>(starts);
+    Collections.rotate(inTurn, Math.floorMod(members.lot() ^ starts.getFirst(), starts.size()));
+    double onEach = fraction * members.size() / starts.size();
+    return inTurn.subList(0, (int) Math.min(starts.size(), Math.ceil(ENOUGH_TO_DRAW_FROM / onEach)));
   }
 
   private Arc arc(long start) {

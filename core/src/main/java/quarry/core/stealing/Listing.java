@@ -14,7 +14,6 @@ import quarry.wire.StealingMessage.Usage;
  * has lasted a while, so that boards hear nothing of what lifelines settle.
  */
 final class Listing implements Uplink.Source {
-  private static final int BUSY_PERIOD_MS = 1_000;
   private static final int IDLE_PERIOD_MS = 5_000;
 
   /** Where every peer is a lifeline, boards are only a fallback. */
@@ -59,6 +58,7 @@ final class Listing implements Uplink.Source {
   private boolean listedIdle;
   private boolean listedNew;
   private int listedMib;
+  private int busyPeriodMs = CensusPace.USUAL_MS;
 
   Listing(Env env, Members members, Subject subject, int tree, long delayMs) {
     this.env = env;
@@ -103,6 +103,12 @@ final class Listing implements Uplink.Source {
     boolean fromBoard = uplink.heard(sender, notice);
     if (fromBoard) {
       guide.boardAnswered();
+      if (notice.hasUsage()) {
+        busyPeriodMs =
+            subject.isBusy()
+                ? CensusPace.periodMs(notice.getUsage(), env.trust()::sharesOf)
+                : CensusPace.USUAL_MS;
+      }
     }
     return fromBoard;
   }
@@ -183,6 +189,6 @@ final class Listing implements Uplink.Source {
 
   @Override
   public int periodMs() {
-    return subject.isBusy() ? BUSY_PERIOD_MS : IDLE_PERIOD_MS;
+    return subject.isBusy() ? busyPeriodMs : IDLE_PERIOD_MS;
   }
 }

@@ -39,10 +39,11 @@ final class Shares {
   /** Above this many times the level, a researcher's cores look for someone else to serve. */
   static final double RICH_ABOVE = 1.2;
 
-  private static final long FRESH_MS = 3_000;
+  private static final long FRESH_PERIODS = 3;
+  private static final long ACCOUNT_MS = 3_000;
 
   /** What one tree last told of the whole grid. */
-  private record Told(Usage table, int firstRow, long atMs) {}
+  private record Told(Usage table, int firstRow, long untilMs) {}
 
   /** The cores that one researcher's jobs of one turn use here. */
   private static final class Use {
@@ -150,11 +151,12 @@ final class Shares {
   }
 
   void heard(int tree, Usage totals) {
-    levels[tree] = new Told(totals, -1, clock.nowMs());
+    long untilMs = clock.nowMs() + FRESH_PERIODS * CensusPace.longestMs(totals);
+    levels[tree] = new Told(totals, -1, untilMs);
     accounts.forEach((researcher, account) -> {
       int row = Census.firstRow(totals, researcher.key().a());
       if (row >= 0) {
-        account.told[tree] = new Told(totals, row, clock.nowMs());
+        account.told[tree] = new Told(totals, row, untilMs);
       }
     });
   }
@@ -261,7 +263,7 @@ final class Shares {
     double second = -1;
     int fresh = 0;
     for (Told told : trees) {
-      if (told != null && told.atMs() > clock.nowMs() - FRESH_MS) {
+      if (told != null && told.untilMs() > clock.nowMs()) {
         double value = figure.applyAsDouble(told);
         second = Math.max(second, Math.min(highest, value));
         highest = Math.max(highest, value);
@@ -306,7 +308,7 @@ final class Shares {
       }
       account.byTurn.values().removeIf(use -> use.running == 0 && use.cores < 0.01);
     }
-    accounts.values().removeIf(account -> account.seenMs < countedMs - FRESH_MS);
+    accounts.values().removeIf(account -> account.seenMs < countedMs - ACCOUNT_MS);
     smoothedMs = countedMs;
   }
 }

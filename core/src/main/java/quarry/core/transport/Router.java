@@ -27,6 +27,7 @@ public abstract class Router<L extends Connection<F>, F> {
     NONE,
     SUSPECT,
     FAILED_BEFORE,
+    DOUBTED,
     SPARE_TO_DIAL,
     SPARE_LINKED,
     TO_DIAL,
@@ -39,6 +40,7 @@ public abstract class Router<L extends Connection<F>, F> {
   private final Load load = new Load();
   private final OverflowRelay overflow;
   private final Bypasses bypasses;
+  private final Receipts receipts;
   private final Lru<Path, Long> failedAtMs = new Lru<>(PATHS_REMEMBERED);
   private final Set<PeerId> toldLoad = new HashSet<>();
   private int ticks;
@@ -48,6 +50,7 @@ public abstract class Router<L extends Connection<F>, F> {
     this.routes = routes;
     overflow = new OverflowRelay(routes, this::tell);
     bypasses = new Bypasses(this, routes, campus, overflow);
+    receipts = new Receipts(routes.clock, routes.monitor, this::askForReceipt);
   }
 
   /** How the peer last said that it can be reached. */
@@ -107,14 +110,22 @@ public abstract class Router<L extends Connection<F>, F> {
     PeerId relay = bestRelay(to);
     if (relay != null) {
       seal(to, message).forEach(frame -> routes.send(relay, frame));
+      receipts.sent(relay, to);
     }
     return relay != null;
   }
 
+  private void askForReceipt(PeerId relay, PeerId to) {
+    seal(to, wrap(Routing.newBuilder().setReceiptQuery(true)))
+        .forEach(frame -> routes.send(relay, frame));
+  }
+
   final void tell(PeerId to, Routing.Builder message) {
-    sendNow(
-        to,
-        Message.newBuilder().setMembers(MembersMessage.newBuilder().setRouting(message)).build());
+    sendNow(to, wrap(message));
+  }
+
+  private static Message wrap(Routing.Builder message) {
+    return Message.newBuilder().setMembers(MembersMessage.newBuilder().setRouting(message)).build();
   }
 
   /** Sends an empty envelope, which comes back if the peer is gone. False if it has no relay. */
@@ -145,6 +156,8 @@ public abstract class Router<L extends Connection<F>, F> {
         overflow.heard(from.peer(), routing.getLoadPercent());
         bypasses.noteRelay();
       }
+      case RECEIPT_QUERY -> tell(from.peer(), Routing.newBuilder().setReceipt(receipts.answer(from.peer())));
+      case RECEIPT -> receipts.confirmed(from.peer(), routing.getReceipt());
       case KIND_NOT_SET -> routes.monitor.count("net_frames_unknown", 1);
     }
     return true;
@@ -152,6 +165,7 @@ public abstract class Router<L extends Connection<F>, F> {
 
   /** An envelope's signature has held. */
   protected final void heard(PeerId sender, PeerId relay) {
+    receipts.received(sender, relay);
     bypasses.heard(sender, relay);
   }
 
@@ -226,6 +240,9 @@ public abstract class Router<L extends Connection<F>, F> {
         continue;
       }
       Prospect prospect = prospectOf(relay, announced.indexOf(relay) >= LinkRules.DRAWN_RELAYS);
+      if (prospect.compareTo(Prospect.DOUBTED) > 0 && receipts.doubts(relay, to)) {
+        prospect = Prospect.DOUBTED;
+      }
       if (prospect == Prospect.LINKED) {
         return relay;
       } else if (prospect.compareTo(bestProspect) > 0) {
