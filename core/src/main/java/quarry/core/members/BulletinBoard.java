@@ -1,7 +1,5 @@
 package quarry.core.members;
 
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -12,7 +10,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
@@ -165,7 +165,8 @@ final class BulletinBoard implements Bulletins {
       return;
     }
     Set<Long> known = new HashSet<>(theirs.getFingerprintsList());
-    List<Held> lacked = held.values().stream().filter(it -> !known.contains(it.fingerprint)).toList();
+    List<Held> lacked =
+        held.values().stream().filter(it -> !known.contains(it.fingerprint)).toList();
     if (!lacked.isEmpty()) {
       send(asker.peer(), lacked, BulletinBatch.newBuilder());
     }
@@ -321,7 +322,10 @@ final class BulletinBoard implements Bulletins {
   void serve(Identity to, BulletinsHeld want) {
     Malformed.unless(want.getFingerprintsCount() <= MAX_BATCH, "too many bulletins wanted");
     List<Held> wanted =
-        want.getFingerprintsList().stream().map(byFingerprint::get).filter(Objects::nonNull).toList();
+        want.getFingerprintsList().stream()
+            .map(byFingerprint::get)
+            .filter(Objects::nonNull)
+            .toList();
     if (!wanted.isEmpty() && answers.take(to.owner())) {
       send(to.peer(), wanted, BulletinBatch.newBuilder().setFresh(true));
     }

@@ -107,7 +107,7 @@ public final class Membership {
         new BulletinBoard(
             env,
             () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList(),
- () -> !enlistment.isUnlisted());
+            () -> !enlistment.isUnlisted());
     saved = new SavedList(env, list);
     lookups = new Lookups(env, list, gossip, links, repair, registry, acquaintances);
     view =

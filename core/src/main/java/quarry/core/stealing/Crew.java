@@ -94,7 +94,8 @@ public record Crew(List<Long> starts, double fraction) {
     List<Long> inTurn = new ArrayList<>(starts);
     Collections.rotate(inTurn, Math.floorMod(members.lot() ^ starts.getFirst(), starts.size()));
     double onEach = fraction * members.size() / starts.size();
-    return inTurn.subList(0, (int) Math.min(starts.size(), Math.ceil(ENOUGH_TO_DRAW_FROM / onEach)));
+    return inTurn.subList(
+        0, (int) Math.min(starts.size(), Math.ceil(ENOUGH_TO_DRAW_FROM / onEach)));
   }
 
   private Arc arc(long start) {

@@ -105,6 +105,8 @@ public final class LinkTimers {
   }
 
   /**
+   * Counts one tick.
+   *
    * @param isMidTransfer whether a long frame is on its way
    * @param awaitsSign whether it does so whatever was sent, as after a goodbye
    */

@@ -156,7 +156,8 @@ public abstract class Router<L extends Connection<F>, F> {
         overflow.heard(from.peer(), routing.getLoadPercent());
         bypasses.noteRelay();
       }
-      case RECEIPT_QUERY -> tell(from.peer(), Routing.newBuilder().setReceipt(receipts.answer(from.peer())));
+      case RECEIPT_QUERY ->
+          tell(from.peer(), Routing.newBuilder().setReceipt(receipts.answer(from.peer())));
       case RECEIPT -> receipts.confirmed(from.peer(), routing.getReceipt());
       case KIND_NOT_SET -> routes.monitor.count("net_frames_unknown", 1);
     }

@@ -2,6 +2,7 @@ package quarry.sim.grid;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.Peer;
 import quarry.core.identity.PeerId;
@@ -55,6 +56,7 @@ public final class Daemon {
   private List<PeerId> relays = List.of();
   private @Nullable SimTransport transport;
   private Member.@Nullable Presence announced;
+  private BooleanSupplier dropsEnvelope = () -> false;
   private long bytesBeforeToday;
   private boolean shortOfTraffic;
 
@@ -76,6 +78,11 @@ public final class Daemon {
   /** It starts with these, as a peer of a grid that has been running for a while has. */
   public void setFirstRelays(List<PeerId> first) {
     relays = first;
+  }
+
+  /** As {@link SimTransport#dropEnvelopesWhile}, from its next boot on. */
+  public void dropEnvelopesWhile(BooleanSupplier test) {
+    dropsEnvelope = test;
   }
 
   /** Midnight: the count of its traffic starts again. */
@@ -110,6 +117,7 @@ public final class Daemon {
   private Env connect(Env env) {
     transport =
         new SimTransport(machine, env.clock(), relays, it -> grid.hostOf(it).daemon().transport());
+    transport.dropEnvelopesWhile(dropsEnvelope);
     return env.withNetwork(transport);
   }
 

@@ -69,7 +69,8 @@ final class Relaying extends Router<Link, Frame> {
   void receive(Link from, Relayed envelope) {
     if (envelope.to().equals(machine.id())) {
       open(from.peer(), envelope);
-    } else if (!passOn(envelope.to(), envelope, envelope.bytes())) {
+    } else if (!owner.dropsEnvelope.getAsBoolean()
+        && !passOn(envelope.to(), envelope, envelope.bytes())) {
       from.send(new Frame.Bounced(Link.isSmall(envelope.bytes()) ? envelope : envelope.emptied()));
     }
   }

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.Peer;
@@ -35,6 +36,10 @@ public final class SimTransport implements Network {
 
   private final Function<Machine, SimTransport> transports;
   private final OwnRelays ownRelays;
+
+  /** Says, for each envelope that it should pass on, whether it drops that. */
+  BooleanSupplier dropsEnvelope = () -> false;
+
   private @Nullable Peer peer;
   private String address;
 
@@ -60,6 +65,11 @@ public final class SimTransport implements Network {
   /** Call it before the peer starts. */
   public void serve(Peer peer) {
     this.peer = peer;
+  }
+
+  /** Makes it a relay that answers pings, and drops the envelopes for which the test holds. */
+  public void dropEnvelopesWhile(BooleanSupplier test) {
+    dropsEnvelope = test;
   }
 
   /** Call it each second. A peer that was given its address keeps no relays. */

@@ -81,6 +81,24 @@ class BulletinsTest {
   }
 
   @Test
+  void aStreamOfNewsIsOfferedInBatches() {
+    int[] offers = {0};
+    grid.world
+        .network()
+        .filter((_, _, message) -> {
+          offers[0] += message.getMembers().hasBulletinOffer() ? 1 : 0;
+          return true;
+        });
+    for (int i = 0; i < 200; i++) {
+      publish(i + "1");
+      grid.world.runFor(100);
+    }
+    assertThat(allRead("1991", 5000)).isTrue();
+    assertThat(read.values()).allMatch(news -> news.size() == 200);
+    assertThat(offers[0]).isLessThan(200 * grid.awake().size());
+  }
+
+  @Test
   void aSleeperGetsABacklogOfManyBatches() {
     grid.machine(5).pause(Machine.SleepClock.STANDS_STILL);
     grid.world.runFor(60_000);

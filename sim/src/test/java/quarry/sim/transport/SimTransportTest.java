@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.members.Member;
 import quarry.core.transport.LinkRules;
 import quarry.sim.faults.Faults;
@@ -18,8 +20,10 @@ import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Costs;
+import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.LoanMessage;
+import quarry.wire.MembersMessage;
 import quarry.wire.Message;
 import quarry.wire.Submission;
 import quarry.wire.WorkMessage;
@@ -47,6 +51,35 @@ class SimTransportTest {
     grid.newResearcher(0).submit(JOB, 1);
     assertThat(grid.finish(120_000)).isTrue();
     assertThat(grid.hosts().getLast().machine().startedSteps()).isPositive();
+  }
+
+  @ParameterizedTest(name = "it passes on one in {0}")
+  @ValueSource(ints = {2, Integer.MAX_VALUE})
+  void aSenderLeavesARelayThatAnswersPingsAndDropsEnvelopes(int oneIn) {
+    Grid grid = Wired.grid(new World(1), PEERS, SimTransportTest::halfNat);
+    int[] seen = {0};
+    grid.hosts().getFirst().daemon().dropEnvelopesWhile(() -> ++seen[0] % oneIn != 0);
+    // Or the two would find each other on their campus's network.
+    grid.world().network().filter((_, _, it) -> !it.getMembers().getRouting().hasWays());
+    Machine sender = grid.hosts().get(PEERS - 2).machine();
+    Machine addressee = grid.hosts().getLast().machine();
+    int[] answered = {0};
+    grid.world()
+        .network()
+        .filter((from, to, it) -> {
+          boolean isAnswer = from.equals(addressee) && to.equals(sender);
+          answered[0] += isAnswer && it.getMembers().hasLength() ? 1 : 0;
+          return true;
+        });
+    grid.start();
+    Message query =
+        Message.newBuilder().setMembers(MembersMessage.newBuilder().setLengthQuery(1)).build();
+    for (int i = -400; i < 100; i++) {
+      answered[0] = i == 0 ? 0 : answered[0];
+      sender.env().network().send(addressee.id(), query);
+      grid.world().runFor(250);
+    }
+    assertThat(answered[0]).isEqualTo(100);
   }
 
   @Test
