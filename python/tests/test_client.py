@@ -27,6 +27,7 @@ from quarry import _connection
 
 ROOT = Path(__file__).resolve().parents[2]
 FIB = ROOT / "examples/Fib.java"
+LOGISTIC = ROOT / "examples/Logistic.java"
 JOBS = ROOT / "cli/src/test/resources/jobs"
 ENDLESS = (ROOT / "examples/Tree.java", "binary", 1_000_000, 100.0)
 PATIENCE_S = 120
@@ -61,14 +62,47 @@ class ClientTest(unittest.TestCase):
         while how == signal.SIGSTOP and b"T" not in subprocess.check_output(state):
             time.sleep(0.01)
 
-    def test_the_example_in_the_manual_prints_what_it_says(self):
-        manual = (ROOT / "docs/clients.md").read_text(encoding="utf-8")
-        code, printed = re.search(r"```python\n(.*?)```\s+```text\n(.*?)```", manual, re.S).groups()
-        environment = {**os.environ, "QUARRY_PROFILE": self.profile}
-        output = subprocess.check_output(
-            [sys.executable, "-c", code], cwd=ROOT, env=environment, text=True, timeout=PATIENCE_S
-        )
-        self.assertEqual(output, printed)
+    def test_the_examples_in_the_manual_print_what_they_say(self):
+        for page in ("clients.md", "sweeps.md"):
+            manual = (ROOT / "docs" / page).read_text(encoding="utf-8")
+            example = re.search(r"```python\n(.*?)```\s+```text\n(.*?)```", manual, re.S)
+            output = subprocess.check_output(
+                [sys.executable, "-c", example[1]],
+                cwd=ROOT,
+                env={**os.environ, "QUARRY_PROFILE": self.profile},
+                text=True,
+                timeout=PATIENCE_S,
+            )
+            self.assertEqual(output, example[2])
+
+    def test_map_gives_every_row_once_across_pages(self):
+        sweep = self.client.map(FIB, ({"n": n % 2} for n in range(700)))
+        with mock.patch("quarry.sweep._PAGE_ROWS", 300):
+            self.assertEqual(list(sweep), [0, 1] * 350)
+            self.assertEqual(sorted(sweep.as_completed()), list(enumerate([0, 1] * 350)))
+        self.assertEqual(list(self.client.map(FIB, [])), [])
+
+    def test_map_names_a_bad_row_and_raises_a_failed_one(self):
+        with self.assertRaisesRegex(quarry.Refused, "row 1: Logistic's parameter rate"):
+            self.client.map(LOGISTIC, [(2, 9), ("x", 9)])
+        values = iter(self.client.map(LOGISTIC, [2, 5], 99))
+        self.assertEqual(next(values), 0.5)
+        with self.assertRaisesRegex(quarry.JobFailed, "diverged"):
+            next(values)
+
+    def test_map_gives_rows_as_they_finish_until_it_is_cancelled(self):
+        sweep = self.client.map(LOGISTIC, [(2, 10**15), (2, 10**8)])
+        self.addCleanup(sweep.cancel)
+        finished = sweep.as_completed()
+        self.assertEqual(next(finished), (1, 0.5))
+        self.assertTrue(sweep.cancel())
+        with self.assertRaises(futures.CancelledError):
+            next(finished)
+
+    def test_a_failed_job_has_its_earlier_parts_however_large(self):
+        job = self.client.submit(JOBS / "Points.java", 4, -1, 3, 1_000_000)
+        self.assertIsInstance(job.exception(PATIENCE_S), quarry.JobFailed)
+        self.assertTrue(job.partial() == {i: f"{i}{'x' * 1_000_000}" for i in range(3)})
 
     def test_a_result_that_rests_on_convicted_members_comes_with_a_warning(self):
         peer = mock.Mock()

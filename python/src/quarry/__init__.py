@@ -3,6 +3,7 @@
 from .client import Client
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, NotFound, QuarryError, Refused
 from .job import Job
+from .sweep import Sweep
 
 __all__ = [
     "Busy",
@@ -14,4 +15,5 @@ __all__ = [
     "NotFound",
     "QuarryError",
     "Refused",
+    "Sweep",
 ]

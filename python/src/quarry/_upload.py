@@ -29,7 +29,7 @@ def body(
     submission: dict[str, object] = {
         "sources": {key: _text(path) for key, path in code.items() if path.suffix == ".java"},
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
-        "args": [_argument(arg) for arg in args],
+        "args": [argument(arg) for arg in args],
         **{key: value for key, value in settings.items() if value is not None},
     }
     if job is not None and Path(job).is_dir():
@@ -99,9 +99,9 @@ def _base64(data: bytes) -> str:
     return base64.b64encode(data).decode()
 
 
-def _argument(value: object) -> str:
+def argument(value: object) -> str:
     """As it would be typed after `--` on the command line."""
-    value = _plain(value)
+    value = plain(value)
     if isinstance(value, float) and value.is_integer() and abs(value) >= _ROUNDED_IN_PRINT:
         value = int(value)
     if isinstance(value, bool | float):
@@ -125,15 +125,15 @@ def _argument(value: object) -> str:
     )
 
 
-def _plain(value: object) -> object:
+def plain(value: object) -> object:
     """NumPy prints its numbers rounded, and its arrays without commas."""
     return value.tolist() if hasattr(value, "tolist") else value
 
 
 def _item(value: object) -> str:
     """The peer splits a list at its commas and strips the items, which must not change them."""
-    text = _argument(value)
-    if isinstance(_plain(value), list | tuple) or "," in text or not text or text != text.strip():
+    text = argument(value)
+    if isinstance(plain(value), list | tuple) or "," in text or not text or text != text.strip():
         raise Refused(
             f"{value!r} cannot be an item of a list argument, which takes no lists, commas,"
             " empty text or outer spaces; pass such data in `inputs`"

@@ -9,8 +9,27 @@ from urllib.parse import quote, urlencode
 from . import _inputs, _upload
 from ._peer import Peer, default_profile
 from .job import Job
+from .sweep import Sweep, table
 
 _PAGE_SIZE = 10_000
+
+
+def _settings(
+    per_task: Iterable[str] = (),
+    name: str | None = None,
+    collusion: int | None = None,
+    priority: int | None = None,
+    memory: str | None = None,
+    resume: Job | Sweep | str | None = None,
+) -> dict[str, object]:
+    return {
+        "per_task": [per_task] if isinstance(per_task, str) else list(per_task) or None,
+        "name": name,
+        "collusion": collusion,
+        "priority": priority,
+        "memory": memory,
+        "resume": resume.id if isinstance(resume, Job | Sweep) else resume,
+    }
 
 
 class Client:
@@ -51,17 +70,39 @@ class Client:
         `per_task` names classes of the job's libraries that count as `@PerTask`.
         With `final`, the handle waits for the job's end instead of raising `NotFinal`.
         """
-        settings = {
-            "per_task": [per_task] if isinstance(per_task, str) else list(per_task) or None,
-            "name": name,
-            "collusion": collusion,
-            "priority": priority,
-            "memory": memory,
-            "resume": resume.id if isinstance(resume, Job) else resume,
-        }
+        settings = _settings(per_task, name, collusion, priority, memory, resume)
         body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
         return Job(self._peer, _inputs.submit(self._peer, body, inputs, key, progress), final)
+
+    def map(
+        self,
+        job: _inputs.StrPath,
+        rows: Iterable[object],
+        *args: object,
+        return_exceptions: bool = False,
+        inputs: _inputs.Inputs = (),
+        key: str | None = None,
+        final: bool = False,
+        progress: _inputs.Progress = _inputs.show_bar,
+        **settings: Any,
+    ) -> Sweep:
+        """Saves one job with a root task for each row. Iterate over it for their values.
+
+        A row is one argument, a tuple or list of them, or a dictionary by the names of the root's
+        components. `args` are the other arguments, for all rows. The rest is as for `submit`.
+        """
+        columns, cells, count = table(rows)
+        if count == 0:
+            return Sweep(self._peer, "", 0, return_exceptions, final)
+        rest = _upload.body(job, args, {**_settings(**settings), "columns": columns})
+
+        def body(given: object) -> bytes:
+            return b'{"rows":[%b],%b' % (cells, rest(given)[1:])
+
+        key = uuid.uuid4().hex if key is None else key
+        job_id = _inputs.submit(self._peer, body, inputs, key, progress)
+        return Sweep(self._peer, job_id, count, return_exceptions, final)
 
     def job(self, reference: str, *, final: bool = False) -> Job:
         """An earlier job: by its ID, or one of yours by its name or the start of its ID."""

@@ -20,6 +20,17 @@ _WATCH_S = 2
 _PAUSE_AFTER_SILENCE_S = 1
 
 
+def warn_of_convicted(job_id: str, names: list[str]) -> None:
+    if names:
+        warnings.warn(
+            f"a part of the result of job {job_id} may rest on the word of "
+            f"{' and '.join(names)} alone, since convicted of a wrong answer: "
+            "submit the job again before you rely on it",
+            RuntimeWarning,
+            stacklevel=3,
+        )
+
+
 class _Turns:
     """A handle's place among the watched. It ends once the handle is dropped with no callback."""
 
@@ -73,14 +84,13 @@ class Job(Future[Any]):
         try:
             return super().result(timeout)
         finally:
-            if self._convicted:
-                warnings.warn(
-                    f"a part of the result of job {self.id} may rest on the word of "
-                    f"{' and '.join(self._convicted)} alone, since convicted of a wrong answer: "
-                    "submit the job again before you rely on it",
-                    RuntimeWarning,
-                    stacklevel=2,
-                )
+            warn_of_convicted(self.id, self._convicted)
+
+    def partial(self) -> dict[int, Any]:
+        """The certified values of the finished parts of the job's top join, by their indexes."""
+        reply = self._peer.call("GET", f"jobs/{self.id}/partial?numbers=typed")
+        warn_of_convicted(self.id, reply.get("convicted", []))
+        return {part["index"]: part["value"] for part in reply["parts"]}
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
         super().add_done_callback(fn)

@@ -2,6 +2,7 @@ package quarry.cli;
 
 import java.io.PrintWriter;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -47,6 +48,18 @@ public final class Output {
     }
     out.println();
     out.flush();
+  }
+
+  /** Prints a line for each, as they come, and gives their number. */
+  public <T> long answerLines(Iterable<T> items, Function<T, String> line) {
+    PrintWriter out = command.commandLine().getOut();
+    long count = 0;
+    for (T item : items) {
+      out.print(harmless(line.apply(item)) + System.lineSeparator());
+      count++;
+    }
+    out.flush();
+    return count;
   }
 
   /** Prints a value for people on standard error, where no script takes it for the answer. */

@@ -42,6 +42,7 @@ import quarry.cli.job.ResultCommand;
 import quarry.cli.job.RunCommand;
 import quarry.cli.job.StatusCommand;
 import quarry.cli.job.SubmitCommand;
+import quarry.cli.job.SweepCommand;
 import quarry.cli.job.VerifyCommand;
 import quarry.cli.volunteer.DoctorCommand;
 import quarry.cli.volunteer.LeaveCommand;
@@ -140,6 +141,7 @@ public final class Quarry {
     commands.put("demo", DemoCommand::new);
     commands.put("run", RunCommand::new);
     commands.put("submit", SubmitCommand::new);
+    commands.put("sweep", SweepCommand::new);
     commands.put("status", StatusCommand::new);
     commands.put("result", ResultCommand::new);
     commands.put("profile", ProfileCommand::new);

@@ -2,12 +2,15 @@ package quarry.cli;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quarry.peer.keys.PrivateFiles;
 
 /**
@@ -19,6 +22,7 @@ import quarry.peer.keys.PrivateFiles;
 public record Spreadsheet(List<String> header, List<Row> rows) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int MAX_TITLE_ROWS = 20;
+  private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
 
   /** A row that is not empty. It may have fewer or more cells than the header. */
   public record Row(long line, List<String> cells) {
@@ -28,61 +32,102 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     }
   }
 
+  /** Gives a table's text from its start. */
+  public interface Text {
+    Reader open() throws IOException;
+  }
+
+  /** What it takes to read a table of any size. Its titles and cells keep their spaces. */
+  public record Layout(char separator, long headerLine, List<String> titles) {
+    /** The rows below the header. Close the stream. */
+    public Stream<Row> rows(Path file, Reader text) {
+      return records(text, separator)
+          .map(row -> decoded(file, row))
+          .filter(row -> row.line() > headerLine);
+    }
+  }
+
   /** The header is the first row with a cell that names this column. */
   public static Spreadsheet read(Path file, String column) throws IOException {
     String text = PrivateFiles.read(file);
-    int undecoded = text.indexOf('\uFFFD');
-    if (undecoded >= 0) {
-      long line = text.substring(0, undecoded + 1).lines().count();
-      throw Problem.usage(
-          "%s is not UTF-8 text at line %d: save it as \"CSV UTF-8\"".formatted(file, line));
+    Layout layout =
+        layoutOf(
+            file,
+            () -> new StringReader(text),
+            column,
+            title -> key(trimmed(title)).equals(column));
+    try (Stream<Row> rows = layout.rows(file, new StringReader(text))) {
+      return new Spreadsheet(
+          layout.titles().stream().map(title -> key(trimmed(title))).toList(),
+          rows.map(row ->
+                  new Row(row.line(), row.cells().stream().map(Spreadsheet::trimmed).toList()))
+              .toList());
+    } catch (CsvParseException e) {
+      throw badQuotes(file, column, e);
     }
-    String trouble =
-        "%s needs a header with a column \"%s\", between commas, semicolons or tabs"
-            .formatted(file, column);
+  }
+
+  /**
+   * The header is the first row with a cell that passes the test, which {@code column} puts in
+   * words.
+   */
+  public static Layout layoutOf(Path file, Text text, String column, Predicate<String> isColumn)
+      throws IOException {
+    Problem trouble =
+        Problem.usage(
+            "%s needs a header with a column \"%s\", between commas, semicolons or tabs"
+                .formatted(file, column));
     for (char separator : SEPARATORS) {
-      try {
-        List<Row> top = rows(text, separator, MAX_TITLE_ROWS + 1);
-        for (int at = 0; at < top.size(); at++) {
-          List<String> header = top.get(at).cells().stream().map(Spreadsheet::key).toList();
-          if (header.contains(column)) {
-            List<Row> all = rows(text, separator, Long.MAX_VALUE);
-            return new Spreadsheet(header, all.subList(at + 1, all.size()));
+      try (Stream<Row> rows = records(text.open(), separator)) {
+        for (Row row : rows.limit(MAX_TITLE_ROWS + 1).toList()) {
+          if (decoded(file, row).cells().stream().anyMatch(isColumn)) {
+            return new Layout(separator, row.line(), row.cells());
           }
         }
       } catch (CsvParseException e) {
         // Quotes that are out of place for one separator may be right for the next.
-        trouble =
-            "%s is not a CSV table with a column \"%s\": check its quotes (%s)"
-                .formatted(file, column, e.getMessage());
+        trouble = badQuotes(file, column, e);
       }
     }
-    throw Problem.usage(trouble);
+    throw trouble;
   }
 
-  private static List<Row> rows(String text, char separator, long limit) throws IOException {
-    try (CsvReader<CsvRecord> reader =
-        CsvReader.builder()
-            .fieldSeparator(separator)
-            .allowExtraFields(true)
-            .allowMissingFields(true)
-            .trimWhitespacesAroundQuotes(true)
-            .ofCsvRecord(text)) {
-      return reader.stream()
-          .map(record -> new Row(record.getStartingLineNumber(), trimmed(record.getFields())))
-          .filter(row -> !row.cells().isEmpty())
-          .limit(limit)
-          .toList();
-    }
+  private static Problem badQuotes(Path file, String column, CsvParseException cause) {
+    return Problem.usage(
+        "%s is not a CSV table with a column \"%s\": check its quotes (%s)"
+            .formatted(file, column, cause.getMessage()));
   }
 
-  private static List<String> trimmed(List<String> fields) {
-    List<String> cells = new ArrayList<>();
-    fields.forEach(field -> cells.add(field.replaceAll("^[\\h\\v]+|[\\h\\v]+$", "")));
-    while (!cells.isEmpty() && cells.getLast().isEmpty()) {
-      cells.removeLast();
+  private static Row decoded(Path file, Row row) {
+    if (row.cells().stream().anyMatch(cell -> cell.indexOf('\uFFFD') >= 0)) {
+      throw Problem.usage(
+          "%s is not UTF-8 text at line %d: save it as \"CSV UTF-8\"".formatted(file, row.line()));
     }
-    return cells;
+    return row;
+  }
+
+  private static Stream<Row> records(Reader text, char separator) {
+    return CsvReader.builder()
+        .fieldSeparator(separator)
+        .allowExtraFields(true)
+        .allowMissingFields(true)
+        .trimWhitespacesAroundQuotes(true)
+        .ofCsvRecord(text)
+        .stream()
+        .map(record -> new Row(record.getStartingLineNumber(), withoutEmptyEnd(record.getFields())))
+        .filter(row -> !row.cells().isEmpty());
+  }
+
+  private static List<String> withoutEmptyEnd(List<String> cells) {
+    int count = cells.size();
+    while (count > 0 && trimmed(cells.get(count - 1)).isEmpty()) {
+      count--;
+    }
+    return cells.subList(0, count);
+  }
+
+  private static String trimmed(String cell) {
+    return OUTER_SPACES.matcher(cell).replaceAll("");
   }
 
   private static String key(String title) {

@@ -114,6 +114,8 @@ public final class Peer {
       publications.serve(request.getPublish(), reply);
     } else if (request.hasGetUsage() && env.trust().admits(client)) {
       usage.take(figures -> reply.accept(ClientReply.newBuilder().setUsage(figures).build()));
+    } else if (request.hasGlance() && env.trust().admits(client)) {
+      work.glances().serve(client, request.getGlance(), reply);
     } else {
       keepers.serve(client, request, answer -> reply.accept(withConvicted(answer)));
     }

@@ -266,11 +266,24 @@ public final class Join {
     }
     for (; passed[v] < gate.getInputsCount(); passed[v]++) {
       Outcome next = outcomes[gate.getInputs(passed[v])];
-      if (next == null || decides(gate.getKind(), next)) {
-        return next;
+      if (next == null) {
+        return null;
+      } else if (decides(gate.getKind(), next)) {
+        return gate.getTopPartsCount() > 0 && next.hasFailure() ? failedAtTop(v, next) : next;
       }
     }
     return mayCopyInputs(gate) ? whenAllPassed(gate) : null;
+  }
+
+  private @Nullable Outcome failedAtTop(int v, Outcome failed) {
+    Vertex gate = vertex(v);
+    List<Outcome> before = IntStream.range(0, passed[v]).mapToObj(i -> input(gate, i)).toList();
+    long bytes = before.stream().mapToLong(Outcome::getSerializedSize).sum();
+    if (!listener.mayCopy(bytes + failed.getSerializedSize())) {
+      return null;
+    }
+    List<Rope> values = before.stream().map(it -> Rope.parse(it.getValue())).toList();
+    return TopJoins.failed(gate.getKind(), gate.getTopPartsList(), values, failed);
   }
 
   private @Nullable Outcome pick(Vertex gate) {

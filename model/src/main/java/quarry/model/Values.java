@@ -73,10 +73,14 @@ public final class Values {
     return list.from(LIST_HEADER_BYTES);
   }
 
+  public static int countOf(Rope list) {
+    return list.head().substring(1, LIST_HEADER_BYTES).asReadOnlyByteBuffer().getInt();
+  }
+
   public static Rope concatOf(List<Rope> lists) {
     int count = 0;
     for (Rope list : lists) {
-      count += list.head().substring(1, LIST_HEADER_BYTES).asReadOnlyByteBuffer().getInt();
+      count += countOf(list);
     }
     Rope.Builder whole = new Rope.Builder().add(listHeader(count));
     lists.forEach(list -> whole.add(list.from(LIST_HEADER_BYTES)));

@@ -47,6 +47,7 @@ public final class Follower {
   private long jobAgeMs;
 
   private long nextLineMs = SHORTEST_GAP_MS;
+  private String lead = "";
 
   public Follower(GridClient client, Output output) {
     this.client = client;
@@ -77,22 +78,49 @@ public final class Follower {
   private JobStatus follow(
       Hash id, Duration limit, Consumer<JobStatus> watcher, boolean takesNotFinal)
       throws IOException {
-    try {
-      while (true) {
-        JobStatus status = patiently(() -> client.status(id, nextWait(limit)), limit);
-        if (status.chain().hasEnded()
-            || (takesNotFinal && status.notFinal() != null)
-            || elapsedMs() >= limit.toMillis()) {
+    return explained(
+        id,
+        "To ask again: quarry result --wait " + id.hex(),
+        () -> {
+          JobStatus status = watch(id, limit, watcher, takesNotFinal);
           return patiently(() -> client.withValue(status), limit);
-        }
-        jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
-        watcher.accept(status);
-        show(ProgressText.line(status));
+        });
+  }
+
+  /**
+   * As {@link #follow}, but leaves the value on the grid. {@code advice} follows a long silence.
+   */
+  JobStatus await(Hash id, String advice, Consumer<JobStatus> watcher) throws IOException {
+    return explained(id, advice, () -> watch(id, FOR_EVER, watcher, true));
+  }
+
+  /** Later lines of progress begin with this. */
+  void lead(String text) {
+    lead = text;
+  }
+
+  private JobStatus watch(
+      Hash id, Duration limit, Consumer<JobStatus> watcher, boolean takesNotFinal)
+      throws IOException {
+    while (true) {
+      JobStatus status = patiently(() -> client.status(id, nextWait(limit)), limit);
+      if (status.chain().hasEnded()
+          || (takesNotFinal && status.notFinal() != null)
+          || elapsedMs() >= limit.toMillis()) {
+        return status;
       }
+      jobAgeMs = JobTimes.of(status).elapsedMs() - elapsedMs();
+      watcher.accept(status);
+      show(lead + ProgressText.line(status));
+    }
+  }
+
+  private JobStatus explained(Hash id, String advice, Question<JobStatus> question)
+      throws IOException {
+    try {
+      return question.ask();
     } catch (GridException.NoAnswer e) {
-      throw new Problem(
-              Exit.NO_ANSWER, e.getMessage() + ". To ask again: quarry result --wait " + id.hex())
-          .with("id", id.hex());
+      throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". " + advice).with("id", id.hex());
     } finally {
       erase();
     }

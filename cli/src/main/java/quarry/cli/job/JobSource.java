@@ -14,6 +14,7 @@ import quarry.cli.UserFolders;
 import quarry.model.inputs.InputPacker;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.Sweep;
 
 /** A job's code, arguments and inputs, as the command line names them. */
 final class JobSource {
@@ -46,12 +47,25 @@ final class JobSource {
     return JobPackage.packerOf(inputs);
   }
 
-  JobPackage prepare(InputPacker data, Output output) throws IOException, RefusedJob {
+  /** {@code tasks} is as for {@link Sweep#prepare}. */
+  JobPackage prepareSweep(InputPacker data, Sweep.Source table, Path tasks, Output output)
+      throws IOException, RefusedJob {
+    byte[] jar = JobPackage.jarOf(job(), perTask.classes, UserFolders.cache());
+    try (ProgressBar bar = new ProgressBar("Reading", output)) {
+      return Sweep.prepare(jar, args, data, table, tasks, bar);
+    }
+  }
+
+  private Path job() {
     if (job == null) {
       throw Problem.usage("name a job, such as: examples/Queens.java -- 12");
     }
+    return job;
+  }
+
+  JobPackage prepare(InputPacker data, Output output) throws IOException, RefusedJob {
     try (ProgressBar bar = new ProgressBar("Reading", output)) {
-      return JobPackage.prepare(job, args, data, perTask.classes, UserFolders.cache(), bar);
+      return JobPackage.prepare(job(), args, data, perTask.classes, UserFolders.cache(), bar);
     }
   }
 }

@@ -17,10 +17,14 @@ import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
+import quarry.model.Rope;
+import quarry.model.Values;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
+import quarry.peer.client.PartialResult;
+import quarry.wire.Outcome;
 
 /** {@code quarry result}. */
 @Command(description = "Print a job's result.")
@@ -51,6 +55,11 @@ public final class ResultCommand implements Callable<Integer> {
       description = "Write the result with its certificate, for `quarry verify`.")
   private @Nullable Path exportFile;
 
+  @Option(
+      names = "--partial",
+      description = "Give the certified values of the finished parts of the job's top join.")
+  private boolean partial;
+
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -65,6 +74,10 @@ public final class ResultCommand implements Callable<Integer> {
         ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);
       } else if (exportFile != null) {
         output.note("Nothing is exported, since the job has not ended.");
+      }
+      PartialResult parts = partial ? client.partial(status, 0, Integer.MAX_VALUE) : null;
+      if (parts != null && (parts.total() != null || !status.hasValue())) {
+        return PartialResults.show(parts, valueFile, output);
       }
       if (valueFile == null || !status.hasValue()) {
         return Results.show(status, client, grid.profile(output), output);
@@ -89,7 +102,11 @@ public final class ResultCommand implements Callable<Integer> {
 
   private JobStatus ask(GridClient client) throws IOException {
     if (!waits && !waitsForEnd && timeout == null) {
-      return client.result(job.resolve(client), Duration.ZERO);
+      JobStatus status = client.status(job.resolve(client));
+      Outcome outcome = status.outcomeFinalOrNot();
+      boolean comesInParts =
+          partial && outcome != null && Values.isList(Rope.parse(outcome.getValue()));
+      return comesInParts ? status : client.withValue(status);
     }
     Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
     Follower follower = new Follower(client, output);
@@ -98,7 +115,7 @@ public final class ResultCommand implements Callable<Integer> {
   }
 
   /** Before the wait, which may take a day. */
-  private static void requireFolderOf(@Nullable Path file) {
+  static void requireFolderOf(@Nullable Path file) {
     if (file != null && !Files.isDirectory(file.toAbsolutePath().resolveSibling(""))) {
       throw Problem.usage("there is no folder for " + file);
     }

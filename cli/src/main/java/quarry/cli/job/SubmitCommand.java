@@ -3,7 +3,6 @@ package quarry.cli.job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,17 +15,13 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Startup;
 import quarry.core.client.JobStatus;
-import quarry.core.job.Job;
 import quarry.model.Hash;
-import quarry.model.inputs.InputPacker;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
-import quarry.peer.disk.NativeSha256;
 import quarry.peer.keys.Presence;
-import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -41,34 +36,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Mixin private JobSource source;
 
-  @Option(
-      names = "--input-result",
-      paramLabel = "NAME=ID",
-      description = "A finished job's value as an input, with no download; may be repeated.")
-  private Map<String, String> results = new TreeMap<>();
-
-  @Option(
-      names = "--collusion",
-      paramLabel = "F",
-      description =
-          "How many members may agree on a lie without changing the result (default: 1)."
-              + " At 0 the result is audited, not certified.")
-  private @Nullable Integer collusion;
-
-  @Option(names = "--name", paramLabel = "NAME", description = "A name to use in place of the ID.")
-  private @Nullable String name;
-
-  @Option(
-      names = "--priority",
-      paramLabel = "N",
-      description = "Among your own jobs, the higher goes first (default: 0). It may be negative.")
-  private @Nullable Integer priority;
-
-  @Option(
-      names = "--memory",
-      paramLabel = "SIZE",
-      description = "The heap that one task needs, such as 2g. The job goes only where that fits.")
-  private @Nullable String memory;
+  @Mixin private JobSettings settings;
 
   @Option(
       names = "--resume",
@@ -93,8 +61,8 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
-    JobOptions options = options();
-    if (retry != null && (source.isGiven() || !results.isEmpty() || resume != null)) {
+    JobOptions options = settings.options(resume);
+    if (retry != null && (source.isGiven() || settings.hasInputs() || resume != null)) {
       throw Problem.usage(
           "--retry sends the job as it was signed, so it takes no job, inputs or --resume");
     }
@@ -116,18 +84,6 @@ public final class SubmitCommand implements Callable<Integer> {
         end = new Follower(client, output).follow(id, Follower.FOR_EVER, _ -> {});
       }
       return Results.show(end, client, grid.profile(output), output);
-    }
-  }
-
-  private JobOptions options() {
-    if (collusion != null) {
-      Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
-    }
-    try {
-      Integer memoryMib = memory == null ? null : JobOptions.parseMemoryMib(memory);
-      return new JobOptions(name, collusion, priority, memoryMib, resume);
-    } catch (IllegalArgumentException e) {
-      throw Problem.usage("--memory: " + e.getMessage());
     }
   }
 
@@ -167,18 +123,11 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private JobPackage prepare(GridClient client) throws IOException, RefusedJob {
-    NativeSha256.install();
-    InputPacker inputs = source.inputs();
-    for (Map.Entry<String, String> result : results.entrySet()) {
-      client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));
-    }
-    return source.prepare(inputs, output);
-  }
-
   private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
-    boolean isGiven = resume == null || source.isGiven() || !results.isEmpty();
-    Draft draft = options.draft(isGiven ? prepare(client) : null, client);
+    boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
+    Draft draft =
+        options.draft(
+            isGiven ? source.prepare(settings.inputs(source, client), output) : null, client);
     long bytes = draft.body().getCode().getSize() + draft.body().getInputTree().getBytes();
     if (bytes >= NOTICEABLE_BYTES) {
       output.note("Sending " + bytes / 1_000_000 + " MB to the job's keepers.");

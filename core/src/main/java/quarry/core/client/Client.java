@@ -22,6 +22,8 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.Fact;
+import quarry.wire.Glance;
 import quarry.wire.GridUsage;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
@@ -40,6 +42,7 @@ import quarry.wire.Submission;
 public final class Client {
   public static final long PART_PATIENCE_MS = 2 * Errand.PATIENCE_MS;
 
+  private static final long PART_LIMIT_MS = 60_000;
   private static final long CANCEL_WAIT_MS = 6_000;
   private static final long SHORTEST_SAVE_MS = 3_000;
   private static final long STARTING_ALLOWANCE_MS = 1_000;
@@ -209,6 +212,37 @@ public final class Client {
         done);
   }
 
+  /**
+   * The finished parts of the job's top join. It need not find those before {@code from}, or from
+   * {@code to} on. It takes a request for each open loan of a range.
+   */
+  public void finishedParts(
+      JobStatus status, int from, int to, Consumer<Answer<FinishedParts>> done) {
+    Job job = status.chain().job();
+    NotFinal notFinal = status.notFinal();
+    Fact end =
+        notFinal != null
+            ? notFinal.fact()
+            : status.chain().record().getEnd().getMotion().getOutcome();
+    var walk =
+        new TopJoinWalk(
+            job, from, to, trust.signatures(), (task, seen) -> glance(job, task, seen), done);
+    clock.after(0, () -> walk.begin(end.hasOutcome() ? end.getOutcome() : null));
+  }
+
+  private void glance(Job job, Hash taskId, Consumer<Answer<Glance.Seen>> done) {
+    var glance = Glance.newBuilder().setSubmission(job.submission()).setTaskId(taskId.bytes());
+    ask(
+        ClientRequest.newBuilder().setGlance(glance).build(),
+        Errand.LIMIT_MS,
+        Errand.PATIENCE_MS,
+        reply -> {
+          Errand.expect(reply, reply.hasSeen());
+          return reply.getSeen();
+        },
+        done);
+  }
+
   /** This member's jobs, the newest first. The cards are verified; the states are as reported. */
   public void list(Consumer<Answer<List<JobListing>>> done) {
     list(
@@ -350,25 +384,63 @@ public final class Client {
   public void part(
       Hash id, Part part, ByteString index, long patienceMs, Consumer<Answer<ByteString>> done) {
     var get = ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part);
-    part(ClientRequest.newBuilder().setGetPart(get).build(), part, index, patienceMs, done);
+    part(
+        ClientRequest.newBuilder().setGetPart(get).build(),
+        part,
+        index,
+        PART_LIMIT_MS,
+        patienceMs,
+        done);
+  }
+
+  /**
+   * The same for a payload that no keeper has, and that these peers are said to. It is less
+   * patient.
+   */
+  public void heldPart(
+      Hash id,
+      List<ByteString> holders,
+      Part part,
+      ByteString index,
+      long patienceMs,
+      Consumer<Answer<ByteString>> done) {
+    var get =
+        ClientRequest.GetPart.newBuilder()
+            .setJobId(id.bytes())
+            .setPart(part)
+            .addAllHolders(holders);
+    part(
+        ClientRequest.newBuilder().setGetPart(get).build(),
+        part,
+        index,
+        Errand.LIMIT_MS,
+        patienceMs,
+        done);
   }
 
   /** The same for a payload of a job's inputs. */
   public void inputPart(
       Hash id, Part part, ByteString index, long patienceMs, Consumer<Answer<ByteString>> done) {
     var get = ClientRequest.GetPart.newBuilder().setJobId(id.bytes()).setPart(part);
-    part(ClientRequest.newBuilder().setGetInput(get).build(), part, index, patienceMs, done);
+    part(
+        ClientRequest.newBuilder().setGetInput(get).build(),
+        part,
+        index,
+        PART_LIMIT_MS,
+        patienceMs,
+        done);
   }
 
   private void part(
       ClientRequest request,
       Part part,
       ByteString index,
+      long limitMs,
       long patienceMs,
       Consumer<Answer<ByteString>> done) {
     ask(
         request,
-        60_000,
+        limitMs,
         patienceMs,
         reply -> {
           Errand.expect(reply, reply.hasChunk());

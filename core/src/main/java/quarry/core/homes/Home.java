@@ -19,6 +19,7 @@ import quarry.model.Malformed;
 import quarry.model.Weight;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
+import quarry.wire.Outcome;
 import quarry.wire.StoredLedger;
 
 /**
@@ -89,7 +90,7 @@ public final class Home {
         && (isFactsAlone || !reader.peer().equals(from.peer()))
         && env.clock().nowMs() - reader.sinceMs()
             < (isFactsAlone ? Timings.LATE_FACTS_MS : Timings.LATE_NEWS_MS)) {
-      answer(reader.peer(), key.taskId(), List.of(changes));
+      answer(reader.peer(), found(key.taskId(), List.of(changes)));
     }
   }
 
@@ -103,7 +104,9 @@ public final class Home {
     }
     // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers. Those
     // of a large value stay, since its bytes may be lost and are then made again from its parts.
-    if (fact.fact().getOutcome().getPayloadsCount() == 0) {
+    // So do those of a top join that has failed, for its parts to the right of the failure.
+    Outcome end = fact.fact().getOutcome();
+    if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
       rows.keysOf(fact.taskId()).stream()
           .filter(key -> rows.isOfJob(key, job.id().bytes()))
           .forEach(rows::supersede);
@@ -119,7 +122,9 @@ public final class Home {
 
   public void lookup(Identity from, HomeMessage.Lookup lookup) {
     Hash taskId = Hash.from(lookup.getTaskId());
-    readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
+    if (!lookup.getForClient()) {
+      readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
+    }
     List<Ledger> ledgers = new ArrayList<>();
     long weight = 0;
     long mostWeight = allowance.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
@@ -135,7 +140,7 @@ public final class Home {
       }
     }
     allowance.charge(from.owner(), weight);
-    answer(from.peer(), taskId, ledgers.reversed());
+    answer(from.peer(), found(taskId, ledgers.reversed()).setForClient(lookup.getForClient()));
   }
 
   private static Ledger withoutFacts(Ledger ledger) {
@@ -171,8 +176,11 @@ public final class Home {
         .build();
   }
 
-  private void answer(PeerId to, Hash taskId, List<Ledger> ledgers) {
-    var found = HomeMessage.Found.newBuilder().setTaskId(taskId.bytes()).addAllLedgers(ledgers);
+  private static HomeMessage.Found.Builder found(Hash taskId, List<Ledger> ledgers) {
+    return HomeMessage.Found.newBuilder().setTaskId(taskId.bytes()).addAllLedgers(ledgers);
+  }
+
+  private void answer(PeerId to, HomeMessage.Found.Builder found) {
     WorkMessages.send(env, to, HomeMessage.newBuilder().setFound(found));
   }
 }

@@ -22,6 +22,7 @@ import quarry.wire.TransferMessage;
 /** A gateway's way to give a client a value: from its own disk, or from whoever keeps it. */
 final class Courier {
   private static final int MAX_SEARCHES = 256;
+  private static final int MAX_NAMED_HOLDERS = 16;
   private static final long WIDEN_MS = 300;
   private static final long SEARCH_MS = 2_000;
   private static final long POLL_MS = 10;
@@ -49,7 +50,16 @@ final class Courier {
     Part part = request.getPart();
     Malformed.unless(Parts.isSound(part), "no value has such a part");
     call.after(Inquiry.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the value is on its way"));
-    if (!context.payloads().has(part)) {
+    if (request.getHoldersCount() > 0 && !context.payloads().has(part)) {
+      List<PeerId> holders =
+          request.getHoldersList().stream()
+              .limit(MAX_NAMED_HOLDERS)
+              .map(PeerId::from)
+              .filter(peer -> !peer.equals(context.self()))
+              .toList();
+      call.whenAnswered(relay.get(id, part, holders, bytes -> answer(bytes, call)));
+      return;
+    } else if (!context.payloads().has(part)) {
       fetch(id, search(id), part, call);
       return;
     }

@@ -113,7 +113,7 @@ final class Gateway {
           returnedEnds.take(request.getHandBack());
           call.answer(ClientReply.newBuilder());
         }
-        case LIST_LIES, PUBLISH, GET_USAGE, KIND_NOT_SET ->
+        case LIST_LIES, GLANCE, PUBLISH, GET_USAGE, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
     } catch (Malformed e) {

@@ -14,6 +14,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
 import quarry.core.loans.Lending;
 import quarry.model.Hash;
+import quarry.model.TopJoins;
 import quarry.wire.Fact;
 import quarry.wire.Ledger;
 import quarry.wire.Outcome;
@@ -111,6 +112,7 @@ public final class Ledgers {
     } else if (node.sound() instanceof Certified spawn) {
       ByteString cut = node.cut();
       if (cut != null
+          && !TopJoins.isForReaders(spawn.fact().getGraph())
           && spawn.fact().getSerializedSize() > Math.max(LARGE_GRAPH_BYTES, node.spentMicros())) {
         ledger.addEntries(entry(node.id()).setCut(cut));
       } else {

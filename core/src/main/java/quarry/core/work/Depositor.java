@@ -16,6 +16,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.placement.Ledgers;
 import quarry.model.Hash;
 import quarry.wire.Ledger;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 
@@ -124,7 +125,10 @@ final class Depositor {
   /** What has been folded into an outcome is in the ledger until that is certified. */
   private boolean hasLedger() {
     Node node = root.node();
+    Outcome outcome = node.outcome();
+    // A top join that fails drops its other parts, which the last ledger still has for a reader.
     return !root.isOneStep()
+        && (outcome == null || outcome.getFailure().getTopParts() == 0)
         && (node.isOpen() || (node.isStored() && node.evidence() instanceof Own));
   }
 

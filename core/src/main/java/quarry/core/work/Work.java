@@ -22,6 +22,7 @@ import quarry.core.facts.Defences;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
+import quarry.core.homes.Glances;
 import quarry.core.homes.Home;
 import quarry.core.homes.Readings;
 import quarry.core.homes.Salvage;
@@ -65,6 +66,7 @@ public final class Work {
   private final Lender lender;
   private final Home home;
   private final Readings readings;
+  private final Glances glances;
   private final Holdings holdings;
   private final Handover handover;
   private final KeptRoots roots;
@@ -112,6 +114,7 @@ public final class Work {
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
     readings = new Readings(env, members);
+    glances = new Glances(plain, members, provenance);
     var services =
         new Site.Services(
             env,
@@ -211,6 +214,10 @@ public final class Work {
     settle();
   }
 
+  public Glances glances() {
+    return glances;
+  }
+
   public void leave(Runnable done) {
     setSlots(0);
     env.clock().after(holdings.shares().isEmpty() ? 0 : Timings.LEAVE_MS, () -> home.flush(done));
@@ -246,7 +253,13 @@ public final class Work {
       case DEPOSIT -> home.deposit(from, message.getDeposit());
       case ENDING -> home.end(from, message.getEnding());
       case LOOKUP -> home.lookup(from, message.getLookup());
-      case FOUND -> readings.found(from, message.getFound());
+      case FOUND -> {
+        if (message.getFound().getForClient()) {
+          glances.found(from.peer(), message.getFound());
+        } else {
+          readings.found(from, message.getFound());
+        }
+      }
       case KIND_NOT_SET -> ignoreUnknown();
     }
   }

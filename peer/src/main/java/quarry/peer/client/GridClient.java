@@ -10,14 +10,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
+import quarry.core.client.FinishedParts;
 import quarry.core.client.JobData;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Memory;
@@ -56,6 +59,7 @@ public final class GridClient implements AutoCloseable {
   private static final boolean REMEMBERS = !"off".equals(System.getProperty("quarry.seen"));
 
   private static final long FOLLOW_POLL_MS = 10_000;
+  private static final int MAX_MISSES = 3;
 
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
@@ -277,6 +281,45 @@ public final class GridClient implements AutoCloseable {
     return status.chain().state() == JobListing.State.DONE
         ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, 0, status.convicted())
         : status;
+  }
+
+  /** The certified values of the finished parts of a job's top join, whatever the job's state. */
+  public PartialResult partial(Hash id) throws IOException {
+    return partial(status(id), 0, Integer.MAX_VALUE);
+  }
+
+  /** The same, with only the parts from index {@code from} up to {@code to}. */
+  public PartialResult partial(JobStatus status, int from, int to) throws IOException {
+    FinishedParts parts = answer(done -> client.finishedParts(status, from, to, done));
+    Hash id = status.chain().id();
+    Set<Payload> kept = Set.copyOf(status.payloads());
+    PayloadReader keepers =
+        readerOf((part, index, patienceMs) ->
+            answer(done -> client.part(id, part, index, patienceMs, done)));
+    AtomicInteger misses = new AtomicInteger();
+    return new PartialResult(
+        status,
+        parts.total(),
+        parts.between(from, to),
+        payload ->
+            kept.contains(payload)
+                ? keepers.read(payload)
+                : readHeld(id, payload, parts.holdersOf(payload), misses));
+  }
+
+  /** Empty if nobody serves it. Each miss takes seconds, so after a few no more are tried. */
+  private ByteString readHeld(
+      Hash id, Payload payload, List<ByteString> holders, AtomicInteger misses) {
+    try {
+      return misses.get() >= MAX_MISSES
+          ? ByteString.EMPTY
+          : readerOf((part, index, patienceMs) ->
+                  answer(done -> client.heldPart(id, holders, part, index, patienceMs, done)))
+              .read(payload);
+    } catch (UncheckedIOException e) {
+      misses.incrementAndGet();
+      return ByteString.EMPTY;
+    }
   }
 
   /** Fetches all that the job's end names, be it a value or a failure's task. */

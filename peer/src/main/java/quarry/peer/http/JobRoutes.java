@@ -34,6 +34,7 @@ final class JobRoutes implements AutoCloseable {
 
   private static final int MAX_PART_LEVELS = 4;
   private static final int MAX_PARTS = 8;
+  private static final int MAX_INDEX = 999_999_999;
 
   private interface Lookup {
     JobStatus of(Hash id) throws IOException;
@@ -64,6 +65,14 @@ final class JobRoutes implements AutoCloseable {
             Route.get("/v1/jobs", this::list, "offset", "limit"),
             Route.get("/v1/jobs/{job}", this::status),
             Route.get("/v1/jobs/{job}/result", this::result, "wait", JobJson.NOT_FINAL, "numbers"),
+            Route.get(
+                "/v1/jobs/{job}/partial",
+                this::partial,
+                "offset",
+                "limit",
+                "wait",
+                JobJson.NOT_FINAL,
+                "numbers"),
             Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
             Route.get("/v1/jobs/{job}/profile", this::profile),
             Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
@@ -121,6 +130,14 @@ final class JobRoutes implements AutoCloseable {
   private Reply result(Request request) throws IOException, InterruptedException {
     return resultOf(
         request.numbers()::apply, findOutcome(request, request.seconds("wait", MAX_WAIT_S), true));
+  }
+
+  private Reply partial(Request request) throws IOException, InterruptedException {
+    int from = request.whole("offset", 0, MAX_INDEX);
+    int to = from + request.whole("limit", MAX_INDEX, MAX_INDEX);
+    Form form = request.numbers()::apply;
+    JobStatus status = findOutcome(request, request.seconds("wait", MAX_WAIT_S), true);
+    return values.partial(client().partial(status, from, to), form);
   }
 
   private Reply value(Request request) throws IOException, InterruptedException {

@@ -10,6 +10,7 @@ import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputPacker;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
+import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Packaging;
 import quarry.wire.PackagingReply;
@@ -54,13 +55,18 @@ final class Packager implements AutoCloseable {
             .addCode(PackagingRequest.File.newBuilder().setData(jar))
             .setInputs(inputs.tree())
             .addAllArgs(upload.args)
+            .addAllColumns(upload.columns)
+            .setRows(upload.rows)
             .build();
     if (start.getSerializedSize() > Packaging.MAX_FRAME_BYTES) {
       throw new Problem(
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
     PackagingReply.Root root = starter.call(start, inputs).getRoot();
-    share.take(root.getTask().getBody().size());
+    share.take(root.getTask().getBody().size() + root.getRowTasks().size());
+    if (!root.getRowTasks().isEmpty()) {
+      inputs = packer.add(JobInputs.LARGE_ROOT, root.getRowTasks()).pack(InputPacker.Progress.NONE);
+    }
     return new JobPackage(
             jar.toByteArray(), inputs, root.getTask(), root.getTitle(), root.getWorkTotal())
         .withSmallRoot(packer);

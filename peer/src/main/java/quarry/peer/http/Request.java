@@ -65,7 +65,7 @@ record Request(HttpExchange exchange, String job, Map<String, String> query) {
     };
   }
 
-  private int whole(String name, int otherwise, int max) {
+  int whole(String name, int otherwise, int max) {
     String text = query.getOrDefault(name, Integer.toString(otherwise));
     if (!text.matches("\\d{1,9}") || Integer.parseInt(text) > max) {
       throw Problem.bad(name + " must be a whole number from 0 to " + max);

@@ -36,6 +36,7 @@ final class Resources {
             "jobs.js",
             "list.js",
             "job.js",
+            "partial.js",
             "profile.js",
             "value.js",
             "tree.js",

@@ -2,6 +2,7 @@ package quarry.peer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.peer.client.JobOptions;
+import quarry.wire.PackagingRequest;
 import tools.jackson.core.Base64Variants;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -50,6 +52,11 @@ final class Upload {
   final GivenInputs inputs = new GivenInputs();
   final List<String> args = new ArrayList<>();
   final List<String> perTask = new ArrayList<>();
+  final List<String> columns = new ArrayList<>();
+
+  /** A sweep's, as {@link PackagingRequest#getRows}. As strings, a million would fill the heap. */
+  ByteString rows = ByteString.EMPTY;
+
   String folder = "";
   @Nullable String resume;
   private @Nullable String name;
@@ -75,9 +82,11 @@ final class Upload {
         upload.resume != null
             && upload.inputs.isEmpty()
             && upload.args.isEmpty()
+            && upload.rows.isEmpty()
             && upload.perTask.isEmpty();
     require(
         onlyResumes || !upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
+    require(upload.columns.isEmpty() || !upload.rows.isEmpty(), "columns need rows");
     upload.requireDistinctPaths();
     return upload;
   }
@@ -86,12 +95,14 @@ final class Upload {
     return new JobOptions(name, collusion, priority, memoryMib, resume);
   }
 
-  private void readMember(String key, JsonParser in) {
+  private void readMember(String key, JsonParser in) throws IOException {
     switch (key) {
       case "sources" -> readFiles(key, ".java", in);
       case "jars" -> readFiles(key, ".jar", in);
       case "inputs" -> inputs.read(in);
-      case "args" -> readArgs(in);
+      case "args" -> args.addAll(words(key, in));
+      case "columns" -> columns.addAll(words(key, in));
+      case "rows" -> readRows(in);
       case "per_task" -> readPerTask(in);
       case "folder" -> folder = text(key, in);
       case "name" -> name = text(key, in);
@@ -117,7 +128,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, folder, inputs, args, per_task, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, folder, inputs, args, rows, columns, per_task, name, collusion, priority, memory and resume");
     }
   }
 
@@ -132,15 +143,30 @@ final class Upload {
   }
 
   /** A number keeps its own digits, which the root task's parameter then parses. */
-  private void readArgs(JsonParser in) {
-    require(in.hasToken(JsonToken.START_ARRAY), "args must be an array");
+  private static List<String> words(String key, JsonParser in) {
+    List<String> words = new ArrayList<>();
+    require(in.hasToken(JsonToken.START_ARRAY), key + " must be an array");
     while (in.nextToken() != JsonToken.END_ARRAY) {
       require(
           in.currentToken().isScalarValue() && !in.hasToken(JsonToken.VALUE_NULL),
-          "each of args must be a string, a number or a boolean");
-      require(args.size() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
-      args.add(whole("args", in.getString()));
+          "each of " + key + " must be a string, a number or a boolean");
+      require(words.size() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
+      words.add(whole(key, in.getString()));
     }
+    return words;
+  }
+
+  private void readRows(JsonParser in) throws IOException {
+    require(in.hasToken(JsonToken.START_ARRAY), "rows must be an array of arrays");
+    ByteString.Output out = ByteString.newOutput();
+    for (int number = 0; in.nextToken() != JsonToken.END_ARRAY; number++) {
+      PackagingRequest.Row.newBuilder()
+          .addAllCells(words("row " + number, in))
+          .build()
+          .writeDelimitedTo(out);
+    }
+    rows = out.toByteString();
+    require(!rows.isEmpty(), "a sweep needs a row");
   }
 
   private void readPerTask(JsonParser in) {

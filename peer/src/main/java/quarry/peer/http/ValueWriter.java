@@ -3,6 +3,7 @@ package quarry.peer.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.BufferedOutputStream;
 import java.io.EOFException;
@@ -19,16 +20,21 @@ import quarry.model.Named;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.Json;
+import quarry.peer.client.PartialResult;
 import quarry.peer.workers.ChildJvm;
 import quarry.runtime.codec.PlainValues;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
+import quarry.wire.Stretch;
+import quarry.wire.Stretches;
 
 /**
  * Turns one large value into JSON in a process of its own, which may take as much heap as a command
  * does, and gives it back. The peer only passes the bytes on, in and out.
  */
 final class ValueWriter implements Json.Raw, AutoCloseable {
+  private static final int WHOLE = 0;
+  private static final int PARTS = 1;
   private static final int READY = 1;
   private static final int OWN_FAILURE = 1;
   private static final int BUFFER_BYTES = 64 << 10;
@@ -51,11 +57,27 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
 
   /** Returns once the value is decoded, so that a failure can still be the reply's status. */
   void load(JobStatus status, GridClient client) throws GridException {
-    OutputStream toChild = child.getOutputStream();
-    try {
+    load(toChild -> {
+      toChild.write(WHOLE);
       requireNonNull(status.outcomeFinalOrNot()).writeDelimitedTo(toChild);
       client.copyPayloads(
           status.chain().id(), status.payloads(), (_, chunk) -> chunk.writeTo(toChild));
+    });
+  }
+
+  /** The same for the list of a result's parts, which are decoded only as they are written. */
+  void load(PartialResult result) throws GridException {
+    load(toChild -> {
+      toChild.write(PARTS);
+      Stretches.newBuilder().addAllAll(result.stretches()).build().writeDelimitedTo(toChild);
+      result.copyPayloads((_, bytes) -> BytesValue.of(bytes).writeDelimitedTo(toChild));
+    });
+  }
+
+  private void load(Reply.Body value) throws GridException {
+    OutputStream toChild = child.getOutputStream();
+    try {
+      value.writeTo(toChild);
       toChild.flush();
       if (child.getInputStream().read() != READY) {
         throw new EOFException("it ended");
@@ -93,7 +115,7 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
   }
 
   static void main() throws IOException {
-    Object value = read();
+    Object value = System.in.read() == WHOLE ? read() : readParts();
     try (OutputStream out =
         new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES)) {
       out.write(READY);
@@ -101,6 +123,15 @@ final class ValueWriter implements Json.Raw, AutoCloseable {
       boolean typed = System.in.read() == 1;
       Json.write(typed && value != null ? new Json.Typed(value) : value, out);
     }
+  }
+
+  private static Object readParts() throws IOException {
+    List<Stretch> stretches = Stretches.parseDelimitedFrom(System.in).getAllList();
+    Map<Payload, ByteString> contents = new HashMap<>();
+    for (Payload payload : PartialResult.namedBy(stretches)) {
+      contents.put(payload, BytesValue.parseDelimitedFrom(System.in).getValue());
+    }
+    return PartialResult.json(stretches, it -> requireNonNull(contents.get(it)));
   }
 
   private static @Nullable Object read() throws IOException {

@@ -6,9 +6,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.model.Malformed;
+import quarry.model.Rope;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.Json;
+import quarry.peer.client.PartialResult;
 import quarry.runtime.codec.PlainValues;
 
 /**
@@ -29,6 +31,10 @@ final class Values {
   /** Makes a reply's body from a result. */
   interface Form {
     @Nullable Object of(Map<String, @Nullable Object> result);
+  }
+
+  private interface Loading {
+    @Nullable Object bodyWith(ValueWriter writer) throws IOException;
   }
 
   /** The job's status, with only the start of its value. */
@@ -59,6 +65,28 @@ final class Values {
         : mediumTurns.take(() -> decodedHere(status, client, form));
   }
 
+  Reply partial(PartialResult result, Form form) throws IOException, InterruptedException {
+    int code = codeOf(result.status());
+    long bytes =
+        result.stretches().stream().mapToLong(it -> Rope.parse(it.getValues()).size()).sum();
+    if (bytes > MEDIUM_BYTES) {
+      return largeTurns.take(() ->
+          throughWriter(
+              code,
+              writer -> {
+                writer.load(result);
+                Map<String, @Nullable Object> object = result.json();
+                object.put("parts", writer);
+                return form.of(object);
+              }));
+    }
+    // Fetched first, so that a failure can still be the reply's status.
+    Object body = form.of(result.fetched().json());
+    return bytes <= SMALL_BYTES
+        ? Reply.streamedJson(code, body, () -> {})
+        : mediumTurns.take(() -> Reply.streamedJson(code, body, () -> {}));
+  }
+
   private static Reply decodedHere(JobStatus status, GridClient client, Form form)
       throws IOException {
     return Reply.streamedJson(
@@ -69,11 +97,18 @@ final class Values {
 
   private static Reply throughWriter(JobStatus status, GridClient client, Form form)
       throws IOException {
+    return throughWriter(
+        codeOf(status),
+        writer -> {
+          writer.load(status, client);
+          return form.of(JobJson.result(status, _ -> writer));
+        });
+  }
+
+  private static Reply throughWriter(int code, Loading loading) throws IOException {
     ValueWriter writer = new ValueWriter();
     try {
-      writer.load(status, client);
-      return Reply.streamedJson(
-          codeOf(status), form.of(JobJson.result(status, _ -> writer)), writer::close);
+      return Reply.streamedJson(code, loading.bodyWith(writer), writer::close);
     } catch (IOException | RuntimeException e) {
       writer.close();
       throw e;

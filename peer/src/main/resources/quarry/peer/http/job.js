@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { bar, button, byId, duration, facts, failure, html, moment, note, percent, warning, whole } from "./dom.js";
+import { drawPartial, partialState } from "./partial.js";
 import { drawProfile } from "./profile.js";
 import { show } from "./screen.js";
 import { drawTree } from "./tree.js";
@@ -26,7 +27,7 @@ function redraw() {
   const { job, trouble } = latest;
   const hadFocus = byId("job").contains(document.activeElement);
   byId("job").hidden = !job;
-  show("job", [job, trouble, cancellation, failedElsewhere(), job && valueState(job)], () => job && drawJob(job, trouble));
+  show("job", [job, trouble, cancellation, failedElsewhere(), job && [valueState(job), partialState(job)]], () => job && drawJob(job, trouble));
   // The button that had it has gone.
   if (hadFocus && document.activeElement === document.body) byId("job-heading")?.focus({ preventScroll: true });
 }
@@ -59,6 +60,7 @@ function drawJob(job, trouble) {
     job.provisional_best && html("p", { id: "job-best" }, `Best so far (provisional): ${job.provisional_best}`),
     job.not_final && html("div", { id: "not-final" }, drawNotFinal(job)),
     hasStatus && html("div", { id: `detail-${job.id}` }, isRunning ? drawProgress(job) : drawEnd(job)),
+    hasStatus && job.state !== "done" && html("div", { id: "partial" }, drawPartial(job, redraw)),
     job.profile && html("div", { id: "profile" }, drawProfile(job.profile)),
   ];
 }

@@ -36,6 +36,7 @@ class NotFinalTest {
   private static Caller api;
   private static String small;
   private static String large;
+  private static String sweep;
 
   @BeforeAll
   static void strand() throws IOException {
@@ -50,9 +51,18 @@ class NotFinalTest {
     api.post(200, "/v1/machine/pause");
     small = api.save(job(3));
     large = api.save(job(3 << 20));
+    sweep =
+        api.save(
+            Map.of(
+                "sources",
+                Map.of("Text.java", TEXT),
+                "rows",
+                List.of(List.of(1), List.of(2)),
+                "collusion",
+                0));
     grid.daemons.stream().skip(1).parallel().forEach(Daemon::close);
     api.post(200, "/v1/machine/resume");
-    for (String id : List.of(small, large)) {
+    for (String id : List.of(small, large, sweep)) {
       while (!api.get(202, "/v1/jobs/" + id + "/result?wait=5").has("not_final")) {
         api.get(404, "/v1/jobs/" + id + "/value");
       }
@@ -78,6 +88,14 @@ class NotFinalTest {
         .isFalse();
     api.get(404, "/v1/jobs/" + small + "/value");
     api.get(400, "/v1/jobs/" + small + "/value?not_final=yes");
+  }
+
+  @Test
+  void aSweepsRowsAreAllThereAndMarked() {
+    JsonNode partial = api.get(202, "/v1/jobs/" + sweep + "/partial?offset=1");
+    assertThat(partial.get("not_final").asBoolean()).isTrue();
+    assertThat(partial.get("parts"))
+        .hasToString("[{\"index\":1,\"value\":{\"value\":\"aa\",\"error\":null}}]");
   }
 
   @Test

@@ -134,6 +134,29 @@ class PageTest {
   }
 
   @Test
+  void aFailedJobsFinishedPartsAreReadWithAllTheirDigits() {
+    String source =
+        """
+        import java.util.List;
+        import quarry.api.*;
+        public record Scan() implements Task<List<Long>> {
+          public Step<List<Long>> run() {
+            return Step.all(300, i -> () -> Step.done(Long.MAX_VALUE / (250 - i)));
+          }
+        }
+        """;
+    String id = api.save(Map.of("sources", Map.of("Scan.java", source)));
+    api.await(id);
+    assertThat(api.get(200, "/v1/jobs/" + id + "/partial?limit=251").get("parts")).hasSize(250);
+    choose(id);
+    await("#partial", "Read the finished parts");
+    click("read-parts");
+    await("#partial", "Of parts 0 to 199, 200 are finished and certified. The job has 300.");
+    click("later-parts");
+    await("#parts", "249: " + Long.MAX_VALUE);
+  }
+
+  @Test
   void aSearchsBestIsProvisionalAndOutlastsACancel() throws IOException {
     String id = api.save(job("Score", "game", 7, 7, "-"));
     choose(id);

@@ -48,6 +48,9 @@ record Body(byte kind, Parcel parcel) {
   /** See {@link Lending}. */
   static final byte LEND = 14;
 
+  /** See {@link Range.Rows}. */
+  static final byte ROWS = 17;
+
   /** A continuation that gives what it gets, and ends the labels of a step that has no other. */
   static final byte SETTLE = 20;
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
 import quarry.api.Measured;
+import quarry.api.SharedTask;
 import quarry.api.Task;
 import quarry.api.Witnessed;
 import quarry.model.Attempts;
@@ -96,6 +97,12 @@ final class Caller {
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
+      }
+      if (depth == 0
+          && ranJobTask
+          && !(owner instanceof SharedTask)
+          && result instanceof Node top) {
+        TopJoin.mark(top);
       }
       if (!(call instanceof Range) && givesTheResult(use, depth)) {
         result = proofread(result);
@@ -203,9 +210,19 @@ final class Caller {
       planner.bytes = failed.size();
       return failed;
     }
-    Malformed.unless(use <= Body.INDEXED_RANGE, "a task has an unknown kind");
+    Malformed.unless(use <= Body.INDEXED_RANGE || use == Body.ROWS, "a task has an unknown kind");
     Range range = call instanceof Body body ? Range.decode(body) : (Range) call;
-    if (!range.isWide() && range instanceof Range.Indexed indexed) {
+    Node gate = gateOf(range, childDepth);
+    if (range.isOfTopJoin) {
+      TopJoin.mark(gate);
+    }
+    return gate;
+  }
+
+  private Node gateOf(Range range, int childDepth) {
+    if (!range.isWide() && range instanceof Range.Rows rows) {
+      return RowTasks.plan(rows, childDepth, planner);
+    } else if (!range.isWide() && range instanceof Range.Indexed indexed) {
       Malformed.unless(indexed.maker.kind() == Body.RUN, "a range makes no tasks");
       return planner.plan(indexed);
     }
@@ -271,6 +288,10 @@ final class Caller {
                     ? Math.min(depth, Limits.SHARED_DEPTH)
                     : depth,
                 waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
+    boolean resumes = use == Body.RESUME || use == Body.RESUME_TWO;
+    if (resumes && depth == 1 && running != null && taskCodec.isLast()) {
+      failed = TopJoin.failedAfter(Held.rope(input, codec), failed);
+    }
     workDone = 0;
     bytes = failed.size();
     fuel = usedFuel() + FUEL_PER_FAILURE;

@@ -53,10 +53,14 @@ final class Frontier {
     }
     if (node.resolved) {
       node.vertex = done(node.value);
+      markWhole(node);
     } else if (node.kind == Vertex.Kind.SPAWN) {
       node.vertex = input(node, 0, active);
+      if (active == NONE) {
+        markWhole(node);
+      }
     } else if (node.kind != Vertex.Kind.THEN) {
-      Vertex.Builder gate = Vertex.newBuilder().setKind(node.kind);
+      Vertex.Builder gate = Vertex.newBuilder().setKind(node.kind).addAllTopParts(node.topParts);
       for (int i = 0; i < node.inputs.length; i++) {
         gate.addInputs(input(node, i, active));
       }
@@ -81,6 +85,13 @@ final class Frontier {
       vertices.get(node.vertex).addPath(Names.of(node.owner));
     }
     return node.vertex;
+  }
+
+  /** One vertex stands for the node and all its inputs. */
+  private void markWhole(Node node) {
+    if (!node.topParts.isEmpty()) {
+      vertices.get(node.vertex).addTopParts(node.topParts.stream().mapToInt(it -> it).sum());
+    }
   }
 
   private int input(Node node, int index, int active) {

@@ -62,6 +62,9 @@ final class Node {
   /** It puts a {@link quarry.runtime.codec.SlotMark} before a value. */
   boolean marks;
 
+  /** Empty unless it is part of the {@link TopJoin}. See {@link Vertex#getTopPartsList}. */
+  List<Integer> topParts = List.of();
+
   @Nullable Node parent;
   long frontierBytesBelow;
 
@@ -149,7 +152,10 @@ final class Node {
     } else if (kind == Vertex.Kind.ATTEMPT) {
       return attempted(held, size, codec);
     }
-    if (decides(held, failed)) {
+    if (held instanceof Held.Failed input && !topParts.isEmpty() && kind != Vertex.Kind.SPAWN) {
+      Held.Failed outcome = TopJoin.failed(this, input, codec);
+      return resolve(outcome, outcome.size());
+    } else if (decides(held, failed)) {
       return resolve(held, size);
     }
     if (next == 0) {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.model.Malformed;
 import quarry.model.Piece;
@@ -20,9 +21,13 @@ import quarry.wire.Vertex;
  * step was cut, so every run finds the same ranges.
  */
 abstract sealed class Range {
+  /** Added to the number of the gate, for a range of the {@link TopJoin}. */
+  private static final int TOP = 64;
+
   final Vertex.Kind gate;
   final int from;
   final int to;
+  boolean isOfTopJoin;
 
   private Range(Vertex.Kind gate, int from, int to) {
     this.gate = gate;
@@ -107,6 +112,33 @@ abstract sealed class Range {
     }
   }
 
+  /** Of a sweep. Only the smallest ranges read their {@link RowTasks}. */
+  static final class Rows extends Range {
+    Rows(int from, int to) {
+      super(Vertex.Kind.ALL, from, to);
+    }
+
+    @Override
+    Range part(int partFrom, int partTo) {
+      return new Rows(partFrom, partTo);
+    }
+
+    @Override
+    int batch() {
+      return RowTasks.BATCH;
+    }
+
+    @Override
+    long bytes() {
+      return Cuts.FAN_OUT * 2L * Planner.VERTEX_BYTES;
+    }
+
+    @Override
+    Rope rest(Codec codec) {
+      return Rope.of(varints(from, to));
+    }
+  }
+
   boolean isWide() {
     return batch() != Indexed.UNREHEARSED && to - from > batch();
   }
@@ -126,9 +158,15 @@ abstract sealed class Range {
   }
 
   Rope encode(Codec codec) {
-    byte kind = this instanceof Listed ? Body.LISTED_RANGE : Body.INDEXED_RANGE;
+    byte kind =
+        this instanceof Listed
+            ? Body.LISTED_RANGE
+            : this instanceof Rows ? Body.ROWS : Body.INDEXED_RANGE;
     try {
-      return new Rope.Builder().add(varints(kind, gate.getNumber())).add(rest(codec)).build();
+      return new Rope.Builder()
+          .add(varints(kind, gate.getNumber() | (isOfTopJoin ? TOP : 0)))
+          .add(rest(codec))
+          .build();
     } catch (IOException e) {
       throw new UncheckedIOException("writing to memory", e);
     }
@@ -149,25 +187,36 @@ abstract sealed class Range {
   }
 
   static Range decode(Body body) {
-    Rope rope = body.parcel().rope();
-    CodedInputStream in = rope.head().newCodedInput();
+    CodedInputStream in = body.parcel().rope().head().newCodedInput();
     try {
-      Vertex.Kind gate = Vertex.Kind.forNumber(in.readEnum());
-      if (gate != Vertex.Kind.ALL && gate != Vertex.Kind.ANY && gate != Vertex.Kind.FIRST) {
-        throw new Malformed("a range has no gate");
-      }
-      if (body.kind() == Body.INDEXED_RANGE) {
-        int from = in.readUInt32();
-        int to = in.readUInt32();
-        int batch = in.readUInt32();
-        Malformed.unless(from >= 0 && from < to && batch >= 0, "a range is empty");
-        return new Indexed(gate, Body.parse(rope.from(in.getTotalBytesRead())), from, to, batch);
-      }
-      List<Rope> tasks = TaskList.decode(rope.from(in.getTotalBytesRead()));
-      Malformed.unless(tasks.stream().allMatch(it -> it.size() >= 4), "a range holds no task");
-      return new Listed(gate, tasks.stream().map(Body::parse).toArray(), 0, tasks.size());
+      int gate = in.readEnum();
+      Range range = decode(body, Vertex.Kind.forNumber(gate & ~TOP), in);
+      range.isOfTopJoin = (gate & TOP) != 0;
+      return range;
     } catch (IOException e) {
       throw new Malformed("a range is cut short");
     }
+  }
+
+  private static Range decode(Body body, Vertex.@Nullable Kind gate, CodedInputStream in)
+      throws IOException {
+    Rope rope = body.parcel().rope();
+    if (gate != Vertex.Kind.ALL && gate != Vertex.Kind.ANY && gate != Vertex.Kind.FIRST) {
+      throw new Malformed("a range has no gate");
+    }
+    if (body.kind() != Body.LISTED_RANGE) {
+      int from = in.readUInt32();
+      int to = in.readUInt32();
+      Malformed.unless(from >= 0 && from < to, "a range is empty");
+      if (body.kind() == Body.ROWS) {
+        return new Rows(from, to);
+      }
+      int batch = in.readUInt32();
+      Malformed.unless(batch >= 0, "a range is empty");
+      return new Indexed(gate, Body.parse(rope.from(in.getTotalBytesRead())), from, to, batch);
+    }
+    List<Rope> tasks = TaskList.decode(rope.from(in.getTotalBytesRead()));
+    Malformed.unless(tasks.stream().allMatch(it -> it.size() >= 4), "a range holds no task");
+    return new Listed(gate, tasks.stream().map(Body::parse).toArray(), 0, tasks.size());
   }
 }

@@ -26,7 +26,10 @@ import quarry.wire.Payload;
 
 /** One thread's view of a job's inputs. */
 public final class JobInputs implements Inputs.Source {
-  /** The name of a root task that is too large for its submission. The job cannot see it. */
+  /**
+   * The name of a root task that is too large for its submission, or of a sweep's tasks. The job
+   * cannot see it.
+   */
   public static final String LARGE_ROOT = "/";
 
   private static final int MAX_READ_BYTES = 1 << 30;
@@ -111,6 +114,23 @@ public final class JobInputs implements Inputs.Source {
     } catch (Malformed | TaskFailure unsound) {
       return ByteString.EMPTY;
     }
+  }
+
+  /** The size of {@link #LARGE_ROOT}. */
+  public long rootDataSize() {
+    return rootFile().getSize();
+  }
+
+  public ByteString rootData(long from, long to) {
+    InputFile file = rootFile();
+    requireRange(file, from, to);
+    charge(FUEL_PER_CALL + to - from);
+    return UnsafeByteOperations.unsafeWrap(read(file, from, lengthOf(file, to - from)));
+  }
+
+  private InputFile rootFile() {
+    return sound(() -> Optional.ofNullable(reader.find(LARGE_ROOT)))
+        .orElseThrow(() -> TaskFailure.mistake("the job is no sweep"));
   }
 
   @Override

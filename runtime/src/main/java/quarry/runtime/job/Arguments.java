@@ -18,12 +18,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import quarry.api.Task;
 import quarry.runtime.codec.Names;
@@ -37,26 +39,26 @@ final class Arguments {
 
   private static final int MAX_ECHOED_CHARS = 200;
 
+  private static final Pattern UNDERSCORES = Pattern.compile("(?<=\\p{XDigit})_+(?=\\p{XDigit})");
+  private static final Pattern HEXADECIMAL = Pattern.compile("[-+]?0[xX]\\p{XDigit}+");
+
   private record Named(String name, Type type) {}
 
   /** The jar's own root class. The sandbox's copy lacks the names of constructors' parameters. */
   private final ClassModel original;
 
-  private Arguments(ClassModel original) {
-    this.original = original;
-  }
+  private final Class<?> main;
+  private final List<Constructor<?>> constructors;
+  private final List<RecordComponent> components;
 
-  static Object construct(Class<?> main, byte[] jar, List<String> args) throws RefusedJob {
-    byte[] bytes = Objects.requireNonNull(JobJar.read(jar).find(main.getName()));
-    return new Arguments(ClassFile.of().parse(bytes)).construct(main, args);
-  }
+  /** A sweep asks for them a million times. */
+  private final Map<Constructor<?>, List<Named>> knownParameters = new HashMap<>();
 
-  /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
-  private Object construct(Class<?> main, List<String> args) throws RefusedJob {
+  Arguments(Class<?> main, byte[] jar) throws RefusedJob {
     if (!main.isRecord() || !Task.class.isAssignableFrom(main)) {
       throw new RefusedJob(main.getName() + " must be a record that implements quarry.api.Task");
     }
-    List<Constructor<?>> constructors =
+    constructors =
         Arrays.stream(main.getDeclaredConstructors())
             .filter(c -> isCanonical(c) || Arrays.asList(main.getConstructors()).contains(c))
             .filter(c -> !c.isSynthetic())
@@ -66,6 +68,36 @@ final class Arguments {
                     .thenComparingInt(Arguments::texts)
                     .thenComparing(Constructor::toString))
             .toList();
+    this.main = main;
+    components = List.of(main.getRecordComponents());
+    original = ClassFile.of().parse(Objects.requireNonNull(JobJar.read(jar).find(main.getName())));
+  }
+
+  static Object construct(Class<?> main, byte[] jar, List<String> args) throws RefusedJob {
+    return new Arguments(main, jar).construct(args);
+  }
+
+  List<String> components() {
+    return components.stream().map(RecordComponent::getName).toList();
+  }
+
+  Class<?> typeOf(int component) {
+    return components.get(component).getType();
+  }
+
+  /** Takes a word for each of the record's components, and tries no other constructor. */
+  Object constructFromComponents(List<String> words) throws RefusedJob {
+    // Of those with so many parameters, the canonical one is sorted first.
+    Constructor<?> canonical =
+        constructors.stream()
+            .filter(it -> it.getParameterCount() == components.size())
+            .findFirst()
+            .orElseThrow();
+    return call(canonical, values(canonical, words));
+  }
+
+  /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
+  Object construct(List<String> args) throws RefusedJob {
     List<RefusedJob> misfits = new ArrayList<>();
     Map<Constructor<?>, Object[]> fitting = new LinkedHashMap<>();
     for (Constructor<?> constructor : constructors) {
@@ -152,7 +184,7 @@ final class Arguments {
 
   private Object[] values(Constructor<?> constructor, List<String> args) throws RefusedJob {
     String job = constructor.getDeclaringClass().getSimpleName();
-    List<Named> parameters = parameters(constructor);
+    List<Named> parameters = knownParameters.computeIfAbsent(constructor, this::parameters);
     Object[] values = new Object[args.size()];
     for (int i = 0; i < values.length; i++) {
       try {
@@ -234,7 +266,7 @@ final class Arguments {
   }
 
   private static Object number(String word, Class<?> type) throws RefusedJob {
-    String digits = word.strip().replaceAll("(?<=\\p{XDigit})_+(?=\\p{XDigit})", "");
+    String digits = UNDERSCORES.matcher(word.strip()).replaceAll("");
     String expected = "a number";
     try {
       if (type == BigDecimal.class) {
@@ -269,7 +301,7 @@ final class Arguments {
   }
 
   private static BigInteger whole(String digits) throws RefusedJob {
-    if (digits.matches("[-+]?0[xX]\\p{XDigit}+")) {
+    if (HEXADECIMAL.matcher(digits).matches()) {
       return new BigInteger(digits.replaceFirst("0[xX]", ""), 16);
     }
     BigDecimal number = new BigDecimal(digits.replaceFirst("[lL]$", ""));

@@ -72,12 +72,18 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
       Path cacheDir,
       InputPacker.Progress progress)
       throws RefusedJob, IOException {
-    byte[] jar = PerTaskClasses.mark(JobJar.build(job, new JarCache(cacheDir)), perTask);
+    byte[] jar = jarOf(job, perTask, cacheDir);
     try {
       return start(jar, inputs.pack(progress), args).withSmallRoot(inputs);
     } catch (Malformed pastLimit) {
       throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
     }
+  }
+
+  /** Compiles a job, and runs none of it. */
+  public static byte[] jarOf(Path job, List<String> perTask, Path cacheDir)
+      throws RefusedJob, IOException {
+    return PerTaskClasses.mark(JobJar.build(job, new JarCache(cacheDir)), perTask);
   }
 
   /** Lists files and folders, and reads none of them yet. */
@@ -130,6 +136,18 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
   static JobPackage withRoot(Program program, byte[] jar, InputData inputs, List<String> args)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
+    return withRoot(program, jar, inputs, args, () -> Arguments.construct(main, jar, args));
+  }
+
+  /** {@code construct} makes the root of a job in Java from the arguments. */
+  static JobPackage withRoot(
+      Program program,
+      byte[] jar,
+      InputData inputs,
+      List<String> args,
+      ScopedValue.CallableOp<Object, RefusedJob> construct)
+      throws RefusedJob {
+    Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {
         ForeignCode foreign = program.code().foreign();
@@ -137,7 +155,7 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
           return new JobPackage(
               jar, inputs, program.root(foreignRoot(main, args)), foreign.title(args), 0);
         }
-        Object root = Arguments.construct(main, jar, args);
+        Object root = construct.call();
         double work = root instanceof Measured measured ? measured.work() : 0;
         double total = Double.isFinite(work) && work > 0 ? work : 0;
         return new JobPackage(jar, inputs, program.root(root), Names.of(root), total);

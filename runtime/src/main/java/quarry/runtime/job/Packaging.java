@@ -8,6 +8,7 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,8 +16,10 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import quarry.model.inputs.InputData;
 import quarry.runtime.confine.Confinement;
@@ -120,11 +123,18 @@ public final class Packaging {
     }
   }
 
-  private static PackagingReply.Builder start(PackagingRequest request) throws RefusedJob {
+  private static PackagingReply.Builder start(PackagingRequest request)
+      throws RefusedJob, IOException {
     InputData inputs = InputData.remote(request.getInputs(), Packaging::read);
     byte[] jar = request.getCode(0).getData().toByteArray();
-    JobPackage job = JobPackage.start(jar, inputs, request.getArgsList());
-    if (job.root().getBody().size() > MAX_ROOT_BYTES) {
+    ByteString.Output rowTasks = ByteString.newOutput();
+    JobPackage job =
+        request.getRows().isEmpty()
+            ? JobPackage.start(jar, inputs, request.getArgsList())
+            : Sweep.start(jar, inputs, request.getArgsList(), _ -> tableOf(request), rowTasks);
+    if (rowTasks.size() > MAX_ROOT_BYTES) {
+      throw new RefusedJob("the rows' tasks take more than 100 MiB; use `quarry sweep`");
+    } else if (job.root().getBody().size() > MAX_ROOT_BYTES) {
       throw new RefusedJob("the root task takes more than 100 MiB; use `quarry submit`");
     }
     return PackagingReply.newBuilder()
@@ -132,7 +142,27 @@ public final class Packaging {
             PackagingReply.Root.newBuilder()
                 .setTask(job.root())
                 .setTitle(job.title())
+                .setRowTasks(rowTasks.toByteString())
                 .setWorkTotal(job.workTotal()));
+  }
+
+  private static Sweep.Table tableOf(PackagingRequest request) {
+    InputStream in = request.getRows().newInput();
+    Stream<Sweep.Row> rows =
+        LongStream.iterate(0, it -> it + 1)
+            .mapToObj(number -> nextRow(in, number))
+            .takeWhile(Optional::isPresent)
+            .map(Optional::orElseThrow);
+    return new Sweep.Table(request.getColumnsList(), rows.iterator(), false);
+  }
+
+  private static Optional<Sweep.Row> nextRow(InputStream in, long number) {
+    try {
+      return Optional.ofNullable(PackagingRequest.Row.parseDelimitedFrom(in))
+          .map(row -> new Sweep.Row(number, row.getCellsList()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static PackagingReply.Builder compile(

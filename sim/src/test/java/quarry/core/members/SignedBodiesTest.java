@@ -76,7 +76,7 @@ class SignedBodiesTest {
             Fact: 1 2 3 4 6 7 8 9
             Fact.Source: 1 2
             Fact.Voter: 1 2
-            Failure: 1 2 3 4
+            Failure: 1 2 3 4 5 6
             Graph: 1
             InputTree: 1 2
             JobCard.Body: 1 2 3 4 100
@@ -92,7 +92,7 @@ class SignedBodiesTest {
             Submission.Roll: 1 2
             Succession: 1 2
             Task: 1 2 3 4 5
-            Vertex: 1 2 3 4 5 6 7 8 12 14 15
+            Vertex: 1 2 3 4 5 6 7 8 12 14 15 30
             Vote: 1 2 3
             """);
   }

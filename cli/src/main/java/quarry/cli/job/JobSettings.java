@@ -1,0 +1,72 @@
+package quarry.cli.job;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quarry.cli.Problem;
+import quarry.core.job.Job;
+import quarry.model.inputs.InputPacker;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.JobOptions;
+import quarry.peer.disk.NativeSha256;
+import quarry.runtime.job.RefusedJob;
+
+/** The options of the commands that save a job. */
+final class JobSettings {
+  @Option(
+      names = "--input-result",
+      paramLabel = "NAME=ID",
+      description = "A finished job's value as an input, with no download; may be repeated.")
+  private Map<String, String> results = new TreeMap<>();
+
+  @Option(
+      names = "--collusion",
+      paramLabel = "F",
+      description =
+          "How many members may agree on a lie without changing the result (default: 1)."
+              + " At 0 the result is audited, not certified.")
+  private @Nullable Integer collusion;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "A name to use in place of the ID.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description = "Among your own jobs, the higher goes first (default: 0). It may be negative.")
+  private @Nullable Integer priority;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "The heap that one task needs, such as 2g. The job goes only where that fits.")
+  private @Nullable String memory;
+
+  JobOptions options(@Nullable String resume) {
+    if (collusion != null) {
+      Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
+    }
+    try {
+      Integer memoryMib = memory == null ? null : JobOptions.parseMemoryMib(memory);
+      return new JobOptions(name, collusion, priority, memoryMib, resume);
+    } catch (IllegalArgumentException e) {
+      throw Problem.usage("--memory: " + e.getMessage());
+    }
+  }
+
+  boolean hasInputs() {
+    return !results.isEmpty();
+  }
+
+  /** The source's inputs, and the results that were named. */
+  InputPacker inputs(JobSource source, GridClient client) throws IOException, RefusedJob {
+    NativeSha256.install();
+    InputPacker inputs = source.inputs();
+    for (Map.Entry<String, String> result : results.entrySet()) {
+      client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));
+    }
+    return inputs;
+  }
+}

@@ -1,0 +1,196 @@
+package quarry.cli.job;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quarry.cli.Exit;
+import quarry.cli.GridOptions;
+import quarry.cli.OnInterrupt;
+import quarry.cli.Output;
+import quarry.cli.Problem;
+import quarry.core.client.JobStatus;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+import quarry.peer.client.Draft;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException;
+import quarry.peer.client.JobOptions;
+import quarry.peer.client.PartialResult;
+import quarry.peer.client.Ticket;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.RefusedJob;
+import quarry.wire.JobRecord;
+import quarry.wire.Submission;
+
+/** {@code quarry sweep}. */
+@Command(
+    description =
+        "Run a job for each row of a table, and write the values as they come."
+            + " The same command goes on with a sweep that was interrupted.",
+    showEndOfOptionsDelimiterInUsageHelp = true)
+public final class SweepCommand implements Callable<Integer> {
+  private static final String AGAIN = "To go on, run the same command again.";
+  private static final long READ_GAP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  @Mixin private JobSource source;
+
+  @Option(
+      names = "--table",
+      paramLabel = "FILE",
+      required = true,
+      description =
+          "A CSV table whose header names the root task's components. ARGS give the rest.")
+  private Path tableFile;
+
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      required = true,
+      description = "Gets the table's rows, with the further columns value and error.")
+  private Path outputFile;
+
+  @Mixin private JobSettings settings;
+  @Mixin private GridOptions grid;
+  @Mixin private Output output;
+
+  private long nextReadNanos = System.nanoTime() + READ_GAP_NANOS;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, RefusedJob {
+    JobOptions options = settings.options(null);
+    ResultCommand.requireFolderOf(outputFile);
+    if (Files.isDirectory(outputFile)
+        || (Files.exists(outputFile) && Files.isSameFile(tableFile, outputFile))) {
+      throw Problem.usage("--output must be a file, and another than the table");
+    }
+    try (GridClient client = grid.connect(output);
+        SweepFolder folder = new SweepFolder(outputFile);
+        SweepTable table = new SweepTable(tableFile, folder.table)) {
+      client.warm();
+      JobPackage job =
+          source.prepareSweep(settings.inputs(source, client), table, folder.tasks, output);
+      try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
+        Hash id = save(options.draft(job, client), folder, client);
+        output.note("Saved as " + id.hex());
+        int status = follow(id, table, client);
+        if (status == Exit.OK) {
+          folder.forget();
+        }
+        return status;
+      } catch (GridException.NoAnswer e) {
+        throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". " + AGAIN);
+      }
+    } catch (CsvParseException e) {
+      throw Problem.usage(
+          tableFile + " is not a CSV table: check its quotes (" + e.getMessage() + ")");
+    }
+  }
+
+  /** Takes up the job of an earlier command if it is the same, and resumes one that broke off. */
+  private Hash save(Draft draft, SweepFolder folder, GridClient client) throws IOException {
+    JobRecord earlier = folder.signed();
+    if (earlier == null) {
+      return saveNew(draft, folder, client);
+    }
+    Hash id = Job.idOf(earlier.getSubmission().getBody());
+    if (!hasSameTasks(earlier.getSubmission().getBody(), draft.body())) {
+      output.note(
+          "The job or the table has changed, so this is a new sweep. To stop the last: quarry cancel "
+              + id);
+      return saveNew(draft, folder, client);
+    }
+    try {
+      send(new Ticket(earlier, draft.chunks(), draft.inputs()), client);
+    } catch (GridException.Refused gone) {
+      output.note("This is a new sweep, since the grid refuses the last: " + gone.getMessage());
+      return saveNew(draft, folder, client);
+    }
+    output.note("Going on with the sweep " + id);
+    JobStatus status = client.status(id);
+    return status.chain().hasEnded() && !status.hasValue()
+        ? saveNew(client.resumption(id, draft), folder, client)
+        : id;
+  }
+
+  private static boolean hasSameTasks(Submission.Body one, Submission.Body other) {
+    return one.getCode().equals(other.getCode())
+        && one.getInputTree().equals(other.getInputTree())
+        && one.getRuntime().equals(other.getRuntime())
+        && one.getCollusion() == other.getCollusion();
+  }
+
+  private Hash saveNew(Draft draft, SweepFolder folder, GridClient client) throws IOException {
+    Ticket ticket = client.sign(draft);
+    folder.keep(ticket.record());
+    return send(ticket, client);
+  }
+
+  private Hash send(Ticket ticket, GridClient client) throws IOException {
+    try (ProgressBar bar = new ProgressBar("Sending", output)) {
+      return client.retry(ticket, bar);
+    }
+  }
+
+  private int follow(Hash id, SweepTable table, GridClient client) throws IOException {
+    try (SweepOutput rows = new SweepOutput(outputFile, table)) {
+      Follower follower = new Follower(client, output);
+      JobStatus end = follower.await(id, AGAIN, status -> addRows(status, rows, follower, client));
+      PartialResult rest = client.partial(end, rows.written(), Integer.MAX_VALUE);
+      rows.finish(rest);
+      return report(rest, rows);
+    }
+  }
+
+  private void addRows(JobStatus status, SweepOutput rows, Follower follower, GridClient client) {
+    long startNanos = System.nanoTime();
+    if (startNanos - nextReadNanos < 0) {
+      return;
+    }
+    try {
+      PartialResult news = client.partial(status, rows.written(), Integer.MAX_VALUE);
+      if (news.total() != null) {
+        follower.lead(
+            "%,d of %,d rows; ".formatted(rows.written() + news.finished(), news.total()));
+      }
+      rows.add(news);
+    } catch (GridException e) {
+      // These rows come with a later read, or with the job's value.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    nextReadNanos = startNanos + Math.max(READ_GAP_NANOS, 4 * (System.nanoTime() - startNanos));
+  }
+
+  private int report(PartialResult rest, SweepOutput rows) {
+    JobStatus end = rest.status();
+    Map<String, @Nullable Object> object = rest.about();
+    if (!end.hasValue()) {
+      output.note(
+          object.containsKey("error")
+              ? "The sweep failed as a whole: " + object.get("error")
+              : "The sweep "
+                  + (end.chain().hasEnded() ? "was cancelled. " : "broke off. ")
+                  + AGAIN);
+    }
+    output.note(Results.assurance(end.chain()));
+    Results.warnOfConvicted(end, output);
+    Results.warnIfNotFinal(end, output);
+    object.put("rows", rows.written());
+    object.put("errors", rows.errors());
+    object.put("file", outputFile.toString());
+    output.answer(
+        object,
+        "Rows in %s: %,d with a value, %,d with an error"
+            .formatted(outputFile, rows.written() - rows.errors(), rows.errors()));
+    return Results.exitStatus(end.chain());
+  }
+}

@@ -1,0 +1,63 @@
+package quarry.cli.job;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import quarry.cli.Problem;
+import quarry.peer.keys.Presence;
+import quarry.peer.keys.WholeFiles;
+import quarry.wire.JobRecord;
+
+/** What an unfinished sweep keeps beside its output. Only its signed job outlasts the command. */
+final class SweepFolder implements AutoCloseable {
+  /** A copy, since the user may edit the table while its sweep runs. */
+  final Path table;
+
+  final Path tasks;
+  private final Path folder;
+  private final Path job;
+  private final Path lockFile;
+  private final FileChannel lock;
+
+  SweepFolder(Path output) throws IOException {
+    folder = Files.createDirectories(Path.of(output + ".sweep"));
+    table = folder.resolve("table");
+    tasks = folder.resolve("tasks");
+    job = folder.resolve("job");
+    lockFile = folder.resolve("lock");
+    lock = FileChannel.open(lockFile, CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw Problem.usage("another sweep is writing " + output);
+    }
+  }
+
+  @Nullable JobRecord signed() throws IOException {
+    return Presence.exists(job) ? JobRecord.parseFrom(Files.readAllBytes(job)) : null;
+  }
+
+  /** Call it before any peer gets the job. */
+  void keep(JobRecord signed) throws IOException {
+    WholeFiles.write(job, signed::writeTo);
+  }
+
+  void forget() throws IOException {
+    Files.deleteIfExists(job);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      Files.deleteIfExists(table);
+      Files.deleteIfExists(tasks);
+      Files.deleteIfExists(lockFile);
+    }
+    // This fails while it has a job.
+    folder.toFile().delete();
+  }
+}

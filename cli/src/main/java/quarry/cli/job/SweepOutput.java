@@ -1,0 +1,127 @@
+package quarry.cli.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.peer.client.Json;
+import quarry.peer.client.PartialResult;
+import quarry.runtime.job.Sweep;
+
+/** Writes a sweep's rows in their order, each with its value or error. */
+final class SweepOutput implements AutoCloseable {
+  private static final Pattern FORMULA = Pattern.compile("\\s*[-=+@]|[\t\r]");
+  private static final Pattern NUMBERS =
+      Pattern.compile("(?:\\s*+[-+]?+(?:[\\d._]++(?:[eE][-+]?+\\d++)?+|Infinity)\\s*+(?:,|$))++");
+
+  private final CsvWriter out;
+  private final Iterator<Sweep.Row> rows;
+  private final int columns;
+  private int written;
+  private int errors;
+
+  SweepOutput(Path file, SweepTable table) throws IOException {
+    rows = table.rows();
+    columns = table.titles().size();
+    Writer text = new OutputStreamWriter(Files.newOutputStream(file), UTF_8);
+    text.write(table.hasByteOrderMark() ? "\uFEFF" : "");
+    out = CsvWriter.builder().lineDelimiter(LineDelimiter.PLATFORM).build(text);
+    write(table.titles(), "value", "error");
+    out.flush();
+  }
+
+  /** How many rows have their value or error. */
+  int written() {
+    return written;
+  }
+
+  int errors() {
+    return errors;
+  }
+
+  /** Takes parts from {@link #written} on, up to the first that is missing. */
+  void add(PartialResult result) throws IOException {
+    if (result.stretches().isEmpty() || result.stretches().getFirst().getFirst() != written) {
+      return;
+    }
+    try {
+      for (PartialResult.Part part : result.parts()) {
+        if (part.index() != written) {
+          break;
+        }
+        write(part);
+      }
+    } finally {
+      out.flush();
+    }
+  }
+
+  /** Takes all parts that there will be, and writes the other rows as unfinished. */
+  void finish(PartialResult result) throws IOException {
+    Iterator<PartialResult.Part> parts = result.parts().iterator();
+    PartialResult.Part next = null;
+    for (int index = written; rows.hasNext(); index++) {
+      next = next == null && parts.hasNext() ? parts.next() : next;
+      if (next != null && next.index() == index) {
+        write(next);
+        next = null;
+      } else {
+        write(rows.next().cells(), "", "not finished");
+      }
+    }
+    out.flush();
+  }
+
+  private void write(PartialResult.Part part) {
+    Map<?, ?> attempt = (Map<?, ?>) requireNonNull(part.value());
+    Object error = attempt.get("error");
+    if (error == null) {
+      write(rows.next().cells(), cellOf(attempt.get("value")), "");
+    } else {
+      write(rows.next().cells(), "", cellOf(error));
+      errors++;
+    }
+    written++;
+  }
+
+  private void write(List<String> given, String value, String error) {
+    List<String> cells = new ArrayList<>();
+    for (int i = 0; i < columns; i++) {
+      String cell = i < given.size() ? given.get(i) : "";
+      cells.add(NUMBERS.matcher(cell).matches() ? cell : asText(cell));
+    }
+    cells.add(value);
+    cells.add(error);
+    out.writeRecord(cells);
+  }
+
+  private static String cellOf(@Nullable Object value) {
+    return switch (value) {
+      case String text -> asText(text);
+      case Number number -> number.toString();
+      case null, default -> Json.write(value);
+    };
+  }
+
+  /** A spreadsheet would run it as a formula, and shows what follows an apostrophe as text. */
+  private static String asText(String text) {
+    return FORMULA.matcher(text).lookingAt() ? "'" + text : text;
+  }
+
+  @Override
+  public void close() throws IOException {
+    out.close();
+  }
+}

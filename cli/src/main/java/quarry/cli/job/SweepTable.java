@@ -1,0 +1,80 @@
+package quarry.cli.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.cli.Spreadsheet;
+import quarry.runtime.codec.ByteOrderMark;
+import quarry.runtime.job.Sweep;
+
+/** A sweep's table. It is read once for the tasks and once for the output, and never held. */
+final class SweepTable implements Sweep.Source, AutoCloseable {
+  private final Path name;
+  private final Path copy;
+  private final Charset charset;
+  private final String start;
+  private Spreadsheet.@Nullable Layout layout;
+  private Stream<Spreadsheet.Row> reading = Stream.empty();
+
+  SweepTable(Path file, Path copy) throws IOException {
+    this.name = file;
+    this.copy = copy;
+    try (InputStream in = Files.newInputStream(file)) {
+      Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
+    }
+    try (InputStream in = Files.newInputStream(copy)) {
+      byte[] head = in.readNBytes(Long.BYTES);
+      charset = ByteOrderMark.charsetOf(head);
+      start = new String(head, charset);
+    }
+  }
+
+  @Override
+  public Sweep.Table open(List<String> components) throws IOException {
+    // With no names to look for, the header is the first row that its separator divides.
+    Predicate<String> isColumn =
+        components.isEmpty()
+            ? title -> !title.contains(";") && !title.contains("\t")
+            : title -> components.stream().anyMatch(it -> Sweep.names(title, it));
+    layout = Spreadsheet.layoutOf(name, this::text, String.join("\" or \"", components), isColumn);
+    return new Sweep.Table(titles(), rows(), layout.separator() == ';');
+  }
+
+  /** Some spreadsheets need one to read UTF-8. */
+  boolean hasByteOrderMark() {
+    return !charset.name().equals("UTF-8") || !ByteOrderMark.strip(start).equals(start);
+  }
+
+  List<String> titles() {
+    return requireNonNull(layout).titles();
+  }
+
+  /** From the first again. */
+  Iterator<Sweep.Row> rows() throws IOException {
+    close();
+    reading = requireNonNull(layout).rows(name, text());
+    return reading.map(row -> new Sweep.Row(row.line(), row.cells())).iterator();
+  }
+
+  private BufferedReader text() throws IOException {
+    return ByteOrderMark.skip(
+        new BufferedReader(new InputStreamReader(Files.newInputStream(copy), charset)));
+  }
+
+  @Override
+  public void close() {
+    reading.close();
+  }
+}

@@ -1,0 +1,163 @@
+package quarry.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.cli.Shell.example;
+import static quarry.cli.Shell.quarry;
+import static quarry.cli.Shell.testJob;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** Sweeps and partial results, on three peer processes. */
+@Timeout(240)
+class SweepTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @TempDir static Path grid;
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void up() {
+    quarry("grid", "up", "--peers", 3, "--slots", 2, "--dir", grid).expect(Exit.OK);
+  }
+
+  @AfterAll
+  static void down() throws IOException {
+    GridJudge.down(grid);
+  }
+
+  @Test
+  void theManualsSweepWritesWhatItShows() throws IOException {
+    String manual = Files.readString(Path.of(System.getProperty("quarry.root"), "docs/sweeps.md"));
+    String[] shown = manual.split("```", -1)[1].split("(?m)^\\$ .*\n", -1);
+    Files.writeString(table(), shown[1]);
+    Shell shell = sweep(example("Logistic")).expect(Exit.OK);
+    assertThat(shell.out()).isEqualTo(shown[2].replace("values.csv", values().toString()));
+    assertThat(values()).hasContent(shown[3]);
+    assertThat(folder.toFile().list()).containsOnly("settings.csv", "values.csv");
+  }
+
+  @Test
+  void aSpreadsheetsTableIsReadAndItsTextStaysText() throws IOException {
+    Path job =
+        Files.writeString(
+            folder.resolve("Say.java"),
+            """
+            import quarry.api.*;
+            public record Say(String text, double stepSize, String end) implements Task<String> {
+              public Step<String> run() { return Step.done(text + stepSize + end); }
+            }
+            """);
+    Files.writeString(
+        table(),
+        "Trial 7;;\r\nStep size;text;note\r\n-2,5;=1+;007\r\n;;\r\n1;\" é,\"\"\n\";@x\r\n",
+        UTF_16);
+    sweep(job, "--", "!").expect(Exit.OK);
+    assertThat(values())
+        .hasContent(
+            """
+            \uFEFFStep size,text,note,value,error
+            "-2,5",'=1+,007,'=1+-2.5!,
+            1," é,""
+            ",'@x," é,""
+            1.0!",
+            """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "rate,steps/1,2/x,3 | row 3: Logistic's parameter rate must be a number",
+        "rate,steps/1,2/1 | row 3: Logistic's parameter steps",
+        "rate,steps/1,2,3 | row 2: it has more cells",
+        "rate/1 | no column for Logistic's steps",
+        "rate,steps,rate/1,2,3 | two columns for rate",
+        "a,b/1,2 | needs a header",
+        "rate,steps | no rows"
+      })
+  void aBadTableIsRefusedAndNothingIsWritten(String lines, String why) throws IOException {
+    Files.writeString(table(), lines.replace('/', '\n'));
+    assertThat(sweep(example("Logistic")).expect(Exit.USAGE).err()).contains(why);
+    assertThat(folder.toFile().list()).containsOnly("settings.csv");
+  }
+
+  @Test
+  void rowsComeWhileItRunsAndACancelledSweepIsResumed() throws Exception {
+    Files.writeString(table(), "rate,steps\n" + "2,5e7\n".repeat(3) + "2,1e15\n");
+    String first = sweepUntilThreeRows();
+    Files.delete(values());
+    String second = sweepUntilThreeRows();
+    assertThat(ask("status", second, "--json").text("resumes")).isEqualTo(first);
+  }
+
+  @Test
+  void theValuesBeforeAFailureAreGiven() {
+    String id =
+        ask("submit", testJob("Points"), "--json", "--", 200, -1, 199, 900)
+            .expect(Exit.FAILED)
+            .text("id");
+    JsonNode partial = ask("result", id, "--partial", "--json").expect(Exit.FAILED).json();
+    assertThat(partial.get("error").asString()).endsWith("diverged");
+    assertThat(partial.get("total").asInt()).isEqualTo(200);
+    assertFirstParts(partial, 199, 900);
+  }
+
+  private static void assertFirstParts(JsonNode partial, int count, int chars) {
+    assertThat(partial.get("parts").values())
+        .extracting(it ->
+            it.get("index") + ":" + it.get("value").asString().replace("x".repeat(chars), "."))
+        .containsExactlyElementsOf(
+            IntStream.range(0, count).mapToObj(i -> i + ":" + i + ".").toList());
+  }
+
+  private String sweepUntilThreeRows() throws Exception {
+    var sweeping =
+        CompletableFuture.supplyAsync(() -> sweep(example("Logistic"), "--name", "long", "--json"));
+    String finished = "rate,steps,value,error\n" + "2,5e7,0.5,\n".repeat(3);
+    assertThat(
+            Patience.await(
+                PATIENCE,
+                () -> Files.exists(values()) && Files.readString(values()).equals(finished)))
+        .isTrue();
+    ask("cancel", "long");
+    Shell shell = sweeping.join().expect(Exit.FAILED);
+    assertThat(values()).hasContent(finished + "2,1e15,,not finished\n");
+    return shell.text("id");
+  }
+
+  private Shell sweep(Object... args) {
+    List<Object> all = new ArrayList<>(List.of("--table", table(), "--output", values()));
+    all.addAll(List.of(args));
+    return ask("sweep", all.toArray());
+  }
+
+  private static Shell ask(String command, Object... args) {
+    List<Object> all = new ArrayList<>(List.of(command, "--profile", grid.resolve("researcher")));
+    all.addAll(List.of(args));
+    return quarry(all.toArray());
+  }
+
+  private Path table() {
+    return folder.resolve("settings.csv");
+  }
+
+  private Path values() {
+    return folder.resolve("values.csv");
+  }
+}

@@ -1,0 +1,45 @@
+# Results as they come
+
+**Problem.** A join of 200 points gave nothing until its last point was done, and nothing at all if one threw. The values existed, many with certificates, but only as facts about
+task IDs at homes. A client could not tell which part of the join a fact was.
+
+## Where a reader gets them
+
+| Option | Why not, or why |
+|---|---|
+| The root's holder reports finished parts to the keepers | It has only whole ranges. Every value would also cross eight more links, in jobs that nobody reads |
+| Ask the holders, down the loans | It is fresher, but it takes the threads and links that run the job, and gives nothing after a cancellation |
+| Certify each part by itself | A million quick rows would need a million facts. Most parts run inline, and have no ID |
+| The client runs the root, to learn its tasks' IDs | The peer behind HTTP may run no job code, and a root may take minutes |
+| **Read the ledgers at the homes, and follow certified graphs down from the root** | Chosen. It is what a recovery reads, so the job sends no more messages |
+
+These were compared on paper; only the last was built.
+
+A graph is a step's frontier, in which the top join looks like any other. So the runtime marks its vertices with the number of parts behind each input. The marks are
+in the signed graph, which makes a part's index as sure as its value. The gateway passes facts on unverified, and the client checks those that it uses. So one forged fact at a home hides nothing,
+and no peer's thread checks thousands of signatures. At f = 0 one signature is a certificate, which a gateway could make. The client therefore asks for the auditor's too.
+
+**Which join.** I first took the one that the job's value now waits for, through forwards and rounds. Then index 7 would mean different things in two reads, and ledgers of two ages could not be merged.
+Only the root's own join counts.
+
+## After a failure
+
+Ledgers are not enough here. A job that fails within five seconds has none, and a step that ran 30 parts inline before one threw leaves only the failure.
+But a join fails with its *leftmost* failure, so all parts to the left have values, whatever the cuts and the order. The failure now carries that list, up to 16 MiB. It is certified and kept with the job's end.
+A bug in the last `then` carries the whole list. Parts to the right are a matter of timing, so they come from the ledgers, which such a failure no longer clears.
+
+Only marked joins do this. Otherwise each failure that a search passes over would copy its siblings' values.
+
+## A sweep
+
+| How rows become tasks | Why not, or why |
+|---|---|
+| A job for each row | The 257th is refused as busy, and each costs a consensus |
+| Generate a Java root that parses the table | It needs a second parser of arguments, inside the sandbox, and finds a bad row only on the grid |
+| One root that lists all the tasks | Each level of ranges copies them, and the client holds them all |
+| **The client constructs each task and streams its bytes to a hidden input. A new kind of range reads 32 at a time** | Chosen. A peer fetches only the rows that it runs |
+
+Each row is an attempt around the proofreading of its value, so a value that cannot be written out fails one row. The client decodes a list one element at a time, from a window of its payloads.
+
+The command keeps the signed job beside its output, and nothing else. A second run constructs the rows again, and compares hashes. Keeping a count of written rows too would save a second or so,
+and would be wrong whenever a spreadsheet had saved the file in between.

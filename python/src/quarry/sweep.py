@@ -1,0 +1,137 @@
+"""The results of one job that has a task for each of many rows."""
+
+import json
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import CancelledError
+from typing import Any
+
+from . import _upload
+from ._peer import Peer
+from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
+from .job import warn_of_convicted
+
+_PAGE_ROWS = 100_000
+_FIRST_WAIT_S = 2
+_LONGEST_WAIT_S = 15
+_PAUSE_AFTER_SILENCE_S = 1
+
+
+def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
+    """The names of the columns if the rows have any, the rows as JSON, and their number."""
+    columns = None
+    text = bytearray()
+    count = 0
+    for count, row in enumerate(rows, 1):
+        names = list(row) if isinstance(row, Mapping) else None
+        columns = names if count == 1 else columns
+        if set(names or ()) != set(columns or ()):
+            raise Refused(f"row {count - 1} has other names than row 0")
+        if isinstance(row, Mapping):
+            cells = [row[name] for name in columns or ()]
+        else:
+            plain = _upload.plain(row)
+            cells = list(plain) if isinstance(plain, list | tuple) else [plain]
+        try:
+            words = [_upload.argument(cell) for cell in cells]
+        except (TypeError, Refused) as error:
+            raise type(error)(f"row {count - 1}: {error}") from None
+        text += b"," + json.dumps(words, separators=(",", ":")).encode()
+    return columns, bytes(text[1:]), count
+
+
+class Sweep:
+    """A saved sweep. Iterating gives each row's value in order, as soon as it is certified.
+
+    A row that failed raises `JobFailed`, or with `return_exceptions` gives it as its value.
+    Each iteration starts from the first row, and holds only a page of values.
+    """
+
+    def __init__(
+        self, peer: Peer, job_id: str, rows: int, return_exceptions: bool, final: bool
+    ) -> None:
+        self.id = job_id
+        self._peer = peer
+        self._rows = rows
+        self._return_exceptions = return_exceptions
+        self._final = final
+
+    def __repr__(self) -> str:
+        return f"<Sweep {self.id[:12]} of {self._rows} rows>"
+
+    def __len__(self) -> int:
+        return self._rows
+
+    def __iter__(self) -> Iterator[Any]:
+        return (value for _, value in self._values(in_order=True))
+
+    def as_completed(self) -> Iterator[tuple[int, Any]]:
+        """Each row's index and value, as they finish."""
+        return self._values(in_order=False)
+
+    def cancel(self) -> bool:
+        """False if it had already finished. `map(..., resume=sweep.id)` goes on with it."""
+        if not self._rows:
+            return False
+        state = self._peer.call("POST", f"jobs/{self.id}/cancel")["state"]
+        if state == "running":
+            raise NoAnswer("the keepers have not yet decided on the cancellation")
+        return bool(state == "cancelled")
+
+    def _values(self, in_order: bool) -> Iterator[tuple[int, Any]]:
+        given = bytearray(self._rows)
+        began = time.monotonic()
+        reply: dict[str, Any] = {}
+        start = 0
+        waits = True
+        while (offset := given.find(0, start)) >= 0 or 0 in given:
+            if offset < 0:
+                self._require_running(reply)
+                start, waits = 0, True
+                continue
+            wait_s = min(_FIRST_WAIT_S + (time.monotonic() - began) / 10, _LONGEST_WAIT_S)
+            page = self._page(offset, wait_s if waits else 0)
+            # The first page of a pass says whether a later pass can find more.
+            reply = {**page, "parts": ()} if start == 0 else reply
+            warn_of_convicted(self.id, page.get("convicted", []))
+            start, waits = offset + _PAGE_ROWS, False
+            for expected, part in enumerate(page.pop("parts"), offset):
+                index = part["index"]
+                if in_order and index != expected:
+                    break
+                if not given[index]:
+                    given[index] = 1
+                    yield index, self._value(index, part["value"])
+            if in_order and 0 <= given.find(0, offset) < start:
+                start = self._rows
+        if reply.get("not_final"):
+            raise NotFinal(
+                f"the values of sweep {self.id} are certified but not final,"
+                " since its keepers cannot decide its end for now"
+            )
+
+    def _page(self, offset: int, wait_s: float) -> dict[str, Any]:
+        """A saved job outlasts any silence, and so does this."""
+        query = f"offset={offset}&limit={_PAGE_ROWS}&wait={wait_s:.1f}&numbers=typed"
+        query += "&not_final=false" if self._final else ""
+        while True:
+            try:
+                return self._peer.call_once("GET", f"jobs/{self.id}/partial?{query}")
+            except (Busy, NoAnswer):
+                time.sleep(_PAUSE_AFTER_SILENCE_S)
+
+    def _require_running(self, reply: dict[str, Any]) -> None:
+        if reply["state"] == "cancelled":
+            raise CancelledError(f"the sweep {self.id} was cancelled")
+        if reply["state"] == "failed":
+            raise JobFailed(reply["error"], reply["path"])
+        if reply.get("not_final"):
+            raise NotFinal(f"the sweep {self.id} has failed as a whole, but that is not final")
+
+    def _value(self, index: int, attempt: dict[str, Any]) -> Any:
+        if attempt["error"] is None:
+            return attempt["value"]
+        failure = JobFailed(attempt["error"], [f"row {index}"])
+        if self._return_exceptions:
+            return failure
+        raise failure

@@ -1,0 +1,51 @@
+package quarry.runtime.codec;
+
+import com.google.protobuf.ByteString;
+import java.nio.BufferUnderflowException;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.model.PayloadReader;
+import quarry.model.Piece;
+import quarry.model.Rope;
+
+/**
+ * Reads the values of a join one by one, as {@link PlainValues}. It holds a payload or two at a
+ * time, unless one value takes more.
+ */
+public final class PlainElements {
+  private final Iterator<Piece> pieces;
+  private final PayloadReader payloads;
+  private ByteString window = ByteString.EMPTY;
+  private PlainValues reader = new PlainValues(Parcel.of(window));
+
+  /** Takes the values in a row, without their list's header. */
+  public PlainElements(Rope elements, PayloadReader payloads) {
+    this.payloads = payloads;
+    pieces = elements.pieces().iterator();
+  }
+
+  /** Throws {@link Malformed}, or whatever reading a payload does. */
+  public @Nullable Object next() {
+    while (true) {
+      int start = (int) reader.position();
+      try {
+        return reader.readElement();
+      } catch (BufferUnderflowException | Malformed cutShort) {
+        Malformed.unless(pieces.hasNext(), "a part's value cannot be written out");
+        widen(start);
+      }
+    }
+  }
+
+  /** A value does not say its size. Doubling keeps the reads that fall short in proportion. */
+  private void widen(int start) {
+    window = window.substring(start);
+    long enough = 2L * window.size();
+    do {
+      Piece piece = pieces.next();
+      window = window.concat(piece.isLiteral() ? piece.bytes() : payloads.read(piece.name()));
+    } while (pieces.hasNext() && window.size() < enough);
+    reader = new PlainValues(Parcel.of(window));
+  }
+}

@@ -1,0 +1,234 @@
+package quarry.runtime.job;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputPacker;
+import quarry.runtime.engine.Program;
+import quarry.runtime.engine.RowTasks;
+import quarry.runtime.inputs.JobInputs;
+
+/**
+ * One job with a root task for each row of a table. Its value is the list of their attempts. All
+ * the tasks are constructed first, so a bad row is refused before anything runs.
+ */
+public final class Sweep {
+  /** {@code number} is what a refusal calls it. */
+  public record Row(long number, List<String> cells) {}
+
+  /**
+   * Rows, which are read once.
+   *
+   * @param columns their titles. If there are none, the cells are the first arguments in order
+   * @param hasDecimalCommas whether 2,5 is a number
+   */
+  public record Table(List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas) {}
+
+  /**
+   * Finds a table for a root task that has these components. With none, cells are arguments in
+   * order.
+   */
+  public interface Source {
+    Table open(List<String> components) throws IOException;
+  }
+
+  private static final int MAX_ROWS = 10_000_000;
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d+,\\d+([eE][-+]?\\d+)?");
+  private static final Set<Class<?>> FRACTIONS =
+      Set.of(double.class, Double.class, float.class, Float.class, BigDecimal.class);
+
+  private final Program program;
+
+  /** Null for a job in another language, whose arguments have no names. */
+  private final @Nullable Arguments arguments;
+
+  private final List<String> components;
+  private final Table table;
+  private final List<String> shared;
+
+  /** For each component, its column, or -1 if it is the next of the shared arguments. */
+  private final List<Integer> columnOf = new ArrayList<>();
+
+  private Sweep(Program program, byte[] jar, Source source, List<String> shared)
+      throws RefusedJob, IOException {
+    this.program = program;
+    this.shared = shared;
+    arguments =
+        program.code().foreign() == null ? new Arguments(program.code().mainClass(), jar) : null;
+    components = arguments == null ? List.of() : arguments.components();
+    table = source.open(components);
+    if (!table.columns().isEmpty() && !components.isEmpty()) {
+      matchColumns();
+    }
+  }
+
+  /** Whether a column's title names a component, as "Step size" does {@code stepSize}. */
+  public static boolean names(String title, String component) {
+    return loosely(title).equals(loosely(component));
+  }
+
+  private static String loosely(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("[\\h\\v_-]+", "");
+  }
+
+  /**
+   * As {@link JobPackage#prepare}, for a jar that {@link JobPackage#jarOf} has made.
+   *
+   * @param shared the arguments that the table lacks
+   * @param tasks a file to write, which must stay until the job is saved
+   */
+  public static JobPackage prepare(
+      byte[] jar,
+      List<String> shared,
+      InputPacker inputs,
+      Source source,
+      Path tasks,
+      InputPacker.Progress progress)
+      throws RefusedJob, IOException {
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(tasks))) {
+      JobPackage job = start(jar, inputs.pack(progress), shared, source, out);
+      InputData all =
+          inputs
+              .add(JobInputs.LARGE_ROOT, tasks, 0, Files.size(tasks))
+              .pack(InputPacker.Progress.NONE);
+      return new JobPackage(jar, all, job.root(), job.title(), job.workTotal());
+    } catch (Malformed pastLimit) {
+      throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
+    }
+  }
+
+  /**
+   * Runs job code. The package still lacks what was written to {@code tasks}, as its root's data.
+   */
+  static JobPackage start(
+      byte[] jar, InputData inputs, List<String> shared, Source source, OutputStream tasks)
+      throws RefusedJob, IOException {
+    try {
+      return OnStepThread.call(() -> {
+        try {
+          return new Sweep(JobPackage.load(jar, inputs), jar, source, shared)
+              .write(jar, inputs, new RowTasks(tasks));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private JobPackage write(byte[] jar, InputData inputs, RowTasks tasks)
+      throws RefusedJob, IOException {
+    double work = 0;
+    String first = "";
+    while (table.rows().hasNext()) {
+      if (tasks.count() == MAX_ROWS) {
+        throw new RefusedJob("a sweep has at most 10 million rows");
+      }
+      Row row = table.rows().next();
+      try {
+        List<String> words = wordsOf(row);
+        JobPackage alone = JobPackage.withRoot(program, jar, inputs, words, () -> construct(words));
+        first = tasks.count() == 0 ? alone.title() : first;
+        if (alone.root().getBody().size() > RowTasks.MAX_ROW_BYTES) {
+          throw new RefusedJob("its task takes more than 4 MiB: give large data as an input");
+        }
+        tasks.add(alone.root());
+        work += alone.workTotal();
+      } catch (RefusedJob e) {
+        throw new RefusedJob("row " + row.number() + ": " + e.getMessage());
+      }
+    }
+    if (tasks.count() == 0) {
+      throw new RefusedJob("the table has no rows");
+    }
+    String title = "a sweep of " + tasks.count() + ", from " + first;
+    return new JobPackage(
+        jar, inputs, tasks.finish(program.codec()), title, Double.isFinite(work) ? work : 0);
+  }
+
+  private void matchColumns() throws RefusedJob {
+    List<String> missing = new ArrayList<>();
+    for (String component : components) {
+      int column = find(component, String::strip);
+      // Of components such as n and N, each needs its exact name.
+      if (column < 0 && components.stream().filter(it -> names(it, component)).count() == 1) {
+        column = find(component, Sweep::loosely);
+      }
+      columnOf.add(column);
+      if (column < 0) {
+        missing.add(component);
+      }
+    }
+    if (missing.size() != shared.size()) {
+      throw new RefusedJob(
+          missing.isEmpty()
+              ? "the table has all of " + jobName() + "'s components, so it takes no arguments"
+              : "the table has no column for %s's %s: add each as a column, or give each as an argument for all rows"
+                  .formatted(jobName(), String.join(", ", missing)));
+    }
+  }
+
+  private int find(String component, UnaryOperator<String> form) throws RefusedJob {
+    List<String> titles = table.columns().stream().map(form).toList();
+    int column = titles.indexOf(form.apply(component));
+    if (column != titles.lastIndexOf(form.apply(component))) {
+      throw new RefusedJob("the table has two columns for " + component);
+    }
+    return column;
+  }
+
+  private Object construct(List<String> words) throws RefusedJob {
+    Arguments parser = Objects.requireNonNull(arguments);
+    return columnOf.isEmpty() ? parser.construct(words) : parser.constructFromComponents(words);
+  }
+
+  private List<String> wordsOf(Row row) throws RefusedJob {
+    List<String> cells = row.cells();
+    List<String> words = new ArrayList<>();
+    if (columnOf.isEmpty()) {
+      words.addAll(cells);
+      words.addAll(shared);
+    } else if (cells.size() > table.columns().size()) {
+      throw new RefusedJob("it has more cells than the header: put a list in quotes");
+    }
+    Iterator<String> rest = shared.iterator();
+    for (int i = 0; i < columnOf.size(); i++) {
+      int column = columnOf.get(i);
+      words.add(column < 0 ? rest.next() : word(column < cells.size() ? cells.get(column) : "", i));
+    }
+    return words;
+  }
+
+  private String word(String cell, int component) {
+    Class<?> type = Objects.requireNonNull(arguments).typeOf(component);
+    if (type == String.class || type == char.class || type == Character.class) {
+      return cell;
+    }
+    String word = cell.replace('\u00a0', ' ').strip();
+    return table.hasDecimalCommas()
+            && FRACTIONS.contains(type)
+            && DECIMAL_COMMA.matcher(word).matches()
+        ? word.replace(',', '.')
+        : word;
+  }
+
+  private String jobName() {
+    return program.code().mainClass().getSimpleName();
+  }
+}
