@@ -15,6 +15,7 @@ import quarry.core.graph.Search;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.loans.Deadline;
+import quarry.core.loans.Loan;
 import quarry.wire.Vertex;
 
 /** The places whose tasks are on offer, in the order in which thieves get them. */
@@ -75,7 +76,8 @@ final class Shelf implements Offering {
       case AN_IDLE_CORE -> late.add(place);
       case ANY_CORE -> {
         overdue.add(place);
-        if (place.loans.isPressing()) {
+        // An honest subtree is often overdue, and each hand-over repeats a few of its steps.
+        if (place.loans.all().stream().noneMatch(Loan::hasSpawned) && place.loans.isPressing()) {
           pressing.add(place);
         }
       }
