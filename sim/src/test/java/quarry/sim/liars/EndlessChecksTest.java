@@ -56,6 +56,15 @@ class EndlessChecksTest {
     assertThat(grid.report("endless").violations()).isEmpty();
   }
 
+  /** Their ration alone would leave them a quarter of the grid, and all of its first minute. */
+  @Test
+  void thoseThatTakeEveryCoreGetFarLess() {
+    Grid grid = grid(4);
+    flood(grid, grid.newResearcher(0), false);
+    grid.newResearcher(1).submit(JobSpec.of(Shape.BINARY, 1800, 2000), 1);
+    assertThat(grid.finish(160_000)).as("a job of two minutes").isTrue();
+  }
+
   @Test
   void aLongLieThatClaimsToBeQuickTakesOnePanel() {
     Grid grid = grid(1);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -42,6 +43,15 @@ class EndlessLoansTest {
     boolean ended = grid.world().runUntil(order::isClosed, 900_000);
     assertThat(loans).isNotEmpty();
     assertThat(ended).as("a job of 40 s of CPU ends within 15 minutes").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "only dropped loans are a debt", withExceptions = AssertionError.class)
+  void loansThatAreRenewedForEverLeaveTheJobMostOfTheGrid() {
+    Grid grid = withLiar(1);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 640, 2000), 1);
+    order.whenSaved(() -> job = order.chain().job());
+    assertThat(grid.world().runUntil(order::isClosed, 800_000)).as("twice its usual time").isTrue();
   }
 
   @Test
