@@ -63,6 +63,11 @@ public class Piece {
     }
   }
 
+  /** As {@link PayloadReader#stream}. */
+  public void streamTo(PayloadReader.Sink sink) {
+    sink.take(0, bytes().asReadOnlyByteBuffer());
+  }
+
   public final boolean hasName() {
     return name != null;
   }

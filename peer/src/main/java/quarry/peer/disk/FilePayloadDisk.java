@@ -1,4 +1,5 @@
 package quarry.peer.disk;
+import quarry.model.Checksum;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -302,11 +303,14 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   private boolean read(Part part, @Nullable Draft draft, ByteBuffer bytes) {
-    try (FileChannel file =
-        draft == null || files.has(part.getWhole())
-            ? files.openToServe(part.getWhole())
-            : FileChannel.open(draft.file)) {
-      PayloadFiles.fill(file.position(Parts.offset(part)), bytes);
+    try {
+      if (draft == null || files.has(part.getWhole())) {
+        files.read(part, bytes);
+      } else {
+        try (FileChannel file = FileChannel.open(draft.file)) {
+          PayloadFiles.fill(file.position(Parts.offset(part)), bytes);
+        }
+      }
       return true;
     } catch (IOException gone) {
       return false;

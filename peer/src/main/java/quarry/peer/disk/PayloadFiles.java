@@ -1,4 +1,7 @@
 package quarry.peer.disk;
+import quarry.wire.Part;
+import quarry.model.Checksum;
+import java.security.SecureRandom;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -52,17 +55,14 @@ public final class PayloadFiles {
   /** Left free on the drive: the code and inputs of a largest job, and the database's reserve. */
   private static final long RESERVED_DRIVE_BYTES = 384 << 20;
 
-  /** Files rot, so a check vouches for a while only: two seconds, and one more for each 8 MB. */
-  private static final long CHECK_LASTS_NANOS = 2_000_000_000;
-
-  private static final long CHECK_LASTS_NANOS_PER_BYTE = 125;
+  /** A worker may read any file here whose name it knows, so drafts have names beyond guessing. */
+  private static final long DRAFT_NAMES = 1_000_000_000_000_000_000L;
 
   private static final int READS = 2;
 
   /** A whole payload. Its monitor is held while it is synced. */
   private static final class Stored {
     volatile Path file;
-    volatile long checkedUntilNanos = System.nanoTime();
 
     /** Null until this process has verified the hash. */
     volatile @Nullable Checksum checksum;
@@ -70,19 +70,16 @@ public final class PayloadFiles {
     Stored(Path file) {
       this.file = file;
     }
-
-    Stored checked(Payload payload) {
-      checkedUntilNanos =
-          System.nanoTime() + CHECK_LASTS_NANOS + CHECK_LASTS_NANOS_PER_BYTE * payload.getSize();
-      return this;
-    }
   }
+
+  /** Where a payload lay a moment ago, and what its parts must match. */
+  public record Location(Path file, Checksum checksum) {}
 
   private final Path folder;
   private final FileStore drive;
   private final Map<Payload, Stored> stored = new ConcurrentHashMap<>();
   private final Map<Payload, Path> unreadable = new ConcurrentHashMap<>();
-  private final AtomicLong drafts = new AtomicLong();
+  private final SecureRandom random = new SecureRandom();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong passedChecks = new AtomicLong();
   private volatile long limitBytes = Long.MAX_VALUE;
@@ -108,15 +105,14 @@ public final class PayloadFiles {
         } else if (isOwn(file)) {
           // On a disk that refuses, it only takes room.
           boolean _ = file.toFile().delete();
-          drafts.accumulateAndGet(numberOf(file), Math::max);
         }
       }
     }
   }
 
-  private static long numberOf(Path draft) {
-    return Long.parseLong(String.valueOf(draft.getFileName()).replace(".draft", ""));
-  }
+  public Path folder() {
+ return folder;
+}
 
   /** Other programs leave files and folders here too. */
   public static boolean isOwn(Path file) {
@@ -209,24 +205,14 @@ public final class PayloadFiles {
    * caller closes it. Throws {@link NoSuchFileException} if the payload is not here, or is lost.
    */
   public FileChannel open(Payload payload) throws IOException {
-    return open(payload, true);
-  }
-
-  /** For a reader of one part, whose receiver checks it. The file is checked only now and then. */
-  FileChannel openToServe(Payload payload) throws IOException {
-    return open(payload, false);
-  }
-
-  private FileChannel open(Payload payload, boolean mustCheck) throws IOException {
     Stored found = stored.get(payload);
     if (found == null) {
       throw new NoSuchFileException(lastingName(payload));
     }
     IOException failure = null;
     for (int read = 0; read < READS; read++) {
-      boolean checks = mustCheck || System.nanoTime() - found.checkedUntilNanos >= 0 || read > 0;
       try {
-        FileChannel file = openIfWhole(found, payload, checks);
+        FileChannel file = openIfWhole(found, payload);
         if (file != null) {
           return file;
         }
@@ -239,8 +225,31 @@ public final class PayloadFiles {
     throw failure == null ? lose(payload, found) : shelve(payload, found, failure);
   }
 
+  /** Null if it is not here, or this process has yet to verify its hash. Never waits. */
+  public @Nullable Location locate(Payload payload) {
+    Stored found = stored.get(payload);
+    Checksum checksum = found == null ? null : found.checksum;
+    return found == null || checksum == null ? null : new Location(found.file, checksum);
+  }
+
+  /** Fills the buffer with a part. The rest of its file is read only if that part seems wrong. */
+  void read(Part part, ByteBuffer into) throws IOException {
+    Location location = locate(part.getWhole());
+    if (location != null) {
+      try (FileChannel file = FileChannel.open(location.file())) {
+        fill(file.position(Parts.offset(part)), into.duplicate());
+        if (location.checksum().matches(part.getNumber(), into)) {
+          return;
+        }
+      } catch (IOException e) {
+        // It may only have got its lasting name. The check below decides.
+      }
+    }
+    read(part.getWhole(), Parts.offset(part), into);
+  }
+
   /** Null if it was read, and is wrong. */
-  private @Nullable FileChannel openIfWhole(Stored found, Payload payload, boolean checks)
+  private @Nullable FileChannel openIfWhole(Stored found, Payload payload)
       throws IOException {
     FileChannel file;
     synchronized (this) {
@@ -248,7 +257,7 @@ public final class PayloadFiles {
     }
     boolean isWhole = false;
     try {
-      if (!checks || isWhole(file, payload, found)) {
+      if (isWhole(file, payload, found)) {
         file.position(0);
         isWhole = true;
       }
@@ -257,8 +266,7 @@ public final class PayloadFiles {
         file.close();
       }
     }
-    if (isWhole && checks) {
-      found.checked(payload);
+    if (isWhole) {
       passedChecks.incrementAndGet();
     }
     return isWhole ? file : null;
@@ -286,7 +294,7 @@ public final class PayloadFiles {
   private boolean adoptIfWhole(Payload payload, Path file) throws IOException {
     Stored found = new Stored(file);
     for (int read = 0; read < READS; read++) {
-      try (FileChannel whole = openIfWhole(found, payload, true)) {
+      try (FileChannel whole = openIfWhole(found, payload)) {
         if (whole != null) {
           return adopt(payload, file, found.checksum) && unreadable.remove(payload, file);
         }
@@ -410,12 +418,12 @@ public final class PayloadFiles {
   }
 
   Path newDraft() {
-    return folder.resolve(drafts.incrementAndGet() + ".draft");
+    return folder.resolve(random.nextLong(DRAFT_NAMES) + ".draft");
   }
 
   /** Takes a checked draft as the payload's file, unless it has one. Never waits. */
   boolean adopt(Payload payload, Path draft, @Nullable Checksum checksum) {
-    Stored adopted = new Stored(draft).checked(payload);
+    Stored adopted = new Stored(draft);
     adopted.checksum = checksum;
     boolean first = stored.putIfAbsent(payload, adopted) == null;
     usedBytes.addAndGet(first ? payload.getSize() : 0);

@@ -1,4 +1,5 @@
 package quarry.peer.workers;
+import java.nio.file.Path;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInputStream;
@@ -32,6 +33,10 @@ final class PayloadPipe {
     this.outbox = outbox;
   }
 
+  Path folder() {
+ return files.folder();
+}
+
   /** Takes in the bytes that follow. They are stored under their true name. */
   Optional<Payload> store(Payload made, DataInputStream in) throws IOException {
     Following bytes = new Following(in, sizeOf(made));
@@ -62,6 +67,13 @@ final class PayloadPipe {
   void serve(FromWorker.Fetch fetch) throws IOException {
     int size = sizeOf(fetch.getPayload());
     ToWorker.Fetched.Builder answer = ToWorker.Fetched.newBuilder().setRun(fetch.getRun());
+    PayloadFiles.Location location = fetch.getInPlace() ? files.locate(fetch.getPayload()) : null;
+    if (location != null) {
+      answer.setFile(String.valueOf(location.file().getFileName()));
+      answer.addAllChecksums(location.checksum().ofChunks());
+      outbox.send(ToWorker.newBuilder().setFetched(answer).build());
+      return;
+    }
     FileChannel file;
     try {
       file = files.open(fetch.getPayload());

@@ -1,4 +1,5 @@
 package quarry.peer.workers;
+import quarry.runtime.worker.PeerFiles;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -95,6 +96,7 @@ final class WorkerPipe {
       words.addAll(List.of("nice", "-n", "19"));
     }
     ProcessBuilder builder = command.builder(options);
+    builder.environment().put(PeerFiles.FOLDER_VARIABLE, payloads.folder().toString());
     words.addAll(builder.command());
     Process started = ChildJvm.start(builder.command(words));
     if (options.yields() && Windows.isThisSystem()) {

@@ -88,18 +88,19 @@ final class Bulk {
     return switch (pieces.getFirst()) {
       case Share share -> share.bulk;
       case PayloadCache.Arrived arrived -> arrived.bulk(pieces, element, length);
-      default -> decode(pieces, element, length, Piece::bytes);
+      default -> decode(pieces, element, length);
     };
   }
 
-  static Bulk decode(
-      List<Piece> pieces, Class<?> element, int length, Function<Piece, ByteString> read) {
+  static Bulk decode(List<Piece> pieces, Class<?> element, int length) {
     Object array = Array.newInstance(element, length);
-    int from = 0;
+    int width = Tag.width(element);
+    int doneBytes = 0;
     for (Piece piece : pieces) {
-      int count = piece.size / Tag.width(element);
-      Elements.read(read.apply(piece).asReadOnlyByteBuffer(), array, from, count);
-      from += count;
+      int start = doneBytes;
+      piece.streamTo((offset, bytes) ->
+          Elements.read(bytes, array, (start + offset) / width, bytes.remaining() / width));
+      doneBytes += piece.size;
     }
     return new Bulk(array, pieces);
   }

@@ -1,4 +1,5 @@
 package quarry.runtime.codec;
+import quarry.model.PayloadReader;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ public final class PayloadCache {
   }
 
   /** A piece that has come by name. {@code source} gives its bytes if they are not here. */
-  public Piece piece(Piece.Role role, Payload name, Object job, Supplier<ByteString> source) {
+  public Piece piece(Piece.Role role, Payload name, Object job, PayloadReader source) {
     return new Arrived(role, name, job, source);
   }
 
@@ -51,12 +52,17 @@ public final class PayloadCache {
 
   final class Arrived extends Piece {
     private final Object job;
-    private final Supplier<ByteString> source;
+    private final PayloadReader source;
 
-    private Arrived(Role role, Payload name, Object job, Supplier<ByteString> source) {
+    private Arrived(Role role, Payload name, Object job, PayloadReader source) {
       super(role, (int) name.getSize(), () -> read(name, source), name);
       this.job = job;
       this.source = source;
+    }
+
+    @Override
+    public void streamTo(PayloadReader.Sink sink) {
+      source.stream(name(), sink);
     }
 
     /** The array that this piece begins. */
@@ -65,9 +71,7 @@ public final class PayloadCache {
       if (get(key) instanceof Bulk known) {
         return known;
       }
-      Bulk bulk =
-          Bulk.decode(
-              pieces, element, length, it -> it instanceof Arrived a ? a.source.get() : it.bytes());
+      Bulk bulk = Bulk.decode(pieces, element, length);
       put(key, bulk, Bulk.bytesOf(bulk.array));
       return bulk;
     }
@@ -77,12 +81,12 @@ public final class PayloadCache {
     return new Key(job, element, pieces.stream().map(Piece::name).toList());
   }
 
-  private ByteString read(Payload name, Supplier<ByteString> source) {
+  private ByteString read(Payload name, PayloadReader source) {
     Key key = new Key(null, null, List.of(name));
     if (get(key) instanceof ByteString known) {
       return known;
     }
-    ByteString bytes = source.get();
+    ByteString bytes = source.read(name);
     put(key, bytes, bytes.size());
     return bytes;
   }

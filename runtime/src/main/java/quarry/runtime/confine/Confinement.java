@@ -35,8 +35,10 @@ public final class Confinement {
   /**
    * Confines this process for good, and says in one line what it applied. Call it from the thread
    * that starts the step threads: before Landlock 8, only those inherit its limits on reading.
+   *
+   * @param unlisted folders whose files it may read, if it knows their names
    */
-  public static String apply() {
+  public static String apply(Path... unlisted) {
     Optional<Architecture> architecture = Architecture.ofThisLinux();
     if (architecture.isEmpty()) {
       return "none on " + System.getProperty("os.name") + " " + System.getProperty("os.arch");
@@ -45,7 +47,7 @@ public final class Confinement {
     Terminal.leave(kernel);
     String landlock;
     try {
-      landlock = Landlock.restrictReadsTo(kernel, readablePaths());
+      landlock = Landlock.restrictReadsTo(kernel, readablePaths(), Stream.of(unlisted).filter(Files::exists).toList());
     } catch (IOException e) {
       landlock = "no Landlock, so files can be read (" + e.getMessage() + ")";
     }

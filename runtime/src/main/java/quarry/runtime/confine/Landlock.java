@@ -1,4 +1,5 @@
 package quarry.runtime.confine;
+import java.util.stream.Stream;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -26,16 +27,16 @@ final class Landlock {
   private Landlock() {}
 
   /** Returns a few words on what it applied. */
-  static String restrictReadsTo(Kernel kernel, List<Path> readable) throws IOException {
+  static String restrictReadsTo(Kernel kernel, List<Path> readable, List<Path> unlisted) throws IOException {
     long version = kernel.call(SystemCall.LANDLOCK_CREATE_RULESET, 0, 0, ASK_VERSION);
     boolean allThreads = version >= FIRST_VERSION_WITH_TSYNC;
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment handled = arena.allocateFrom(JAVA_LONG, ALL_FILE_RIGHTS);
       long ruleset =
           kernel.call(SystemCall.LANDLOCK_CREATE_RULESET, handled.address(), handled.byteSize());
-      for (Path path : readable) {
+      for (Path path : Stream.concat(readable.stream(), unlisted.stream()).toList()) {
         long file = kernel.open(path.toString(), O_PATH);
-        long rights = Files.isDirectory(path) ? READ_FILE | READ_DIR : READ_FILE;
+        long rights = Files.isDirectory(path) && !unlisted.contains(path) ? READ_FILE | READ_DIR : READ_FILE;
         // The kernel reads a long and then an int, which on these processors is a long's low half.
         long rule = arena.allocateFrom(JAVA_LONG, rights, file).address();
         kernel.call(SystemCall.LANDLOCK_ADD_RULE, ruleset, RULE_PATH_BENEATH, rule);

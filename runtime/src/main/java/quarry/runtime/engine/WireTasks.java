@@ -72,7 +72,7 @@ final class WireTasks {
 
   Rope unload(ByteString wire) {
     return Rope.parse(
-        wire, (role, name) -> depot.cache().piece(role, name, codec, () -> depot.read(name)));
+        wire, (role, name) -> depot.cache().piece(role, name, codec, depot));
   }
 
   /** Names the payloads, and stores none. */

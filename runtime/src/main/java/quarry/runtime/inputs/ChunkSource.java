@@ -8,6 +8,11 @@ import quarry.wire.Payload;
 
 /** Gives the payloads of a job's inputs. A read waits until its bytes have come. */
 public interface ChunkSource extends PayloadReader {
+  /** Whether {@link #stream} is about as quick as a copy, so that a cache would gain nothing. */
+  default boolean streamsInPlace() {
+    return false;
+  }
+
   /** These will be read soon, in this order. */
   default void prefetch(List<Payload> chunks) {}
 

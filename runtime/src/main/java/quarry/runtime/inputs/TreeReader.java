@@ -1,4 +1,5 @@
 package quarry.runtime.inputs;
+import com.google.protobuf.UnsafeByteOperations;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -104,7 +105,14 @@ final class TreeReader {
     guessBytes = Math.min((start - runStart) / GUESS_DIVISOR, MAX_GUESSED_READS * into.length);
     for (int done = filled.get(); done < into.length; ) {
       if (!latest.has(start + done)) {
-        latest = stretchAt(start + done);
+        Placed placed = chunkAt(start + done);
+        prefetchAfter(placed);
+        if (placed.start() == start + done && placed.end() <= end && streams(placed)) {
+          stream(placed, into, done);
+          done = filled.accumulateAndGet((int) (placed.end() - start), Math::max);
+          continue;
+        }
+        latest = stretchAt(placed, start + done);
       }
       int offset = (int) (start + done - latest.start());
       int length = Math.min(into.length - done, latest.bytes().size() - offset);
@@ -113,9 +121,22 @@ final class TreeReader {
     }
   }
 
-  private Stretch stretchAt(long position) {
-    Placed placed = chunkAt(position);
-    prefetchAfter(placed);
+  /** A block root can be checked only against all of its chunk at once. */
+  private boolean streams(Placed placed) {
+    return source.streamsInPlace()
+        && (placed.blockRoot().isEmpty() || placed.chunk().getSize() <= PayloadHash.CHUNK_BYTES);
+  }
+
+  private void stream(Placed placed, byte[] into, int at) {
+    source.stream(
+        placed.chunk(),
+        (offset, bytes) -> {
+          check(placed, UnsafeByteOperations.unsafeWrap(bytes));
+          bytes.get(into, at + offset, bytes.remaining());
+        });
+  }
+
+  private Stretch stretchAt(Placed placed, long position) {
     ByteString bytes = cache.bytes(placed);
     if (bytes != null) {
       return new Stretch(placed.start(), bytes);
@@ -144,7 +165,7 @@ final class TreeReader {
    * A submitter could give a chunk a block root of other bytes. Peers that read a range would then
    * disagree with those that read the chunk, so the latter come to no outcome at all.
    */
-  private Stretch whole(Placed placed, ByteString bytes) {
+  private void check(Placed placed, ByteString bytes) {
     cache.checkOnce(
         placed,
         () -> {
@@ -154,6 +175,10 @@ final class TreeReader {
                 new StepStopped(StepStopped.Reason.CANCELLED, "an input differs from its hash"));
           }
         });
+  }
+
+  private Stretch whole(Placed placed, ByteString bytes) {
+    check(placed, bytes);
     return new Stretch(placed.start(), cache.keep(placed, bytes));
   }
 

@@ -1,4 +1,7 @@
 package quarry.runtime.worker;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
 
 import com.google.protobuf.ByteString;
 import java.util.concurrent.BlockingQueue;
@@ -14,43 +17,90 @@ import quarry.wire.ToWorker;
 
 /** One run's way to the payloads on its peer's disk. The peer answers every request. */
 final class PipedDepot implements Depot {
+  private record Answer(ToWorker.Fetched message, ByteString bytes) {}
+
   private final long run;
   private final PeerPipe peer;
   private final PayloadCache cache;
-  private final BlockingQueue<ByteString> answers = new LinkedBlockingQueue<>();
+  private final PeerFiles files;
+  private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
   private final BlockingQueue<ToWorker.Stored> names = new LinkedBlockingQueue<>();
 
-  PipedDepot(long run, PeerPipe peer, PayloadCache cache) {
+  PipedDepot(long run, PeerPipe peer, PayloadCache cache, PeerFiles files) {
+this.files = files;
     this.run = run;
     this.peer = peer;
     this.cache = cache;
   }
 
-  void deliver(ByteString bytes) {
-    answers.add(bytes);
+  void deliver(ToWorker.Fetched message, ByteString bytes) {
+    answers.add(new Answer(message, bytes));
   }
 
   @Override
   public ByteString read(Payload payload) {
     ByteString bytes = readIfHere(payload);
     if (bytes.size() != payload.getSize()) {
-      throw new StepStopped(
-          StepStopped.Reason.CANCELLED, "the task's data is not on this machine's disk");
+      throw missing();
     }
     return bytes;
   }
 
+  @Override
+  public void stream(Payload payload, Sink sink) {
+    if (!streamIfHere(payload, sink)) {
+      throw missing();
+    }
+  }
+
   /** Empty if the peer's disk lacks it. */
   ByteString readIfHere(Payload payload) {
-    peer.send(
-        FromWorker.newBuilder()
-            .setFetch(FromWorker.Fetch.newBuilder().setRun(run).setPayload(payload)));
+    List<byte[]> whole = new ArrayList<>(1);
+    Sink sink =
+        (offset, bytes) -> {
+          if (whole.isEmpty()) {
+            whole.add(new byte[(int) payload.getSize()]);
+          }
+          bytes.get(whole.getFirst(), offset, bytes.remaining());
+        };
+    return streamIfHere(payload, sink)
+        ? UnsafeByteOperations.unsafeWrap(whole.getFirst())
+        : ByteString.EMPTY;
+  }
+
+  /** A file that will not do is left to the peer, who judges it, and sends it if it is whole. */
+  boolean streamIfHere(Payload payload, Sink sink) {
+    if (files.stream(payload, sink)) {
+      return true;
+    }
+    Answer answer = ask(payload, !payload.getUnsplit());
+    if (!answer.message().getFile().isEmpty()) {
+      files.named(payload, answer.message());
+      if (files.stream(payload, sink)) {
+        return true;
+      }
+      answer = ask(payload, false);
+    }
+    if (!answer.bytes().isEmpty()) {
+      sink.take(0, answer.bytes().asReadOnlyByteBuffer());
+    }
+    return !answer.bytes().isEmpty();
+  }
+
+  private Answer ask(Payload payload, boolean inPlace) {
+    FromWorker.Fetch.Builder fetch = FromWorker.Fetch.newBuilder().setRun(run).setPayload(payload);
+    peer.send(FromWorker.newBuilder().setFetch(fetch.setInPlace(inPlace)));
     try {
       return answers.take();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return ByteString.EMPTY;
+      return new Answer(ToWorker.Fetched.getDefaultInstance(), ByteString.EMPTY);
     }
+  }
+
+  private static StepStopped missing() {
+    return new StepStopped(
+        StepStopped.Reason.CANCELLED, "the task's data is not on this machine's disk");
   }
 
   @Override

@@ -60,14 +60,34 @@ final class PipedInputs implements ChunkSource {
       if (!bytes.isEmpty()) {
         return bytes;
       }
-      arrived = null;
-      want(FromWorker.Want.newBuilder().setAwaited(range));
-      leash.await(() -> arrived != null);
-      ByteString given = requireNonNull(arrived);
+      ByteString given = await(range);
       if (!given.isEmpty()) {
         return given;
       }
     }
+  }
+
+  @Override
+  public boolean streamsInPlace() {
+    return true;
+  }
+
+  @Override
+  public void stream(Payload chunk, Sink sink) {
+    try {
+      for (leash.heed(); !depot.streamIfHere(chunk, sink); leash.heed()) {
+        var _ = await(InputRange.newBuilder().setChunk(chunk).build());
+      }
+    } catch (StepStopped stop) {
+      throw JobInputs.uncatchable(stop);
+    }
+  }
+
+  private ByteString await(InputRange range) {
+    arrived = null;
+    want(FromWorker.Want.newBuilder().setAwaited(range));
+    leash.await(() -> arrived != null);
+    return requireNonNull(arrived);
   }
 
   @Override

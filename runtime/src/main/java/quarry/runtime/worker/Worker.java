@@ -1,4 +1,5 @@
 package quarry.runtime.worker;
+import java.nio.file.Path;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -40,7 +41,11 @@ public final class Worker {
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
 
-  private Worker() {}
+  private final PeerFiles files;
+
+  private Worker(PeerFiles files) {
+    this.files = files;
+  }
 
   public static void main(String[] args) throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
@@ -53,10 +58,11 @@ public final class Worker {
     System.setOut(System.err);
     WorkerRun.prepare();
     HeapTrimmer.start();
-    Worker worker = new Worker();
+    Optional<Path> folder = Optional.ofNullable(System.getenv(PeerFiles.FOLDER_VARIABLE)).map(Path::of);
+    Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
     worker.peer.send(
         FromWorker.newBuilder()
-            .setConfinement(Confinement.apply())
+            .setConfinement(Confinement.apply(folder.stream().toArray(Path[]::new)))
             .setPipeVersion(Frames.PIPE_VERSION));
     CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
     worker.threads.execute(WarmUp::run);
@@ -79,7 +85,7 @@ public final class Worker {
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
-    WorkerRun run = new WorkerRun(order, program, peer, cache, memory);
+    WorkerRun run = new WorkerRun(order, program, peer, new PipedDepot(order.getRun(), peer, cache, files), memory);
     Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
@@ -97,7 +103,7 @@ public final class Worker {
           run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
       case FETCHED -> {
         ByteString bytes = peer.readBytes(message.getFetched().getSize());
-        run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(bytes));
+        run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(message.getFetched(), bytes));
       }
       case LOAD_PROGRAM -> {
         var _ = Objects.requireNonNull(programs.get(message.getLoadProgram())).load();

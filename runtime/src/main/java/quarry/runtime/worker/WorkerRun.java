@@ -45,13 +45,13 @@ final class WorkerRun implements Host {
       ToWorker.Run first,
       PipedProgram program,
       PeerPipe peer,
-      PayloadCache cache,
+      PipedDepot depot,
       MemoryGauge memory) {
     this.first = first;
     this.program = program;
     this.peer = peer;
     this.memory = memory;
-    depot = new PipedDepot(first.getRun(), peer, cache);
+    this.depot = depot;
     inputs = new PipedInputs(first.getRun(), peer, depot, leash);
     leash.setRestarts(first.getRestarts());
   }
