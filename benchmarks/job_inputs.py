@@ -2,10 +2,12 @@
 
 shards:FILES:BYTES[:python]   one task for each file, through the command or the Python client
 kmeans:bin|csv                20 rounds over 126 MB, against `quarry run` on one core
+carry:LEAVES:MS:BYTES         the TREE of Carry.java, with new values in each run
 """
 
 import argparse
 import array
+import contextlib
 import json
 import os
 import random
@@ -22,8 +24,8 @@ JOBS = Path(__file__).resolve().parent / "inputs"
 POINTS = 1_500_000
 
 
-def peak_mb(grid: Path) -> dict[str, int]:
-    """The most resident memory that any peer, and any worker, has had so far."""
+def processes_of(grid: Path) -> dict[str, dict[str, dict[str, str]]]:
+    """The kernel's status of each peer and each worker."""
     processes = {}
     for folder in Path("/proc").glob("[0-9]*"):
         try:
@@ -39,21 +41,41 @@ def peak_mb(grid: Path) -> dict[str, int]:
         if status["PPid"].strip() in peers and "worker.Worker" in command
     }
     return {
-        name: max(int(processes[pid][1]["VmHWM"].split()[0]) >> 10 for pid in pids)
-        for name, pids in (("peer_mb", peers), ("worker_mb", workers))
+        name: {pid: processes[pid][1] for pid in pids}
+        for name, pids in (("peer", peers), ("worker", workers))
     }
 
 
-def stored_mb(grid: Path) -> list[int]:
-    folders = sorted(grid.glob("**/payloads"))
-    return [
-        sum(file.stat().st_size for file in one.glob("[0-9a-f]" * 8 + "*")) // 10**6
-        for one in folders
-    ]
+def peak_mb(grid: Path) -> dict[str, int]:
+    """The most resident memory that any peer, and any worker, has had so far."""
+    return {
+        f"{name}_mb": max(int(status["VmHWM"].split()[0]) >> 10 for status in some.values())
+        for name, some in processes_of(grid).items()
+    }
+
+
+def used(grid: Path) -> dict[str, float]:
+    """CPU seconds so far, and the MB that anything on this machine has sent over loopback."""
+    totals = {"sent_mb": int(Path("/sys/class/net/lo/statistics/tx_bytes").read_text()) / 1e6}
+    for name, pids in processes_of(grid).items():
+        stats = [Path("/proc", pid, "stat").read_text().split() for pid in pids]
+        ticks = sum(int(stat[13]) + int(stat[14]) for stat in stats)
+        totals[f"{name}_cpu_s"] = ticks / os.sysconf("SC_CLK_TCK")
+    return totals
+
+
+def stored_mb(grid: Path) -> int:
+    """Files are renamed as they are synced, so a few may be missed."""
+    total = 0
+    for file in grid.glob("**/payloads/*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total // 10**6
 
 
 def run(grid: Path, job: str, data: list[Path], args: list[str], via: str) -> tuple[Any, Any]:
     profile = grid / "researcher"
+    before = used(grid)
     start = time.perf_counter()
     if via == "python":
         sys.path.insert(0, str(QUARRY.parent / "python/src"))
@@ -64,6 +86,7 @@ def run(grid: Path, job: str, data: list[Path], args: list[str], via: str) -> tu
     saved = time.perf_counter()
     end = json.loads(quarry("result", "--wait", "--json", "--profile", profile, name.strip()))
     row = {"saved_s": round(saved - start, 2), "ran_s": round(time.perf_counter() - saved, 2)}
+    row |= {name: round(total - before[name], 1) for name, total in used(grid).items()}
     return end["value"], row | peak_mb(grid) | {"stored_mb": stored_mb(grid)}
 
 
@@ -89,9 +112,23 @@ def points(file: Path) -> None:
         file.write_bytes(doubles.tobytes())
 
 
+def carry(grid: Path, case: str, runs: int) -> None:
+    _, leaves, ms, size = case.split(":")
+    job = "../Carry.java"
+    expected = json.loads(quarry("run", JOBS / job, "--", "TREE", leaves, ms, "8"))
+    for number in range(runs):
+        # Another length changes no answer, but it moves the borders between payloads.
+        value, row = run(grid, job, [], ["TREE", leaves, ms, str(int(size) + 4096 * number)], "")
+        assert value == expected, "wrong answer"
+        print(json.dumps({"case": case} | row, separators=(",", ":")), flush=True)
+
+
 def measure(grid: Path, data: Path, case: str, runs: int) -> None:
     kind, *words = case.split(":")
     extra = {}
+    if kind == "carry":
+        carry(grid, case, runs)
+        return
     if kind == "shards":
         job, args, via = "Shards.java", ["10"], (*words[2:], "command")[0]
         expected: Any = shards(data, int(words[0]), int(words[1]))

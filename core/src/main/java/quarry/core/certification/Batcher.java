@@ -34,6 +34,9 @@ public final class Batcher implements Prover {
   /** With a spawn that is a crumb too, they must still fold into one item. */
   private static final long MOST_CRUMBS_MICROS = Timings.BATCH_MICROS - 2 * Timings.CRUMB_MICROS;
 
+  /** A batch waits for at most so much work, so that its checker need not fetch a large value. */
+  private static final long MOST_CHAINED_MICROS = 2 * Timings.BATCH_MICROS;
+
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
     final Set<Node> nodes = new LinkedHashSet<>();
@@ -184,6 +187,11 @@ public final class Batcher implements Prover {
                 ? Timings.SMALL_BATCH_MICROS
                 : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2
                     + Timings.BATCH_MICROS / 2;
+    if (!queue.isEmpty()) {
+      // The next step here is likely to use the last one's value, which this batch's checker makes.
+      long fetchMicros = queue.lastEntry().getValue().outcomeFetchMicros();
+      fullMicros = Math.max(fullMicros, Math.min(fetchMicros, MOST_CHAINED_MICROS));
+    }
     while (!queue.isEmpty()
         && (due || queuedWeight >= fullMicros || ((awaited || !isBusy) && !stream.holdsBatch()))
         && !certifier.isFull(account)) {

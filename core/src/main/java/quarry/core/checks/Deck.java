@@ -28,6 +28,10 @@ import quarry.core.stealing.Crew;
  */
 final class Deck {
   private static final int POOL_SIZE = 10;
+
+  /** Each checker of a host comes to fetch all the inputs that this host reads again and again. */
+  private static final int POOL_SIZE_FOR_LARGE_INPUTS = 3;
+
   private static final double WIDENING = 1.4;
 
   /** A crew is widened until a host has so many others to draw from. */
@@ -52,6 +56,7 @@ final class Deck {
   private final Env env;
   private final Members members;
   private final String runtime;
+  private final boolean isForLargeInputs;
   private final List<Member> pool = new ArrayList<>();
   private final List<Card> cards = new ArrayList<>();
 
@@ -73,6 +78,11 @@ final class Deck {
   private int shown;
 
   Deck(Env env, Members members, String runtime) {
+    this(env, members, runtime, false);
+  }
+
+  Deck(Env env, Members members, String runtime, boolean isForLargeInputs) {
+    this.isForLargeInputs = isForLargeInputs;
     this.env = env;
     this.members = members;
     this.runtime = runtime;
@@ -198,7 +208,7 @@ final class Deck {
     long nowMs = env.clock().nowMs();
     if (pool.isEmpty()) {
       replacedMs = nowMs;
-    } else if (nowMs - replacedMs >= (isOfCrew() ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
+    } else if (nowMs - replacedMs >= (isOfCrew() || isForLargeInputs ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
       replacedMs = nowMs;
       pool.removeFirst();
     }
@@ -207,8 +217,9 @@ final class Deck {
     }
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
+    int size = isForLargeInputs ? POOL_SIZE_FOR_LARGE_INPUTS : POOL_SIZE;
     pool.addAll(
-        sample(POOL_SIZE - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
+        sample(size - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
     if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
       widen();
     }

@@ -17,8 +17,9 @@ final class Decks {
   private static final int MAX_RUNTIMES = 8;
 
   private static final int MAX_CREWS = 16;
+  private static final long LARGE_INPUT_BYTES = 8 << 20;
 
-  private record Key(OwnerId researcher, String runtime) {}
+  private record Key(OwnerId researcher, String runtime, boolean hasLargeInputs) {}
 
   private final Env env;
   private final Members members;
@@ -47,11 +48,12 @@ final class Decks {
   /** That of the job's crew. */
   Deck of(Job job) {
     Crew crew = crews.apply(job);
-    return crew.isWholeGrid()
+    boolean hasLargeInputs = job.inputBytes() > LARGE_INPUT_BYTES && job.collusion() == 1;
+    return crew.isWholeGrid() && !hasLargeInputs
         ? of(job.runtime())
         : byCrew
             .computeIfAbsent(
-                new Key(job.owner(), job.runtime()), key -> new Deck(env, members, key.runtime()))
+                new Key(job.owner(), job.runtime(), hasLargeInputs), key -> new Deck(env, members, key.runtime(), hasLargeInputs))
             .from(crew);
   }
 

@@ -90,6 +90,15 @@ public final class Own implements Evidence.Sound {
         + parts.valueBytes / VALUE_BYTES_PER_MICRO;
   }
 
+  /** What its own value would add to the weight of an item that rests on it. */
+  public long outcomeFetchMicros() {
+    long bytes = 0;
+    for (Payload payload : claim.getOutcome().getPayloadsList()) {
+      bytes += payload.getSize();
+    }
+    return bytes / VALUE_BYTES_PER_MICRO;
+  }
+
   public Collection<Certified> facts() {
     return Collections.unmodifiableCollection(parts.facts.values());
   }

@@ -35,6 +35,14 @@ final class Pace {
   /** A step that was told where to end is left alone for this long. */
   private static final long ORDERED_NANOS = 4 * Cuts.LONGEST_MS * MS;
 
+  /** What a byte costs that a cut has to store, move and have fetched for a check. */
+  private static final long SPILL_NANOS_PER_BYTE = 10;
+
+  private static final long MAX_SPILL_NANOS = Cuts.STEP_MS * MS;
+
+  /** With the largest values, the rules for lazy steps are stretched so many times. */
+  private static final int MAX_SPILL_STRETCH = 3;
+
   private final Host host;
   private boolean eager;
   private long leftAloneNanos;
@@ -53,6 +61,12 @@ final class Pace {
 
   /** Whether any rule could apply, so that a young step asks just this. */
   private boolean ripe;
+
+  /** How long the join that has a task to spare had to be open first. */
+  private long grainNanos = EAGER_NANOS;
+
+  /** The size of the latest value, in this step or an earlier one of the job. */
+  long valueBytes;
 
   /** The latest reading. */
   long nowNanos;
@@ -73,6 +87,7 @@ final class Pace {
     nextReadFuel = 0;
     nextSearchNanos = startNanos + EAGER_NANOS;
     sparedNanos = NEVER;
+    grainNanos = EAGER_NANOS;
     ripe = false;
   }
 
@@ -118,21 +133,21 @@ final class Pace {
     lookIfDue(top, fuel, calls);
     return top != null
         && ripe
-        && nowNanos - callNanos >= EAGER_NANOS / 2
-        && (sparedNanos != NEVER || nowNanos - startNanos >= Cuts.LONGEST_MS * lazyMs);
+        && nowNanos - callNanos >= grainNanos / 2
+        && (sparedNanos != NEVER || nowNanos - startNanos >= Cuts.LONGEST_MS * lazyMs());
   }
 
   /** A cut at any other point would leave a trail of small siblings, each a step of its own. */
   private boolean isGoodPoint(Node top) {
     long ageNanos = nowNanos - startNanos;
     if (top.kind == Vertex.Kind.THEN) {
-      return ageNanos >= Cuts.LONGEST_MS * lazyMs;
+      return ageNanos >= Cuts.LONGEST_MS * lazyMs();
     }
     long finishedNanos = top.next == 0 ? 0 : nowNanos - top.inputNanos;
     boolean spares = sparedNanos != NEVER;
-    return finishedNanos >= (spares ? EAGER_NANOS / 2 : Cuts.GRAIN_MS * lazyMs)
-        || (spares && nowNanos - sparedNanos >= EAGER_NANOS)
-        || ageNanos >= Cuts.LAST_TASK_MS * lazyMs;
+    return finishedNanos >= (spares ? grainNanos / 2 : Cuts.GRAIN_MS * lazyMs())
+        || (spares && nowNanos - sparedNanos >= grainNanos)
+        || ageNanos >= Cuts.LAST_TASK_MS * lazyMs();
   }
 
   /** Reads the clock if enough work has been done since the last time. */
@@ -147,7 +162,7 @@ final class Pace {
     if (nowNanos >= nextSearchNanos && nowNanos - startNanos >= leftAloneNanos) {
       sparedNanos = canSpare(top, fuel, calls) ? Math.min(sparedNanos, nowNanos) : NEVER;
       nextSearchNanos = nowNanos + Math.max(SEARCH_NANOS, searchedFrames * SEARCH_NANOS_PER_FRAME);
-      ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * lazyMs;
+      ripe = sparedNanos != NEVER || nowNanos - startNanos >= Cuts.STEP_MS * lazyMs();
     }
   }
 
@@ -158,13 +173,31 @@ final class Pace {
       searchedFrames++;
       long openNanos = nowNanos - node.openedNanos;
       if ((wanted || node.woven)
-          && openNanos >= EAGER_NANOS
+          && openNanos >= grainOf(node)
           && fuel - node.openedFuel >= LEAST_OPEN_FUEL
           && isWorthMoving(node, openNanos, calls)) {
+        grainNanos = grainOf(node);
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Uncut, the halves of a recursive job pass their values on in memory. A wide join or a graph
+   * stores its values wherever it is cut.
+   */
+  private long grainOf(Node node) {
+    boolean isFork = node.awaited && !node.woven && node.inputs.length < Cuts.FAN_OUT;
+    return Math.max(EAGER_NANOS, isFork && node.kind == Vertex.Kind.ALL ? spillNanos() : 0);
+  }
+
+  private long spillNanos() {
+    return Math.min(SPILL_NANOS_PER_BYTE * valueBytes, MAX_SPILL_NANOS);
+  }
+
+  private long lazyMs() {
+    return Math.max(lazyMs, MS * MAX_SPILL_STRETCH * spillNanos() / MAX_SPILL_NANOS);
   }
 
   /** Takes the inputs that are left to be like those so far. */

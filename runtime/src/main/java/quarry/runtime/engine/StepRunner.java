@@ -128,6 +128,7 @@ public final class StepRunner {
     startStep(false);
     obey(order);
     pace.start();
+    pace.valueBytes = program.memory().valueBytes;
     startCpuNanos = host.cpuNanos();
     caller.vouched = false;
     outOfFuel = false;
@@ -236,6 +237,7 @@ public final class StepRunner {
         }
         node = push(entered);
       } else if (node == null) {
+        program.memory().valueBytes = bytes;
         boolean vouched = body.kind() == Body.CHECK && caller.vouched;
         return report().setOutcome(wire.outcome(current)).setVouched(vouched);
       } else if (accept(node, current)) {
@@ -576,6 +578,7 @@ public final class StepRunner {
   private boolean accept(Node node, @Nullable Object held) {
     node.chainFuelAfter = Math.max(node.chainFuelAfter, chainFuel);
     frontierBytes += inFrontier(bytes);
+    pace.valueBytes = held instanceof Held.Joined ? pace.valueBytes : bytes;
     countInTrial();
     return node.accept(held, bytes, codec);
   }

@@ -20,6 +20,9 @@ public final class Memory {
   /** Of the steps that go on past a full frontier, each of which would find the same again. */
   public final Backoff trials = new Backoff();
 
+  /** The size of the value that a task has last given. It bears only on where steps are cut. */
+  public volatile long valueBytes;
+
   /** Whether a probe of this job has failed or gone round in circles. */
   volatile boolean hasSetbacks;
 
