@@ -1,4 +1,6 @@
 package quarry.core.checks;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -292,6 +294,7 @@ public final class Checker {
     final List<Evaluation> evaluations = new ArrayList<>();
     final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
     final Map<Evaluation, Clock.Timer> held = new LinkedHashMap<>(0);
+    final Set<Evaluation> followers = new HashSet<>(0);
     final Account account;
     final long bytes;
 
@@ -408,13 +411,25 @@ public final class Checker {
       if (!isOpen()) {
         return;
       } else if (hasCode) {
-        for (Evaluation evaluation : evaluations) {
-          Optional.ofNullable(longAnswers.get(nameOf(evaluation)))
-              .ifPresentOrElse(it -> found(evaluation, it.fact()), evaluation::advance);
-        }
+        Items.followers(request).stream().mapToObj(evaluations::get).forEach(followers::add);
+        evaluations.stream().filter(it -> !followers.contains(it)).toList().forEach(this::start);
       } else {
         refuse();
       }
+    }
+
+    private void start(Evaluation evaluation) {
+      Optional.ofNullable(longAnswers.get(nameOf(evaluation)))
+          .ifPresentOrElse(it -> found(evaluation, it.fact()), evaluation::advance);
+    }
+
+    /** Starts the first item that has no answer, if it has been waiting for those before it. */
+    private void startFollower() {
+      evaluations.stream()
+          .filter(it -> !found.containsKey(it))
+          .findFirst()
+          .filter(followers::remove)
+          .ifPresent(this::start);
     }
 
     @Override
@@ -504,6 +519,9 @@ public final class Checker {
       } else if (hasUsedLeftovers) {
         held.keySet().stream().findFirst().ifPresent(Evaluation::queue);
       }
+      if (!followers.isEmpty() && isOpen()) {
+ startFollower();
+}
     }
 
     /** Takes a step that has not started out of the queue, until its owner has time again. */

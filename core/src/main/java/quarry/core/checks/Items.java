@@ -1,4 +1,12 @@
 package quarry.core.checks;
+import quarry.core.kernel.Network;
+import quarry.model.PayloadHash;
+import quarry.model.Hash;
+import quarry.wire.Stock;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.BitSet;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +52,29 @@ public final class Items {
     long oldestMs =
         env.clock().wallMs() - env.trust().charter().getBody().getShunMs() / SHUNNING_PER_AGE;
     return request.getEntriesList().stream().anyMatch(it -> it.getItem().getDatedMs() < oldestMs);
+  }
+
+  /**
+   * The entries that need a large payload which only their host has, and no earlier entry needs.
+   * An earlier one most likely makes it, so they wait for those rather than fetch it.
+   */
+  static BitSet followers(CheckMessage.Request request) {
+    Map<Long, Integer> holders = new HashMap<>();
+    for (Stock stock : request.getStockList()) {
+      stock.getPayloadsList().forEach(prefix -> holders.merge(prefix, 1, Integer::sum));
+    }
+    BitSet followers = new BitSet();
+    for (int i = 0; i < request.getEntriesCount() && !holders.isEmpty(); i++) {
+      for (Payload payload : request.getEntries(i).getItem().getTask().getPayloadsList()) {
+        if (PayloadHash.isSound(payload)
+            && Objects.equals(holders.remove(Hash.from(payload.getHash()).a()), 1)
+            && payload.getSize() > Network.BULK_BYTES
+            && i > 0) {
+          followers.set(i);
+        }
+      }
+    }
+    return followers;
   }
 
   /** All that its steps may need, but for what they make themselves. */
