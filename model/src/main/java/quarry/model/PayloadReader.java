@@ -1,7 +1,7 @@
 package quarry.model;
-import java.nio.ByteBuffer;
 
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import quarry.wire.Payload;
 
 /** Gives a payload's bytes, or throws. */

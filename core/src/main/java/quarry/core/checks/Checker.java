@@ -1,14 +1,14 @@
 package quarry.core.checks;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -520,8 +520,8 @@ public final class Checker {
         held.keySet().stream().findFirst().ifPresent(Evaluation::queue);
       }
       if (!followers.isEmpty() && isOpen()) {
- startFollower();
-}
+        startFollower();
+      }
     }
 
     /** Takes a step that has not started out of the queue, until its owner has time again. */

@@ -208,7 +208,8 @@ final class Deck {
     long nowMs = env.clock().nowMs();
     if (pool.isEmpty()) {
       replacedMs = nowMs;
-    } else if (nowMs - replacedMs >= (isOfCrew() || isForLargeInputs ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
+    } else if (nowMs - replacedMs
+        >= (isOfCrew() || isForLargeInputs ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
       replacedMs = nowMs;
       pool.removeFirst();
     }
@@ -218,8 +219,7 @@ final class Deck {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     int size = isForLargeInputs ? POOL_SIZE_FOR_LARGE_INPUTS : POOL_SIZE;
-    pool.addAll(
-        sample(size - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
+    pool.addAll(sample(size - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
     if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
       widen();
     }

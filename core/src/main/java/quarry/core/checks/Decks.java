@@ -53,7 +53,8 @@ final class Decks {
         ? of(job.runtime())
         : byCrew
             .computeIfAbsent(
-                new Key(job.owner(), job.runtime(), hasLargeInputs), key -> new Deck(env, members, key.runtime(), hasLargeInputs))
+                new Key(job.owner(), job.runtime(), hasLargeInputs),
+                key -> new Deck(env, members, key.runtime(), hasLargeInputs))
             .from(crew);
   }
 

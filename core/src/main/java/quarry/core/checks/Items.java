@@ -1,25 +1,25 @@
 package quarry.core.checks;
-import quarry.core.kernel.Network;
-import quarry.model.PayloadHash;
-import quarry.model.Hash;
-import quarry.wire.Stock;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.BitSet;
 
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Network;
+import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.LieProof;
 import quarry.wire.Payload;
+import quarry.wire.Stock;
 
 /** Reads the items that another peer asks about. */
 public final class Items {
@@ -55,8 +55,8 @@ public final class Items {
   }
 
   /**
-   * The entries that need a large payload which only their host has, and no earlier entry needs.
-   * An earlier one most likely makes it, so they wait for those rather than fetch it.
+   * The entries that need a large payload which only their host has, and no earlier entry needs. An
+   * earlier one most likely makes it, so they wait for those rather than fetch it.
    */
   static BitSet followers(CheckMessage.Request request) {
     Map<Long, Integer> holders = new HashMap<>();

@@ -1,5 +1,4 @@
 package quarry.peer.disk;
-import quarry.model.Checksum;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,6 +29,7 @@ import quarry.core.kernel.Monitor;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
+import quarry.model.Checksum;
 import quarry.model.PayloadHash;
 import quarry.wire.Part;
 import quarry.wire.Payload;

@@ -1,7 +1,4 @@
 package quarry.peer.disk;
-import quarry.wire.Part;
-import quarry.model.Checksum;
-import java.security.SecureRandom;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -20,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +31,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Found;
+import quarry.model.Checksum;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
+import quarry.wire.Part;
 import quarry.wire.Payload;
 
 /**
@@ -111,8 +111,8 @@ public final class PayloadFiles {
   }
 
   public Path folder() {
- return folder;
-}
+    return folder;
+  }
 
   /** Other programs leave files and folders here too. */
   public static boolean isOwn(Path file) {
@@ -249,8 +249,7 @@ public final class PayloadFiles {
   }
 
   /** Null if it was read, and is wrong. */
-  private @Nullable FileChannel openIfWhole(Stored found, Payload payload)
-      throws IOException {
+  private @Nullable FileChannel openIfWhole(Stored found, Payload payload) throws IOException {
     FileChannel file;
     synchronized (this) {
       file = FileChannel.open(found.file);

@@ -1,5 +1,4 @@
 package quarry.peer.workers;
-import java.nio.file.Path;
 
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.DataInputStream;
@@ -8,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Named;
@@ -34,8 +34,8 @@ final class PayloadPipe {
   }
 
   Path folder() {
- return files.folder();
-}
+    return files.folder();
+  }
 
   /** Takes in the bytes that follow. They are stored under their true name. */
   Optional<Payload> store(Payload made, DataInputStream in) throws IOException {

@@ -1,5 +1,4 @@
 package quarry.peer.workers;
-import quarry.runtime.worker.PeerFiles;
 
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
 import quarry.runtime.worker.Frames;
+import quarry.runtime.worker.PeerFiles;
 import quarry.runtime.worker.Worker;
 import quarry.wire.FromWorker;
 import quarry.wire.Payload;

@@ -1,11 +1,10 @@
 package quarry.runtime.codec;
-import quarry.model.PayloadReader;
 
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.model.PayloadReader;
 import quarry.model.Piece;
 import quarry.wire.Payload;
 

@@ -47,7 +47,9 @@ public final class Confinement {
     Terminal.leave(kernel);
     String landlock;
     try {
-      landlock = Landlock.restrictReadsTo(kernel, readablePaths(), Stream.of(unlisted).filter(Files::exists).toList());
+      landlock =
+          Landlock.restrictReadsTo(
+              kernel, readablePaths(), Stream.of(unlisted).filter(Files::exists).toList());
     } catch (IOException e) {
       landlock = "no Landlock, so files can be read (" + e.getMessage() + ")";
     }

@@ -1,5 +1,4 @@
 package quarry.runtime.confine;
-import java.util.stream.Stream;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -9,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Denies all use of files, but for reading the given ones. */
 final class Landlock {
@@ -27,7 +27,8 @@ final class Landlock {
   private Landlock() {}
 
   /** Returns a few words on what it applied. */
-  static String restrictReadsTo(Kernel kernel, List<Path> readable, List<Path> unlisted) throws IOException {
+  static String restrictReadsTo(Kernel kernel, List<Path> readable, List<Path> unlisted)
+      throws IOException {
     long version = kernel.call(SystemCall.LANDLOCK_CREATE_RULESET, 0, 0, ASK_VERSION);
     boolean allThreads = version >= FIRST_VERSION_WITH_TSYNC;
     try (Arena arena = Arena.ofConfined()) {
@@ -36,7 +37,8 @@ final class Landlock {
           kernel.call(SystemCall.LANDLOCK_CREATE_RULESET, handled.address(), handled.byteSize());
       for (Path path : Stream.concat(readable.stream(), unlisted.stream()).toList()) {
         long file = kernel.open(path.toString(), O_PATH);
-        long rights = Files.isDirectory(path) && !unlisted.contains(path) ? READ_FILE | READ_DIR : READ_FILE;
+        long rights =
+            Files.isDirectory(path) && !unlisted.contains(path) ? READ_FILE | READ_DIR : READ_FILE;
         // The kernel reads a long and then an int, which on these processors is a long's low half.
         long rule = arena.allocateFrom(JAVA_LONG, rights, file).address();
         kernel.call(SystemCall.LANDLOCK_ADD_RULE, ruleset, RULE_PATH_BENEATH, rule);

@@ -71,8 +71,7 @@ final class WireTasks {
   }
 
   Rope unload(ByteString wire) {
-    return Rope.parse(
-        wire, (role, name) -> depot.cache().piece(role, name, codec, depot));
+    return Rope.parse(wire, (role, name) -> depot.cache().piece(role, name, codec, depot));
   }
 
   /** Names the payloads, and stores none. */

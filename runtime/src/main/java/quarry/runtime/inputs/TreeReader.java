@@ -1,7 +1,7 @@
 package quarry.runtime.inputs;
-import com.google.protobuf.UnsafeByteOperations;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package quarry.runtime.worker;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
-
-import com.google.protobuf.ByteString;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import quarry.model.PayloadHash;
@@ -27,7 +27,7 @@ final class PipedDepot implements Depot {
   private final BlockingQueue<ToWorker.Stored> names = new LinkedBlockingQueue<>();
 
   PipedDepot(long run, PeerPipe peer, PayloadCache cache, PeerFiles files) {
-this.files = files;
+    this.files = files;
     this.run = run;
     this.peer = peer;
     this.cache = cache;

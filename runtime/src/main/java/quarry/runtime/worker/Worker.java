@@ -1,7 +1,7 @@
 package quarry.runtime.worker;
-import java.nio.file.Path;
 
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +58,8 @@ public final class Worker {
     System.setOut(System.err);
     WorkerRun.prepare();
     HeapTrimmer.start();
-    Optional<Path> folder = Optional.ofNullable(System.getenv(PeerFiles.FOLDER_VARIABLE)).map(Path::of);
+    Optional<Path> folder =
+        Optional.ofNullable(System.getenv(PeerFiles.FOLDER_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
     worker.peer.send(
         FromWorker.newBuilder()
@@ -85,7 +86,9 @@ public final class Worker {
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
     MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
-    WorkerRun run = new WorkerRun(order, program, peer, new PipedDepot(order.getRun(), peer, cache, files), memory);
+    WorkerRun run =
+        new WorkerRun(
+            order, program, peer, new PipedDepot(order.getRun(), peer, cache, files), memory);
     Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
@@ -103,7 +106,8 @@ public final class Worker {
           run(message.getKeep().getRun()).ifPresent(run -> run.keep(message.getKeep().getOrder()));
       case FETCHED -> {
         ByteString bytes = peer.readBytes(message.getFetched().getSize());
-        run(message.getFetched().getRun()).ifPresent(run -> run.depot.deliver(message.getFetched(), bytes));
+        run(message.getFetched().getRun())
+            .ifPresent(run -> run.depot.deliver(message.getFetched(), bytes));
       }
       case LOAD_PROGRAM -> {
         var _ = Objects.requireNonNull(programs.get(message.getLoadProgram())).load();

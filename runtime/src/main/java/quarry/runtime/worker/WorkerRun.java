@@ -5,7 +5,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.engine.Host;
 import quarry.runtime.engine.LargeRoot;
 import quarry.runtime.engine.Limits;
