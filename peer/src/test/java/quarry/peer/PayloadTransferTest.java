@@ -165,7 +165,11 @@ class PayloadTransferTest {
   void bytesThatDoNotMatchAreNeverStored() throws IOException {
     Payload payload = made(MB);
     byte[] content = Files.readAllBytes(filesOf(holder).getFirst());
-    content[MB - 1] ^= 1;
+    // Adding its polynomial changes no CRC, so the holder does not notice, and serves false bytes.
+    byte[] polynomial = {(byte) 0xf1, 0x76, (byte) 0xec, 0x05, 0x01};
+    for (int i = 0; i < polynomial.length; i++) {
+      content[MB - polynomial.length + i] ^= polynomial[i];
+    }
     Files.write(filesOf(holder).getFirst(), content);
     assertThat(fetch(payload)).containsExactly(payload);
     assertThat(asker.metrics().counter("payloads_false_chunks")).isEqualTo(1);

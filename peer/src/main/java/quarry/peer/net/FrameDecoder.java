@@ -18,6 +18,9 @@ final class FrameDecoder {
   /** Room for a chunk of a payload and its wrapping. A longer frame's room grows as it comes. */
   private static final int FIRST_ROOM_BYTES = PayloadHash.CHUNK_BYTES + Packets.MAX_BODY_BYTES;
 
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[FIRST_ROOM_BYTES]);
+
   private final Glossary glossary = new Glossary();
   private @Nullable Budget budget;
   private @Nullable ByteBuf parts;
@@ -119,7 +122,7 @@ final class FrameDecoder {
       return null;
     }
     try {
-      return parse(UnsafeByteOperations.unsafeWrap(parts.nioBuffer()));
+      return parse(inHeap(parts));
     } finally {
       release();
     }
@@ -130,6 +133,16 @@ final class FrameDecoder {
     return forClient
         ? Unpooled.buffer(frameBytes)
         : ByteBufAllocator.DEFAULT.directBuffer(Math.min(frameBytes, FIRST_ROOM_BYTES), frameBytes);
+  }
+
+  /** Protobuf parses only arrays, and copies out what it keeps. So one array serves for all. */
+  private static ByteString inHeap(ByteBuf frame) {
+    int size = frame.readableBytes();
+    if (frame.hasArray() || size > FIRST_ROOM_BYTES) {
+      return UnsafeByteOperations.unsafeWrap(frame.nioBuffer());
+    }
+    frame.getBytes(0, SCRATCH.get(), 0, size);
+    return UnsafeByteOperations.unsafeWrap(SCRATCH.get(), 0, size);
   }
 
   private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {

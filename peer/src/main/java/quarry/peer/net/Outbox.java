@@ -39,8 +39,8 @@ final class Outbox {
   private final Room room;
   private final Glossary glossary = new Glossary();
   private final Queue<Packets> small = new ArrayDeque<>();
-  private final Queue<Packets> large = new ArrayDeque<>(1);
-  private final Queue<Packets> bulk = new ArrayDeque<>(1);
+  private final Queue<LargeFrame> large = new ArrayDeque<>(1);
+  private final Queue<LargeFrame> bulk = new ArrayDeque<>(1);
 
   Outbox(Room shared) {
     room = shared.share();
@@ -50,21 +50,23 @@ final class Outbox {
   boolean add(Frame frame) {
     int bytes = frame.getSerializedSize();
     return room.take(bytes)
-        && (bytes > Network.BULK_BYTES
-            ? bulk.add(Packets.offHeap(frame))
-            : (Packets.isSmall(bytes) ? small : large).add(new Packets(frame)));
+        && (Packets.isSmall(bytes)
+            ? small.add(new Packets(frame))
+            : (bytes > Network.BULK_BYTES ? bulk : large).add(new LargeFrame(frame)));
   }
 
   @Nullable ByteBuf nextPacket() {
-    Queue<Packets> queue = small.isEmpty() ? nextLarge() : small;
-    Packets frame = queue.peek();
+    Packets whole = small.poll();
+    if (whole != null) {
+      room.giveBack(whole.frameBytes());
+      return Unpooled.wrappedBuffer(glossary.abridge(whole.next()));
+    }
+    Queue<LargeFrame> queue = nextLarge();
+    LargeFrame frame = queue.peek();
     if (frame == null) {
       return null;
     }
-    ByteBuf packet =
-        Packets.isSmall(frame.frameBytes())
-            ? Unpooled.wrappedBuffer(glossary.abridge(frame.next()))
-            : frame.nextOffHeap();
+    ByteBuf packet = frame.next();
     if (!frame.hasNext()) {
       free(queue.remove());
     }
@@ -80,19 +82,21 @@ final class Outbox {
   }
 
   void clear() {
-    for (Queue<Packets> queue : List.of(small, large, bulk)) {
+    small.forEach(frame -> room.giveBack(frame.frameBytes()));
+    small.clear();
+    for (Queue<LargeFrame> queue : List.of(large, bulk)) {
       queue.forEach(this::free);
       queue.clear();
     }
   }
 
   /** A large frame cannot begin inside another. */
-  private Queue<Packets> nextLarge() {
+  private Queue<LargeFrame> nextLarge() {
     return large.isEmpty() || (!bulk.isEmpty() && bulk.element().isStarted()) ? bulk : large;
   }
 
-  private void free(Packets frame) {
-    room.giveBack(frame.frameBytes());
-    frame.release();
+  private void free(LargeFrame frame) {
+    room.giveBack(frame.bytes);
+    frame.close();
   }
 }

@@ -2,7 +2,6 @@ package quarry.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -12,7 +11,6 @@ import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
 import quarry.model.PayloadHash;
 import quarry.peer.Metrics;
@@ -154,20 +153,9 @@ class PayloadFilesTest {
       Files.write(file, new byte[(int) Files.size(file)]);
     }
     assertThatThrownBy(() -> files.open(forAWorker)).isInstanceOf(NoSuchFileException.class);
-    assertTimeoutPreemptively(
-        Duration.ofSeconds(60),
-        () ->
-            assertThatThrownBy(() -> serveForEver(files, forAPeer))
-                .isInstanceOf(NoSuchFileException.class));
+    assertThatThrownBy(() -> files.read(Parts.of(forAPeer, 0), ByteBuffer.allocate(7000)))
+        .isInstanceOf(NoSuchFileException.class);
     assertThat(onDisk()).isEmpty();
-  }
-
-  private static void serveForEver(PayloadFiles files, Payload payload)
-      throws IOException, InterruptedException {
-    while (true) {
-      files.openToServe(payload).close();
-      Thread.sleep(50);
-    }
   }
 
   /** The null device stands in for a drive that fails: Linux refuses to sync it. */

@@ -1,13 +1,13 @@
 package quarry.runtime.inputs;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.model.PayloadHash;
 import quarry.model.inputs.BlockTree;
@@ -131,7 +131,7 @@ final class TreeReader {
     source.stream(
         placed.chunk(),
         (offset, bytes) -> {
-          check(placed, UnsafeByteOperations.unsafeWrap(bytes));
+          check(placed, () -> ByteString.copyFrom(bytes.duplicate()));
           bytes.get(into, at + offset, bytes.remaining());
         });
   }
@@ -165,12 +165,12 @@ final class TreeReader {
    * A submitter could give a chunk a block root of other bytes. Peers that read a range would then
    * disagree with those that read the chunk, so the latter come to no outcome at all.
    */
-  private void check(Placed placed, ByteString bytes) {
+  private void check(Placed placed, Supplier<ByteString> bytes) {
     cache.checkOnce(
         placed,
         () -> {
           if (!placed.blockRoot().isEmpty()
-              && !placed.blockRoot().equals(new BlockTree(bytes).root())) {
+              && !placed.blockRoot().equals(new BlockTree(bytes.get()).root())) {
             throw JobInputs.uncatchable(
                 new StepStopped(StepStopped.Reason.CANCELLED, "an input differs from its hash"));
           }
@@ -178,7 +178,7 @@ final class TreeReader {
   }
 
   private Stretch whole(Placed placed, ByteString bytes) {
-    check(placed, bytes);
+    check(placed, () -> bytes);
     return new Stretch(placed.start(), cache.keep(placed, bytes));
   }
 

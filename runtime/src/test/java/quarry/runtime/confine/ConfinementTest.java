@@ -46,6 +46,30 @@ class ConfinementTest {
   }
 
   @Test
+  void anUnlistedFolderGivesOnlyFilesWhoseNamesAreKnown() throws Exception {
+    Path payloads = Files.createDirectory(folder.resolve("payloads"));
+    Files.writeString(payloads.resolve("named"), "bytes");
+    Files.writeString(folder.resolve("key"), "secret");
+    List<String> lines = ChildJvm.run(List.of(), Reader.class, payloads.toString());
+    assertThat(lines).contains("read: done", "write: denied");
+    assumeTrue(!lines.getFirst().contains("no Landlock"), "this kernel has no Landlock");
+    assertThat(lines).contains("list: denied", "leave: denied");
+  }
+
+  static final class Reader {
+    private Reader() {}
+
+    static void main(String[] arguments) {
+      Path payloads = Path.of(arguments[0]);
+      System.out.println(Confinement.apply(payloads));
+      Probe.attempt("read", () -> Files.readString(payloads.resolve("named")));
+      Probe.attempt("write", () -> Files.writeString(payloads.resolve("named"), "changed"));
+      Probe.attempt("list", () -> List.of(payloads.toFile().list()));
+      Probe.attempt("leave", () -> Files.readString(payloads.resolve("../key")));
+    }
+  }
+
+  @Test
   void aConfinedProcessCannotHaveAPipeSignalAnother() throws Exception {
     Process bystander = new ProcessBuilder("sleep", "600").start();
     try {

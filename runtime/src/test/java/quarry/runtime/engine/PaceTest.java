@@ -93,6 +93,34 @@ class PaceTest {
   }
 
   @Test
+  void onceItsValuesAreKnownToBeLargeASmallSubtreeIsNotCut() throws Exception {
+    String source =
+        """
+        public record Job(int n) implements Task<byte[]> {
+          public Step<byte[]> run() {
+            if (n > 1) {
+              return Step.all(List.of(new Job(n / 2), new Job(n / 2)))
+                  .then(v -> Step.done(v.get(0)));
+            }
+            for (int i = 0; i < 20; i++) { byte[] fuel = new byte[500_100]; }
+            return Step.done(new byte[8_000_000]);
+          }
+        }
+        """;
+    JobPackage job = TestJobs.source(source, "4");
+    List<StepReport> firstReports =
+        TestJobs.with(
+            TestJobs.load(job),
+            program ->
+                List.of(
+                    TestHost.run(program, eager(TestHost.order(job.root())), () -> 250_000)
+                        .getFirst(),
+                    TestHost.run(program, eager(TestHost.order(job.root())), () -> 250_000)
+                        .getFirst()));
+    assertThat(firstReports).extracting(StepReport::hasOutcome).containsExactly(false, true);
+  }
+
+  @Test
   void anEagerStepWithNothingWorthMovingIsLazy() throws Exception {
     assertThat(ms(run("chain", 1000, 10, PaceTest::eager).getFirst())).isBetween(200L, 420L);
     assertThat(run("rounds", 400, 0, PaceTest::eager))

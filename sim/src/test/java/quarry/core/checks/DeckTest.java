@@ -31,6 +31,11 @@ class DeckTest {
 
   @Test
   void winningEveryCanvassGetsAPeerNoMoreTurns() {
+    assertEqualTurns(deck, 10);
+    assertEqualTurns(new Deck(script.env, script.members, "", true), 3);
+  }
+
+  private void assertEqualTurns(Deck deck, int pool) {
     Map<PeerId, Integer> turns = new HashMap<>();
     PeerId eager = null;
     for (int batch = 0; batch < 1000; batch++) {
@@ -47,8 +52,8 @@ class DeckTest {
       }
       turns.merge(taken.member().peer(), 1, Integer::sum);
     }
-    assertThat(turns).hasSize(10).doesNotContainKey(script.id(0));
-    assertThat(turns.get(eager)).isBetween(95, 105);
+    assertThat(turns).hasSize(pool).doesNotContainKey(script.id(0));
+    assertThat(turns.get(eager)).isBetween(1000 / pool - 5, 1000 / pool + 5);
   }
 
   @Test
