@@ -11,13 +11,16 @@ task IDs at homes. A client could not tell which part of the join a fact was.
 | Ask the holders, down the loans | It is fresher, but it takes the threads and links that run the job, and gives nothing after a cancellation |
 | Certify each part by itself | A million quick rows would need a million facts. Most parts run inline, and have no ID |
 | The client runs the root, to learn its tasks' IDs | The peer behind HTTP may run no job code, and a root may take minutes |
-| **Read the ledgers at the homes, and follow certified graphs down from the root** | Chosen. It is what a recovery reads, so the job sends no more messages |
+| **Read the ledgers at the homes, and follow certified graphs down from the root** | Chosen. It is what a recovery reads |
 
 These were compared on paper; only the last was built.
 
 A graph is a step's frontier, in which the top join looks like any other. So the runtime marks its vertices with the number of parts behind each input. The marks are
 in the signed graph, which makes a part's index as sure as its value. The gateway passes facts on unverified, and the client checks those that it uses. So one forged fact at a home hides nothing,
 and no peer's thread checks thousands of signatures. At f = 0 one signature is a certificate, which a gateway could make. The client therefore asks for the auditor's too.
+
+**Tiny parts.** The first test on real peers showed 28 of 29 finished parts for two minutes. A tiny result waits to be checked as a part of its parent, and that parent had an endless task.
+Such results of a marked join now get certificates once none has joined them for four seconds. That is the one cost to a job, read or not, besides marked graphs of up to 512 KiB in its ledgers.
 
 **Which join.** I first took the one that the job's value now waits for, through forwards and rounds. Then index 7 would mean different things in two reads, and ledgers of two ages could not be merged.
 Only the root's own join counts.

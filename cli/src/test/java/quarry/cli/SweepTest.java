@@ -118,6 +118,19 @@ class SweepTest {
     assertFirstParts(partial, 199, 900);
   }
 
+  @Test
+  void largePartsAreGivenWhileTheJobRunsAndOnceItIsCancelled() throws Exception {
+    String id =
+        ask("submit", testJob("Points"), "--detach", "--json", "--", 30, 29, -1, 200_000)
+            .text("id");
+    Patience.await(PATIENCE, () -> ask("result", id, "--partial").out().lines().count() == 29);
+    assertFirstParts(
+        ask("result", id, "--partial", "--json").expect(Exit.RUNNING).json(), 29, 200_000);
+    ask("cancel", id);
+    assertFirstParts(
+        ask("result", id, "--partial", "--json").expect(Exit.FAILED).json(), 29, 200_000);
+  }
+
   private static void assertFirstParts(JsonNode partial, int count, int chars) {
     assertThat(partial.get("parts").values())
         .extracting(it ->

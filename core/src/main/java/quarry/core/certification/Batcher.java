@@ -17,6 +17,7 @@ import quarry.core.checks.Question;
 import quarry.core.checks.Screening;
 import quarry.core.cores.Account;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
 import quarry.core.facts.Own;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
@@ -24,6 +25,7 @@ import quarry.core.graph.Prover;
 import quarry.core.graph.TaskGraph;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.model.TopJoins;
 import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
@@ -41,6 +43,7 @@ public final class Batcher implements Prover {
   private static final class Crumbs {
     final Set<Node> nodes = new LinkedHashSet<>();
     long weight;
+    long lastMs;
 
     /** Certificates for the tiniest would weigh more in the parent's check than they do. */
     boolean needCertificates() {
@@ -109,6 +112,7 @@ public final class Batcher implements Prover {
       enqueue(node, own);
     } else {
       Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
+      siblings.lastMs = env.clock().nowMs();
       siblings.weight += siblings.nodes.add(node) ? own.weight() : 0;
       if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
         crumbs.remove(parent);
@@ -158,6 +162,9 @@ public final class Batcher implements Prover {
       } else if (node.isOpen() && !node.root().isOneStep()) {
         Own smaller = Folding.compacted(account.job(), node, this::has);
         boolean isOld = env.clock().nowMs() - node.bornMs() > Timings.OPEN_SPAWN_MS;
+        if (isOld && smaller == null) {
+          certifyIdleParts(node);
+        }
         if (smaller != null) {
           env.monitor().count("work_shortcuts", 1);
           enqueue(node, smaller);
@@ -196,6 +203,19 @@ public final class Batcher implements Prover {
         && (due || queuedWeight >= fullMicros || ((awaited || !isBusy) && !stream.holdsBatch()))
         && !certifier.isFull(account)) {
       certifier.certify(account.job(), cut(fullMicros), isHungry);
+    }
+  }
+
+  /** A top join's tiny parts would stay hidden from readers until their slowest sibling ends. */
+  private void certifyIdleParts(Node parent) {
+    Crumbs parts = crumbs.get(parent);
+    Evidence.Sound spawn = parent.sound();
+    if (parts != null
+        && env.clock().nowMs() - parts.lastMs > Timings.OPEN_SPAWN_MS
+        && spawn != null
+        && TopJoins.isForReaders(spawn.fact().getGraph())) {
+      crumbs.remove(parent);
+      parts.nodes.forEach(this::enqueue);
     }
   }
 
