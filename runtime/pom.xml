@@ -70,6 +70,65 @@
           </importPaths>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- For FirstExamplesTest. They are jobs' libraries, and stay off the tests' class path. -->
+            <id>libraries</id>
+            <phase>process-test-resources</phase>
+            <goals><goal>copy</goal></goals>
+            <configuration>
+              <skip>${maven.test.skip}</skip>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/libraries</outputDirectory>
+              <artifactItems>
+                <artifactItem><groupId>colt</groupId><artifactId>colt</artifactId><version>1.2.0</version></artifactItem>
+                <artifactItem><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.18.2</version></artifactItem>
+                <artifactItem><groupId>com.github.wendykierp</groupId><artifactId>JTransforms</artifactId><version>3.1</version></artifactItem>
+                <artifactItem><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId><version>2.11.0</version></artifactItem>
+                <artifactItem><groupId>com.google.guava</groupId><artifactId>guava</artifactId><version>33.8.0-jre</version></artifactItem>
+                <artifactItem><groupId>com.tdunning</groupId><artifactId>t-digest</artifactId><version>3.3</version></artifactItem>
+                <artifactItem><groupId>gov.nist.math</groupId><artifactId>jama</artifactId><version>1.0.3</version></artifactItem>
+                <artifactItem><groupId>net.objecthunter</groupId><artifactId>exp4j</artifactId><version>0.4.8</version></artifactItem>
+                <artifactItem><groupId>net.sf.jung</groupId><artifactId>jung-algorithms</artifactId><version>2.1.1</version></artifactItem>
+                <artifactItem><groupId>net.sf.jung</groupId><artifactId>jung-api</artifactId><version>2.1.1</version></artifactItem>
+                <artifactItem><groupId>net.sf.jung</groupId><artifactId>jung-graph-impl</artifactId><version>2.1.1</version></artifactItem>
+                <artifactItem><groupId>net.sf.trove4j</groupId><artifactId>trove4j</artifactId><version>3.0.3</version></artifactItem>
+                <artifactItem><groupId>org.antlr</groupId><artifactId>antlr4-runtime</artifactId><version>4.9.3</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.10.0</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-math3</artifactId><version>3.6.1</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-numbers-core</artifactId><version>1.2</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-numbers-fraction</artifactId><version>1.2</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-numbers-gamma</artifactId><version>1.2</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-numbers-rootfinder</artifactId><version>1.2</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-rng-client-api</artifactId><version>1.6</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-rng-core</artifactId><version>1.6</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-rng-sampling</artifactId><version>1.6</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-rng-simple</artifactId><version>1.6</version></artifactItem>
+                <artifactItem><groupId>org.apache.commons</groupId><artifactId>commons-statistics-distribution</artifactId><version>1.1</version></artifactItem>
+                <artifactItem><groupId>org.choco-solver</groupId><artifactId>choco-sat</artifactId><version>1.0.2</version></artifactItem>
+                <artifactItem><groupId>org.choco-solver</groupId><artifactId>choco-solver</artifactId><version>4.10.14</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-cdense</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-core</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-ddense</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-dsparse</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-fdense</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-fsparse</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-simple</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.ejml</groupId><artifactId>ejml-zdense</artifactId><version>0.43.1</version></artifactItem>
+                <artifactItem><groupId>org.jgrapht</groupId><artifactId>jgrapht-core</artifactId><version>1.5.2</version></artifactItem>
+                <artifactItem><groupId>org.jheaps</groupId><artifactId>jheaps</artifactId><version>0.14</version></artifactItem>
+                <artifactItem><groupId>org.locationtech.jts</groupId><artifactId>jts-core</artifactId><version>1.20.0</version></artifactItem>
+                <artifactItem><groupId>org.logicng</groupId><artifactId>logicng</artifactId><version>2.4.1</version></artifactItem>
+                <artifactItem><groupId>org.ojalgo</groupId><artifactId>ojalgo</artifactId><version>55.0.1</version></artifactItem>
+                <artifactItem><groupId>org.ow2.sat4j</groupId><artifactId>org.ow2.sat4j.core</artifactId><version>2.3.6</version></artifactItem>
+                <artifactItem><groupId>pl.edu.icm</groupId><artifactId>JLargeArrays</artifactId><version>1.5</version></artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -16,6 +16,7 @@ _PAGE_SIZE = 10_000
 
 def _settings(
     per_task: Iterable[str] = (),
+    still_clock: bool = False,
     name: str | None = None,
     collusion: int | None = None,
     priority: int | None = None,
@@ -24,6 +25,7 @@ def _settings(
 ) -> dict[str, object]:
     return {
         "per_task": [per_task] if isinstance(per_task, str) else list(per_task) or None,
+        "still_clock": still_clock or None,
         "name": name,
         "collusion": collusion,
         "priority": priority,
@@ -51,6 +53,7 @@ class Client:
         *args: object,
         inputs: _inputs.Inputs = (),
         per_task: Iterable[str] = (),
+        still_clock: bool = False,
         name: str | None = None,
         collusion: int | None = None,
         priority: int | None = None,
@@ -70,7 +73,7 @@ class Client:
         `per_task` names classes of the job's libraries that count as `@PerTask`.
         With `final`, the handle waits for the job's end instead of raising `NotFinal`.
         """
-        settings = _settings(per_task, name, collusion, priority, memory, resume)
+        settings = _settings(per_task, still_clock, name, collusion, priority, memory, resume)
         body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
         return Job(self._peer, _inputs.submit(self._peer, body, inputs, key, progress), final)

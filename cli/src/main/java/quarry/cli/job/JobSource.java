@@ -37,10 +37,10 @@ final class JobSource {
       description = "A file or a folder of read-only data for the job; may be repeated.")
   private List<Path> inputs = new ArrayList<>();
 
-  @Mixin private PerTaskOption perTask;
+  @Mixin private JobFlagOptions flags;
 
   boolean isGiven() {
-    return job != null || !inputs.isEmpty() || !perTask.classes.isEmpty();
+    return job != null || !inputs.isEmpty() || !flags.get().isEmpty();
   }
 
   InputPacker inputs() throws IOException, RefusedJob {
@@ -50,7 +50,7 @@ final class JobSource {
   /** {@code tasks} is as for {@link Sweep#prepare}. */
   JobPackage prepareSweep(InputPacker data, Sweep.Source table, Path tasks, Output output)
       throws IOException, RefusedJob {
-    byte[] jar = JobPackage.jarOf(job(), perTask.classes, UserFolders.cache());
+    byte[] jar = JobPackage.jarOf(job(), flags.get(), UserFolders.cache());
     try (ProgressBar bar = new ProgressBar("Reading", output)) {
       return Sweep.prepare(jar, args, data, table, tasks, bar);
     }
@@ -65,7 +65,7 @@ final class JobSource {
 
   JobPackage prepare(InputPacker data, Output output) throws IOException, RefusedJob {
     try (ProgressBar bar = new ProgressBar("Reading", output)) {
-      return JobPackage.prepare(job(), args, data, perTask.classes, UserFolders.cache(), bar);
+      return JobPackage.prepare(job(), args, data, flags.get(), UserFolders.cache(), bar);
     }
   }
 }

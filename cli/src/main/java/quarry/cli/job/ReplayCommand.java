@@ -39,14 +39,15 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Run the task with this mended code. It keeps the values that it was joining.")
   private @Nullable Path mended;
 
-  @Mixin private PerTaskOption perTask;
+  @Mixin private JobFlagOptions flags;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
-    if (mended == null && !perTask.classes.isEmpty()) {
-      throw Problem.usage("--per-task changes the job's code, so name the job too: --with JOB");
+    if (mended == null && !flags.get().isEmpty()) {
+      throw Problem.usage(
+          "--still-clock or --per-task changes the job's code, so name the job too: --with JOB");
     }
     try (GridClient client = grid.connect(output)) {
       Chain chain = client.status(job.resolve(client)).chain();
@@ -73,7 +74,7 @@ public final class ReplayCommand implements Callable<Integer> {
 
   private int runMended(Failure failure, Failures.Code code, Path source)
       throws IOException, InterruptedException, RefusedJob {
-    byte[] jar = MendedRun.compile(source, perTask.classes, code.jar(), UserFolders.cache());
+    byte[] jar = MendedRun.compile(source, flags.get(), code.jar(), UserFolders.cache());
     Outcome outcome = MendedRun.run(code.jar(), jar, code.inputs(), failure.getTask(), System.err);
     if (outcome.hasValue()) {
       output.note("Computed here, and not certified: " + MendedTasks.meaningOf(failure) + ".");

@@ -45,6 +45,7 @@ final class Packager implements AutoCloseable {
                     .addAllCode(files(upload.code))
                     .setFolder(upload.folder)
                     .addAllPerTask(upload.perTask)
+                    .setStillClock(upload.stillClock)
                     .build(),
                 InputData.NONE)
             .getJar();

@@ -57,6 +57,7 @@ final class Upload {
   /** A sweep's, as {@link PackagingRequest#getRows}. As strings, a million would fill the heap. */
   ByteString rows = ByteString.EMPTY;
 
+  boolean stillClock;
   String folder = "";
   @Nullable String resume;
   private @Nullable String name;
@@ -83,7 +84,8 @@ final class Upload {
             && upload.inputs.isEmpty()
             && upload.args.isEmpty()
             && upload.rows.isEmpty()
-            && upload.perTask.isEmpty();
+            && upload.perTask.isEmpty()
+            && !upload.stillClock;
     require(
         onlyResumes || !upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
     require(upload.columns.isEmpty() || !upload.rows.isEmpty(), "columns need rows");
@@ -104,6 +106,10 @@ final class Upload {
       case "columns" -> columns.addAll(words(key, in));
       case "rows" -> readRows(in);
       case "per_task" -> readPerTask(in);
+      case "still_clock" -> {
+        require(in.currentToken().isBoolean(), "still_clock must be true or false");
+        stillClock = in.getBooleanValue();
+      }
       case "folder" -> folder = text(key, in);
       case "name" -> name = text(key, in);
       case "resume" -> resume = text(key, in);
@@ -128,7 +134,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, folder, inputs, args, rows, columns, per_task, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, folder, inputs, args, rows, columns, per_task, still_clock, name, collusion, priority, memory and resume");
     }
   }
 

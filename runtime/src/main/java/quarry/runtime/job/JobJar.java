@@ -42,6 +42,7 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.engine.Language;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.UnpackedJar;
 
 /** Makes the one jar that a job travels as. Its bytes depend only on its {@link Contents}. */
 final class JobJar {
@@ -54,9 +55,10 @@ final class JobJar {
   private int roomBytes = MAX_BYTES;
 
   /** The class files by their names in a jar, and the {@link PerTaskClasses} by binary name. */
-  record Contents(Map<String, byte[]> classes, String mainClass, Set<String> perTask) {
+  record Contents(
+      Map<String, byte[]> classes, String mainClass, Set<String> perTask, boolean stillClock) {
     Contents(Map<String, byte[]> classes, String mainClass) {
-      this(classes, mainClass, Set.of());
+      this(classes, mainClass, Set.of(), false);
     }
 
     byte @Nullable [] find(String className) {
@@ -75,10 +77,17 @@ final class JobJar {
       }
       Attributes manifest = in.getManifest().getMainAttributes();
       return new Contents(
-          classes, manifest.getValue(Attributes.Name.MAIN_CLASS), perTaskIn(manifest));
+          classes,
+          manifest.getValue(Attributes.Name.MAIN_CLASS),
+          perTaskIn(manifest),
+          hasStillClock(manifest));
     } catch (IOException e) {
       throw new UncheckedIOException("reading from memory", e);
     }
+  }
+
+  private static boolean hasStillClock(Attributes manifest) {
+    return "still".equals(manifest.getValue(UnpackedJar.CLOCK_ATTRIBUTE));
   }
 
   private static Set<String> perTaskIn(Attributes manifest) {
@@ -187,7 +196,9 @@ final class JobJar {
       }
       jar.addClasses(library);
     }
-    return PerTaskClasses.mark(write(new Contents(jar.classes, main.strip())), perTaskIn(manifest));
+    return PerTaskClasses.mark(
+        write(new Contents(jar.classes, main.strip())),
+        new JobFlags(perTaskIn(manifest), hasStillClock(manifest)));
   }
 
   /** An uploaded jar may not pull other files of this machine into the job. */
@@ -254,6 +265,9 @@ final class JobJar {
     manifest.getMainAttributes().put(Attributes.Name.MAIN_CLASS, contents.mainClass);
     if (!contents.perTask.isEmpty()) {
       manifest.getMainAttributes().put(PER_TASK, String.join(" ", new TreeSet<>(contents.perTask)));
+    }
+    if (contents.stillClock) {
+      manifest.getMainAttributes().putValue(UnpackedJar.CLOCK_ATTRIBUTE, "still");
     }
     ByteArrayOutputStream manifestBytes = new ByteArrayOutputStream();
     manifest.write(manifestBytes);

@@ -53,14 +53,14 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
    */
   public static JobPackage prepare(Path job, List<String> args, List<Path> inputs, Path cacheDir)
       throws RefusedJob, IOException {
-    return prepare(job, args, inputs, List.of(), cacheDir);
+    return prepare(job, args, inputs, JobFlags.NONE, cacheDir);
   }
 
-  /** The same, with the classes that {@code perTask} names counting as {@code @PerTask}. */
+  /** The same, with {@code --per-task} or {@code --still-clock}. */
   public static JobPackage prepare(
-      Path job, List<String> args, List<Path> inputs, List<String> perTask, Path cacheDir)
+      Path job, List<String> args, List<Path> inputs, JobFlags flags, Path cacheDir)
       throws RefusedJob, IOException {
-    return prepare(job, args, packerOf(inputs), perTask, cacheDir, InputPacker.Progress.NONE);
+    return prepare(job, args, packerOf(inputs), flags, cacheDir, InputPacker.Progress.NONE);
   }
 
   /** The same, with inputs of any kind. The progress is that of hashing them. */
@@ -68,11 +68,11 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
       Path job,
       List<String> args,
       InputPacker inputs,
-      List<String> perTask,
+      JobFlags flags,
       Path cacheDir,
       InputPacker.Progress progress)
       throws RefusedJob, IOException {
-    byte[] jar = jarOf(job, perTask, cacheDir);
+    byte[] jar = jarOf(job, flags, cacheDir);
     try {
       return start(jar, inputs.pack(progress), args).withSmallRoot(inputs);
     } catch (Malformed pastLimit) {
@@ -81,9 +81,9 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
   }
 
   /** Compiles a job, and runs none of it. */
-  public static byte[] jarOf(Path job, List<String> perTask, Path cacheDir)
+  public static byte[] jarOf(Path job, JobFlags flags, Path cacheDir)
       throws RefusedJob, IOException {
-    return PerTaskClasses.mark(JobJar.build(job, new JarCache(cacheDir)), perTask);
+    return PerTaskClasses.mark(JobJar.build(job, new JarCache(cacheDir)), flags);
   }
 
   /** Lists files and folders, and reads none of them yet. */

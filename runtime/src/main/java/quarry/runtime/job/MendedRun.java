@@ -3,7 +3,6 @@ package quarry.runtime.job;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.Stream;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
@@ -21,16 +20,20 @@ public final class MendedRun {
   private MendedRun() {}
 
   /**
-   * The jar of a job that is named as for {@link JobPackage#prepare}. A class that was marked
-   * per-task in the failed jar stays so.
+   * The jar of a job that is named as for {@link JobPackage#prepare}. It keeps the failed jar's
+   * flags.
    */
-  public static byte[] compile(Path job, List<String> perTask, byte[] failedJar, Path cacheDir)
+  public static byte[] compile(Path job, JobFlags flags, byte[] failedJar, Path cacheDir)
       throws RefusedJob, IOException {
     byte[] jar = JobJar.build(job, new JarCache(cacheDir));
     JobJar.Contents mended = JobJar.read(jar);
-    Stream<String> kept =
-        JobJar.read(failedJar).perTask().stream().filter(name -> mended.find(name) != null);
-    return PerTaskClasses.mark(jar, Stream.concat(kept, perTask.stream()).toList());
+    JobJar.Contents failed = JobJar.read(failedJar);
+    Stream<String> kept = failed.perTask().stream().filter(name -> mended.find(name) != null);
+    return PerTaskClasses.mark(
+        jar,
+        new JobFlags(
+            Stream.concat(kept, flags.perTask().stream()).toList(),
+            failed.stillClock() || flags.stillClock()));
   }
 
   /** The task keeps what it held: its components, its captures and the values that it joined. */

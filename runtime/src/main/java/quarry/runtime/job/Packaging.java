@@ -176,7 +176,10 @@ public final class Packaging {
         Files.createDirectories(path.resolveSibling(""));
         Files.write(path, file.getData().toByteArray());
       }
-      byte[] jar = PerTaskClasses.mark(build(request, folder, cache), request.getPerTaskList());
+      byte[] jar =
+          PerTaskClasses.mark(
+              build(request, folder, cache),
+              new JobFlags(request.getPerTaskList(), request.getStillClock()));
       return PackagingReply.newBuilder().setJar(ByteString.copyFrom(jar));
     } catch (RefusedJob e) {
       throw new RefusedJob(String.valueOf(e.getMessage()).replace(folder + File.separator, ""));

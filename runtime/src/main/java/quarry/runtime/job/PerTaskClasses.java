@@ -1,7 +1,6 @@
 package quarry.runtime.job;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -13,9 +12,9 @@ final class PerTaskClasses {
 
   private PerTaskClasses() {}
 
-  /** The jar with these classes marked too. A nested one may be written with a dot or a $. */
-  static byte[] mark(byte[] jar, Collection<String> names) throws RefusedJob, IOException {
-    if (names.isEmpty()) {
+  /** The jar with these flags too. A nested class may be written with a dot or a $. */
+  static byte[] mark(byte[] jar, JobFlags flags) throws RefusedJob, IOException {
+    if (flags.isEmpty()) {
       return jar;
     }
     JobJar.Contents contents = JobJar.read(jar);
@@ -24,10 +23,15 @@ final class PerTaskClasses {
             .map(file -> file.replaceFirst("\\.class$", "").replace('/', '.'))
             .toList();
     SortedSet<String> marked = new TreeSet<>(contents.perTask());
-    for (String name : names) {
+    for (String name : flags.perTask()) {
       marked.add(known.contains(name) ? name : nested(name, known));
     }
-    return JobJar.write(new JobJar.Contents(contents.classes(), contents.mainClass(), marked));
+    return JobJar.write(
+        new JobJar.Contents(
+            contents.classes(),
+            contents.mainClass(),
+            marked,
+            contents.stillClock() || flags.stillClock()));
   }
 
   private static String nested(String name, List<String> known) throws RefusedJob {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Checker;
@@ -28,6 +29,7 @@ import quarry.runtime.sandbox.support.Thrown;
 final class Loading {
   static final long INITIALISER_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
   private static final int MAX_ROUNDS = 8;
+  private static final int MAX_REFUSALS = 20;
   private static final int MAX_REASON_LENGTH = 1000;
   private static final long CHECKPOINT_FUEL = Meter.FUEL_PER_MILLI;
   private static final String LOST_CLASS = "Could not initialize class ";
@@ -39,6 +41,10 @@ final class Loading {
   /** Library classes whose initialisers failed, and why. The load starts again without those. */
   private final Map<String, String> uninitialised = new TreeMap<>();
 
+  /** All of the author's initialisers that have failed. */
+  private @Nullable Refusal refusal;
+
+  private int refusals;
   private long fuelLeft = INITIALISER_FUEL;
 
   Loading(byte[] jar, Runnable checkpoint) throws Refusal {
@@ -124,12 +130,16 @@ final class Loading {
         rethrowIfLocal(meter.causeOf(e));
         String failed = initialisers.abandon();
         // Classes that need one which failed fail too, and get their turn in the next round.
-        if (!(e instanceof NoClassDefFoundError && uninitialised.size() > failedBefore)) {
+        if (!(e instanceof NoClassDefFoundError
+            && (refusal != null || uninitialised.size() > failedBefore))) {
           leaveOut(failed, meter.causeOf(e) instanceof StepStopped stop ? stop : e);
         }
         fuelLeft -= meter.used();
         meter.begin(Math.min(fuelLeft, CHECKPOINT_FUEL));
       }
+    }
+    if (refusal != null) {
+      throw refusal;
     }
     boolean isWhole = uninitialised.size() == failedBefore;
     if (isWhole) {
@@ -156,7 +166,16 @@ final class Loading {
     String brief = why.substring(0, Math.min(why.length(), MAX_REASON_LENGTH));
     boolean outOfFuel = error instanceof StepStopped stop && stop.reason() == Reason.FUEL;
     if (outOfFuel || classes.isAuthors(name) || uninitialised.put(name, brief) != null) {
-      throw new Refusal("the static initialiser of " + className + " failed: " + why, cause);
+      String complaint = "the static initialiser of " + className + " failed: " + why;
+      refusal =
+          refusal == null
+              ? new Refusal(complaint, cause)
+              : new Refusal(
+                  refusal.getMessage() + "\n" + complaint,
+                  Objects.requireNonNull(refusal.getCause()));
+      if (outOfFuel || ++refusals == MAX_REFUSALS) {
+        throw refusal;
+      }
     }
   }
 

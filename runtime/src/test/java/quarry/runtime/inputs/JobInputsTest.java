@@ -36,6 +36,7 @@ import quarry.model.inputs.InputIndex;
 import quarry.model.inputs.InputPacker;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.engine.Program;
+import quarry.runtime.job.JobFlags;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
@@ -90,7 +91,12 @@ class JobInputsTest {
             .formatted(members, body);
     Path source = Files.writeString(folder.resolve("Job.java"), text);
     return JobPackage.prepare(
-        source, List.of(), inputs, List.of(), folder.resolve("cache"), InputPacker.Progress.NONE);
+        source,
+        List.of(),
+        inputs,
+        JobFlags.NONE,
+        folder.resolve("cache"),
+        InputPacker.Progress.NONE);
   }
 
   @Test

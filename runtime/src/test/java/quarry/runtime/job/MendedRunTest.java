@@ -194,7 +194,10 @@ class MendedRunTest {
     Outcome failed = SequentialRun.run(job, SILENT).outcome();
     byte[] jar =
         MendedRun.compile(
-            namelessJar("mended", JOB.replace(BUG, "(long) -b + a")), List.of(), job.jar(), cache);
+            namelessJar("mended", JOB.replace(BUG, "(long) -b + a")),
+            JobFlags.NONE,
+            job.jar(),
+            cache);
 
     assertThatThrownBy(() ->
             MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT))
@@ -227,7 +230,7 @@ class MendedRunTest {
     }
     byte[] jar =
         MendedRun.compile(
-            Files.writeString(file, source), List.of(), job.jar(), folder.resolve("cache"));
+            Files.writeString(file, source), JobFlags.NONE, job.jar(), folder.resolve("cache"));
     Outcome mended =
         MendedRun.run(job.jar(), jar, job.inputs(), failed.getFailure().getTask(), SILENT);
     assertThat(mended.hasValue()).as(mended.toString()).isTrue();

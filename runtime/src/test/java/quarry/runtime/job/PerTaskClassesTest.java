@@ -74,7 +74,9 @@ class PerTaskClassesTest {
   void mendedCodeKeepsTheMarksOfTheClassesThatItStillHas() throws Exception {
     byte[] failed = prepare(job, "lib.Ids", "lib.Ids.Inner").jar();
     Files.writeString(job.resolve("Ids.java"), LIBRARY.replace("Inner", "Other"));
-    assertThat(JobJar.read(MendedRun.compile(job, List.of("Main"), failed, cache)).perTask())
+    assertThat(
+            JobJar.read(MendedRun.compile(job, new JobFlags(List.of("Main"), false), failed, cache))
+                .perTask())
         .isEqualTo(Set.of("lib.Ids", "Main"));
   }
 
@@ -95,6 +97,7 @@ class PerTaskClassesTest {
   }
 
   private JobPackage prepare(Path code, String... perTask) throws RefusedJob, IOException {
-    return JobPackage.prepare(code, List.of(), List.of(), List.of(perTask), cache);
+    return JobPackage.prepare(
+        code, List.of(), List.of(), new JobFlags(List.of(perTask), false), cache);
   }
 }

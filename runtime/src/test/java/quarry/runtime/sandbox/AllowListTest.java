@@ -54,7 +54,9 @@ class AllowListTest {
             .build(
                 ClassDesc.of("Job"),
                 out -> callers.forEach(c -> out.withField(c.displayName(), c, 0))));
-    assertThat(Jobs.load(Jobs.jar(classes)).classes()).hasSize(callers.size() + 1);
+    assertThat(Jobs.load(Jobs.jar(classes)).classes())
+        .filteredOn(type -> !type.getPackageName().equals("quarry.jdk"))
+        .hasSize(callers.size() + 1);
     assertThat(calls).isGreaterThan(2000);
   }
 

@@ -24,7 +24,7 @@ class RefusalTest {
       delimiter = '|',
       textBlock =
           """
-          return new java.util.Scanner("1").nextInt(); | java.util.Scanner | lines() and split()
+          return new java.util.zip.Deflater(); | java.util.zip.Deflater | different bytes
           return System.nanoTime(); | java.lang.System.nanoTime() | count iterations
           return Math.random(); | java.lang.Math.random() | SplittableRandom(seed)
           return new Random().nextInt(); | new java.util.Random() | seed
@@ -36,18 +36,18 @@ class RefusalTest {
           return getClass().getClassLoader(); | getClassLoader() | reflection
           return java.lang.invoke.MethodHandles.lookup(); | MethodHandles.lookup() | reflection
           IntConsumer exit = System::exit; return exit; | java.lang.System.exit(int) | return a value
-          return System.identityHashCode(name); | identityHashCode | define hashCode
+          return System.getenv(name); | getenv | arguments
           return new Error().getStackTrace(); | getStackTrace() | differ between machines
           return Locale.getDefault(); | Locale.getDefault() | Locale.ROOT
           return java.time.LocalDate.now(); | LocalDate.now() | time zone
           return Integer.getInteger(name); | getInteger | arguments
-          return new IdentityHashMap<>(); | IdentityHashMap | use HashMap
+          return new Hashtable<>(); | Hashtable | use HashMap
           return new Vector<>().capacity(); | capacity() | docs/sandbox.md
           name.wait(); return 0; | wait() | one thread
           return System.in; | java.lang.System.in | --input
           return secret(); | native method secret | write it in Java
           return quarry.runtime.sandbox.support.Meter.current(); | quarry.runtime.sandbox.support.Meter | not in the job's jar
-          return new Thread() {}; | extends java.lang.Thread | Step.all
+          return new Thread() {}; | new java.lang.Thread | Step.all
           """)
   void aRefusalNamesThePlaceTheCallAndWhatToDo(String statement, String call, String advice) {
     assertThatExceptionOfType(Refusal.class)

@@ -17,7 +17,7 @@ import quarry.runtime.sandbox.support.Meter;
 
 class RepeatabilityTest {
   private static final List<String> JOBS =
-      List.of("repeatable.java.txt", "ordinary.java.txt", "loops.java.txt");
+      List.of("repeatable.java.txt", "ordinary.java.txt", "loops.java.txt", "pure.java.txt");
   private static final long FUEL = 100 * Meter.FUEL_PER_MILLI;
 
   @TempDir static Path jars;

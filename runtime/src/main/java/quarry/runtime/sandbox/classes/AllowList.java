@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.Platform;
@@ -67,10 +69,14 @@ public final class AllowList {
   /** The rule for reading a field. Job code may write none. */
   static Rule forField(Class<?> owner, String name) {
     Rule rule = Platform.isApi(owner) ? Rule.API : listed(owner, name, "");
-    boolean constant =
-        Arrays.stream(owner.getFields())
-            .anyMatch(f -> f.getName().equals(name) && Modifier.isFinal(f.getModifiers()));
-    return rule != null && constant ? rule : forbidden(owner.getName());
+    boolean isFixedOrOwn =
+        Stream.concat(Arrays.stream(owner.getFields()), Arrays.stream(owner.getDeclaredFields()))
+            .filter(f -> f.getName().equals(name))
+            .map(Field::getModifiers)
+            .filter(it -> Modifier.isPublic(it) || Modifier.isProtected(it))
+            .anyMatch(
+                it -> Modifier.isFinal(it) || !(Modifier.isStatic(it) || Platform.isApi(owner)));
+    return rule != null && isFixedOrOwn ? rule : forbidden(owner.getName());
   }
 
   static boolean mayExtend(Class<?> type) {

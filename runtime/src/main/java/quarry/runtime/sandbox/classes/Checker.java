@@ -45,6 +45,13 @@ public final class Checker {
   /** {@code substitute} is what the rule's {@code via} tag names. */
   public record Call(Class<?> owner, Rule rule, @Nullable Method substitute) implements Use {}
 
+  static final String GIVE_A_SEED = "give it a seed from the task's fields";
+  private static final String NO_SEED =
+      GIVE_A_SEED + ". If a library does not take one, --still-clock gives every task the same";
+  private static final String NO_CLOCK =
+      "tasks cannot read the clock; count iterations, and give generators a seed. If it only times"
+          + " itself, --still-clock gives it a clock that never moves";
+
   private final JobClasses classes;
   private final Map<String, String> uninitialised;
   private final Map<String, Use> calls = new HashMap<>();
@@ -151,7 +158,8 @@ public final class Checker {
         && AbstractList.class.isAssignableFrom(classes.ancestry(own).platformSuperclass())) {
       return new PlatformField(Rule.API);
     }
-    Class<?> owner = Platform.find(ownerName);
+    Class<?> owner =
+        own == null ? Platform.find(ownerName) : classes.ancestry(own).platformSuperclass();
     boolean reads = access.opcode() == Opcode.GETSTATIC || access.opcode() == Opcode.GETFIELD;
     Rule rule =
         owner != null && reads ? AllowList.forField(owner, name) : AllowList.forbidden(ownerName);
@@ -184,12 +192,19 @@ public final class Checker {
       owner = classes.platformOwner(own, name, type);
     }
     if (owner == null) {
-      return new Forbidden("calls " + describe(ownerType, name, type) + ", which does not exist");
+      String className = call.owner().asInternalName().replace('/', '.');
+      String shown = Platform.shownName(className);
+      return new Forbidden(
+          "calls "
+              + describe(ownerType, name, type)
+              + (shown.equals(className)
+                  ? ", which does not exist"
+                  : ": " + AllowList.forbidden(shown).advice()));
     }
     return checkPlatformCall(call, owner);
   }
 
-  private static Use checkPlatformCall(InvokeInstruction call, Class<?> owner) {
+  private Use checkPlatformCall(InvokeInstruction call, Class<?> owner) {
     String name = call.name().stringValue();
     MethodTypeDesc type = call.typeSymbol();
     boolean toSuper = call.opcode() == Opcode.INVOKESPECIAL && !name.equals("<init>");
@@ -207,6 +222,9 @@ public final class Checker {
     } else if (rule.has("via")) {
       substitute = AllowList.substitute(rule, name, operands(call, owner));
       advice = substitute == null ? AllowList.forbidden(owner.getName()).advice() : null;
+    }
+    if (rule.has("clock") && !classes.hasStillClock()) {
+      advice = rule.has("seeded") ? NO_SEED : NO_CLOCK;
     }
     return advice == null
         ? new Call(owner, rule, substitute)
@@ -228,7 +246,7 @@ public final class Checker {
   }
 
   static String describe(ClassDesc owner, String name, MethodTypeDesc type) {
-    String className = Platform.internalName(owner).replace('/', '.');
+    String className = Platform.shownName(Platform.internalName(owner).replace('/', '.'));
     return (name.equals("<init>") ? "new " + className : className + "." + name)
         + type.parameterList().stream()
             .map(ClassDesc::displayName)

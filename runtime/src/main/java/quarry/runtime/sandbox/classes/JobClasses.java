@@ -37,6 +37,10 @@ public final class JobClasses {
     return jar.mainClass();
   }
 
+  boolean hasStillClock() {
+    return jar.hasStillClock();
+  }
+
   /** See {@link UnpackedJar#assumesTheWorst}. */
   public boolean assumesTheWorst() {
     return jar.assumesTheWorst();
@@ -206,8 +210,10 @@ public final class JobClasses {
 
   private @Nullable JobClass parse(String name) {
     byte[] bytes = jar.classFiles().get(name);
+    bytes = bytes != null || parsed.containsKey(name) ? bytes : StandIns.classFile(name);
     if (bytes != null && !parsed.containsKey(name)) {
-      ClassModel model = ClassFile.of().parse(bytes);
+      var _ = ClassFile.of().parse(bytes); // It says what is wrong with a damaged file.
+      ClassModel model = ClassFile.of().parse(StandIns.redirect(bytes));
       readConstants(name, model);
       if (!model.thisClass().name().equalsString(name)) {
         throw new IllegalArgumentException(name + ".class holds a class of another name");

@@ -12,12 +12,14 @@ import java.lang.classfile.attribute.InnerClassesAttribute;
 import java.lang.classfile.attribute.NestHostAttribute;
 import java.lang.classfile.attribute.PermittedSubclassesAttribute;
 import java.lang.classfile.attribute.RecordAttribute;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Constructor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +43,7 @@ import quarry.runtime.sandbox.support.Platform;
  * the step that gets there.
  */
 public final class Reach {
-  private static final int MAX_REPORTED = 10;
+  private static final int MAX_REPORTED = 100;
   private static final int MAX_CLASSES = 10_000;
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("(?<=L)[^;<]+");
 
@@ -59,6 +61,11 @@ public final class Reach {
   private final Set<String> complaints = new LinkedHashSet<>();
   private boolean usesEnumSets;
 
+  /** The classes that code names as {@code X.class}, and whether it calls a constructor of any. */
+  private final Set<String> literals = new HashSet<>();
+
+  private boolean reflects;
+
   public Reach(JobClasses classes, Checker checker) throws Refusal {
     this.classes = classes;
     this.checker = checker;
@@ -72,6 +79,9 @@ public final class Reach {
         visit(newClasses.remove());
       } else {
         visit(newMethods.remove());
+      }
+      if (reflects && newClasses.isEmpty() && newMethods.isEmpty()) {
+        present.values().forEach(this::exposeConstructors);
       }
     }
     if (!complaints.isEmpty()) {
@@ -138,6 +148,18 @@ public final class Reach {
     complaints.addAll(type.perTask.complaints());
     type.fields.values().forEach(field -> mention(field.model().fieldTypeSymbol()));
     type.model.forEach(element -> visitAttribute(type, element));
+  }
+
+  private void exposeConstructors(JobClass type) {
+    for (JobClass.Method method : type.methods.values()) {
+      if (method.name.equals("<init>")
+          && method.is(AccessFlag.PUBLIC)
+          && (reached.contains(method)
+              || (literals.contains(type.name) && !checker.isUninitialised(type)))) {
+        calledFromOutside.add(method);
+        reach(method);
+      }
+    }
   }
 
   /** A job's interface must not be a way to call a JDK method that its implementor inherits. */
@@ -247,7 +269,14 @@ public final class Reach {
       complain(method, line, why);
     } else if (use instanceof Checker.Harmless(ClassDesc type) && type != null) {
       mention(type);
+      if (instruction instanceof ConstantInstruction && type.isClassOrInterface()) {
+        literals.add(Platform.internalName(type));
+      }
     } else if (instruction instanceof InvokeInstruction call) {
+      reflects |= use instanceof Checker.Call jdk && jdk.owner() == Constructor.class;
+      if (use instanceof Checker.Call jdk && jdk.rule().has("seeded")) {
+        complain(method, line, "makes a " + jdk.owner().getName() + ": " + Checker.GIVE_A_SEED);
+      }
       usesEnumSets |= use instanceof Checker.Call jdk && jdk.owner() == EnumSet.class;
       mention(call.owner().asSymbol());
       mention(call.typeSymbol().returnType());

@@ -16,7 +16,7 @@ public record Rule(Map<String, String> tags, @Nullable String advice) {
   private static final Set<String> PRICE_TAGS =
       Set.of(
           "plain", "fuel", "this", "args", "result", "count", "digits", "search", "shift", "sort",
-          "big", "scan", "over", "lazy", "stops", "fresh");
+          "big", "scan", "over", "lazy", "stops", "fresh", "clock");
 
   private static final int DEFAULT_FUEL = 10;
 

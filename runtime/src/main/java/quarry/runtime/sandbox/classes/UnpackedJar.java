@@ -14,6 +14,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.Platform;
 
 /**
  * A job's jar. Classes go by their internal names.
@@ -26,8 +27,10 @@ import quarry.runtime.sandbox.support.AddedNames;
 public record UnpackedJar(
     String mainClass,
     Set<String> perTaskClasses,
+    boolean hasStillClock,
     boolean assumesTheWorst,
     SortedMap<String, byte[]> classFiles) {
+  public static final String CLOCK_ATTRIBUTE = "Quarry-Clock";
   private static final String ANALYSES_ATTRIBUTE = "Quarry-Analyses";
   private static final String PER_TASK_ATTRIBUTE = "Quarry-Per-Task";
 
@@ -87,6 +90,7 @@ public record UnpackedJar(
     return new UnpackedJar(
         internalName,
         classesNamed(manifest.getValue(PER_TASK_ATTRIBUTE), classFiles.keySet()),
+        "still".equals(manifest.getValue(CLOCK_ATTRIBUTE)),
         "off".equals(manifest.getValue(ANALYSES_ATTRIBUTE)),
         classFiles);
   }
@@ -107,7 +111,9 @@ public record UnpackedJar(
   /** The author's own code is in the main class's package or below it. Both names are internal. */
   public static boolean isAuthors(String name, String mainClass) {
     String home = mainClass.substring(0, mainClass.lastIndexOf('/') + 1);
-    return home.isEmpty() ? !name.contains("/") : name.startsWith(home);
+    return home.isEmpty()
+        ? !name.contains("/")
+        : name.startsWith(home) && !name.startsWith(Platform.STAND_INS);
   }
 
   /** A jar may bundle the job API, but every job runs against this peer's own. */
@@ -115,7 +121,8 @@ public record UnpackedJar(
     return name.endsWith(".class")
         && !name.contains(AddedNames.LAMBDA)
         && !name.contains(PerTaskFields.HOLDER_SUFFIX)
-        && Stream.of("java/", "quarry/api/", "quarry/runtime/", "META-INF/", "[")
+        && Stream.of(
+                "java/", "quarry/api/", "quarry/runtime/", Platform.STAND_INS, "META-INF/", "[")
             .noneMatch(name::startsWith);
   }
 }

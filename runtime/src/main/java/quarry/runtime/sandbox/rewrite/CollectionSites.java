@@ -107,7 +107,7 @@ final class CollectionSites {
   private void construct(ClassDesc owner, Consumer<ClassDesc> itself) {
     ClassDesc made = PlatformCall.made(owner);
     if (!FREEZABLE.containsKey(made) || begun.isEmpty()) {
-      itself.accept(extended(owner));
+      itself.accept(FREEZABLE.containsKey(made) ? extended(owner) : made);
       return;
     }
     itself.accept(made);

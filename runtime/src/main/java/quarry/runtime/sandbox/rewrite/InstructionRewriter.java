@@ -39,6 +39,8 @@ import quarry.runtime.sandbox.support.Platform;
 /** Writes each instruction of one method in its safe and repeatable form. */
 final class InstructionRewriter {
   private static final int MAX_UNGUARDED_LENGTH = 16;
+  private static final String IN_LIBRARY =
+      ". This is a library's code: do without this part of it, or use another library";
   private static final ClassDesc PLAIN = Platform.describe(Identity.Plain.class);
 
   private final JobClass.Method method;
@@ -70,7 +72,14 @@ final class InstructionRewriter {
 
   void write(Instruction instruction, int at, int line) {
     switch (reach.checker.check(instruction)) {
-      case Checker.Forbidden(String why) -> trap(line, why);
+      case Checker.Forbidden(String why) ->
+          trap(
+              line,
+              reach.classes.isAuthors(method.owner.name)
+                      || why.contains(" --")
+                      || why.contains(IN_LIBRARY)
+                  ? why
+                  : why + IN_LIBRARY);
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use);
       case Checker.OwnField(JobClass.Field field) ->
           writeField((FieldInstruction) instruction, field, at, line);

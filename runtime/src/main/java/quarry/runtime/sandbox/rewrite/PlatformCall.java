@@ -2,7 +2,6 @@ package quarry.runtime.sandbox.rewrite;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
-import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_float;
@@ -33,24 +32,38 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipInputStream;
 import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.Costs;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
+import quarry.runtime.sandbox.support.Hashes;
+import quarry.runtime.sandbox.support.Inflaters;
 import quarry.runtime.sandbox.support.Numbers;
 import quarry.runtime.sandbox.support.Ordered;
 import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.Surroundings;
 import quarry.runtime.sandbox.support.Texts;
 import quarry.runtime.sandbox.support.Thrown;
 
 /** Writes one allowed call to the JDK or the job API, as its rule's tags say. */
 final class PlatformCall {
-  private static final Map<ClassDesc, ClassDesc> IN_INSERTION_ORDER =
+  private static final Map<ClassDesc, ClassDesc> SUBCLASSES =
       Map.of(
-          Platform.describe(HashMap.class), Platform.describe(HashTables.OfKeys.class),
-          Platform.describe(HashSet.class), Platform.describe(HashTables.OfElements.class));
+          Platform.describe(HashMap.class),
+          Platform.describe(HashTables.OfKeys.class),
+          Platform.describe(HashSet.class),
+          Platform.describe(HashTables.OfElements.class),
+          Platform.describe(GZIPInputStream.class),
+          Platform.describe(Inflaters.Gzip.class),
+          Platform.describe(InflaterInputStream.class),
+          Platform.describe(Inflaters.Zlib.class),
+          Platform.describe(ZipInputStream.class),
+          Platform.describe(Inflaters.Zip.class));
   private static final ClassDesc BIG_INTEGER = Platform.describe(BigInteger.class);
   private static final ClassDesc BIG_DECIMAL = Platform.describe(BigDecimal.class);
   private static final Set<ClassDesc> SIZED =
@@ -95,7 +108,7 @@ final class PlatformCall {
 
   /** The class that a job really gets when it makes this one. */
   static ClassDesc made(ClassDesc type) {
-    return IN_INSERTION_ORDER.getOrDefault(type, type);
+    return SUBCLASSES.getOrDefault(type, type);
   }
 
   /** {@code owner} is the class that the rewritten call names. */
@@ -118,6 +131,8 @@ final class PlatformCall {
       chargeAndGuard();
       if (makesException) {
         prepareException();
+      } else if (rule.has("rooted")) {
+        code.dup();
       }
       reload(packs);
     }
@@ -132,6 +147,9 @@ final class PlatformCall {
     }
     if (makesException) {
       SupportCalls.call(code, Thrown.class, "authored");
+    }
+    if (rule.has("rooted")) {
+      SupportCalls.call(code, Surroundings.class, "useRootLocale");
     }
     if (rule.has("scan")) {
       code.dup();
@@ -305,7 +323,8 @@ final class PlatformCall {
   /** Keeps the exception for later, and keeps the JDK from copying a hidden message into it. */
   private void prepareException() {
     code.dup();
-    if (type.parameterList().equals(List.of(CD_Throwable))) {
+    if (type.parameterCount() == 1
+        && Platform.isAssignable(Throwable.class, type.parameterType(0))) {
       SupportCalls.call(load(0), Thrown.class, "messageFrom");
       type = type.insertParameterTypes(0, CD_String);
     }
@@ -327,6 +346,9 @@ final class PlatformCall {
     }
     if (rule.has("root")) {
       addArgument(Locale.class, "ROOT", Locale.class);
+    } else if (rule.has("seeded")) {
+      SupportCalls.call(code, Hashes.class, "nextHash").i2l();
+      type = type.insertParameterTypes(0, CD_long);
     } else if (rule.has("utf8")) {
       addArgument(StandardCharsets.class, "UTF_8", Charset.class);
     }

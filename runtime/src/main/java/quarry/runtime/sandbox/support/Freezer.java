@@ -3,6 +3,7 @@ package quarry.runtime.sandbox.support;
 import java.math.MathContext;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -166,9 +167,12 @@ final class Freezer {
   private static boolean isImmutableLeaf(Object object) {
     return switch (object) {
       case Enum<?> _, Class<?> _, Identity.Plain _, MathContext _, Pattern _, Locale _ -> true;
-      case Charset _, ByteOrder _, HexFormat _ -> true;
+      case Charset _, ByteOrder _, HexFormat _, DateTimeFormatter _ -> true;
       case OptionalInt _, OptionalLong _, OptionalDouble _ -> true;
-      default -> Identity.isPlainValue(object) || object == String.CASE_INSENSITIVE_ORDER;
+      default ->
+          Identity.isPlainValue(object)
+              || Identity.isTime(object)
+              || object == String.CASE_INSENSITIVE_ORDER;
     };
   }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,9 @@ public final class HashTables {
         object instanceof Identity.Plain
             ? Object.class
             : FrozenCollections.jdkClassOf(GuardedViews.unwrap(object).getClass());
+    if (object instanceof InflaterInputStream) {
+      return type.getSuperclass();
+    }
     return type == OfKeys.class ? HashMap.class : type == OfElements.class ? HashSet.class : type;
   }
 

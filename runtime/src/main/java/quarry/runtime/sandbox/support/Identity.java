@@ -87,6 +87,13 @@ public final class Identity {
     return (a, b) -> compare(a, b, order);
   }
 
+  /** Whether it is one of the immutable values of {@code java.time}. */
+  static boolean isTime(Object object) {
+    return object.getClass().getPackageName().equals("java.time")
+        && !object.getClass().isArray()
+        && !(object instanceof Enum || object instanceof Throwable);
+  }
+
   static boolean isPlainValue(Object object) {
     return object instanceof String
         || isBox(object)

@@ -30,6 +30,20 @@ import org.jspecify.annotations.Nullable;
 public final class Ordered {
   private Ordered() {}
 
+  // A step has one thread, and a lock on a frozen collection would be shared with other steps.
+
+  public static <E> List<E> unlocked(List<E> list) {
+    return list;
+  }
+
+  public static <E> Set<E> unlocked(Set<E> set) {
+    return set;
+  }
+
+  public static <K, V> Map<K, V> unlocked(Map<K, V> map) {
+    return map;
+  }
+
   public static Set<Object> setOf(Object[] elements) {
     Set<Object> set = copyOf(Arrays.asList(elements));
     Set<Object> seen = new HashSet<>();

@@ -14,7 +14,7 @@ public final class Places {
 
   public static String of(String className, String method, @Nullable String file, int line) {
     boolean generated = method.startsWith("lambda$") || method.startsWith(AddedNames.HELPER);
-    return className
+    return Platform.shownName(className)
         + (generated ? "" : "." + AddedNames.sourceName(method))
         + (line > 0 ? " (" + (file == null ? "line " : file + ":") + line + ")" : "");
   }
@@ -28,6 +28,7 @@ public final class Places {
   private static String innermost(Stream<StackFrame> frames) {
     return frames
         .filter(f -> JobClassLoader.defined(f.getDeclaringClass()) && f.getLineNumber() > 0)
+        .filter(f -> !f.getClassName().startsWith("quarry.jdk."))
         .findFirst()
         .map(f -> of(f.getClassName(), f.getMethodName(), f.getFileName(), f.getLineNumber()))
         .orElse("a task");

@@ -14,6 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The classes outside a job that it may name: those of {@code java.base}, and the job API. */
 public final class Platform {
+  /** The package whose classes a job gets in place of these, by their simple names. */
+  public static final String STAND_INS = "quarry/jdk/";
+
+  public static final List<String> STOOD_IN_FOR =
+      List.of(
+          """
+          java.lang.ThreadLocal java.lang.Runtime java.lang.ref.Reference java.lang.ref.SoftReference
+          java.lang.ref.WeakReference java.io.PrintWriter java.util.IdentityHashMap java.util.WeakHashMap
+          java.util.Timer java.util.TimerTask java.util.logging.Level java.util.logging.Logger
+          java.util.concurrent.ConcurrentHashMap java.util.concurrent.ExecutorService
+          java.util.concurrent.Executors java.util.concurrent.ForkJoinPool
+          java.util.concurrent.locks.Lock java.util.concurrent.locks.ReentrantLock java.lang.Thread
+          java.util.concurrent.atomic.AtomicReferenceArray\
+          """
+              .split("\\s", -1));
+
   private static final String API_PACKAGE = "quarry.api";
   private static final String FOREIGN_CODE = ForeignCode.class.getName().replace('.', '/');
 
@@ -55,6 +71,16 @@ public final class Platform {
     } catch (ClassNotFoundException e) {
       return null;
     }
+  }
+
+  /** The name that a job's author knows a class by. Both have dots. */
+  public static String shownName(String name) {
+    return !name.startsWith("quarry.jdk.")
+        ? name
+        : STOOD_IN_FOR.stream()
+            .filter(it -> it.endsWith(name.substring(name.lastIndexOf('.'))))
+            .findFirst()
+            .orElse(name);
   }
 
   public static boolean isApi(Class<?> type) {

@@ -1,13 +1,18 @@
 package quarry.runtime.sandbox.support;
 
+import java.io.BufferedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.Buffer;
 import java.nio.ByteOrder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.time.format.DateTimeFormatter;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Arrays;
@@ -35,6 +40,7 @@ import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
 import quarry.api.BestMove;
@@ -129,6 +135,9 @@ public final class Texts {
               ? constant.name()
               : constant.toString();
       case Class<?> type -> getName(type).equals("Lambda") ? "class Lambda" : type.toString();
+      case ByteArrayOutputStream bytes -> bytes.toString(StandardCharsets.UTF_8);
+      case StringWriter text -> text.getBuffer().toString();
+      case ZipEntry entry -> entry.getName();
       case AtomicReference<?> reference -> valueOf(reference.get());
       case IntSummaryStatistics s ->
           summary(s, "d", s.getCount(), s.getSum(), s.getMin(), s.getAverage(), s.getMax());
@@ -171,7 +180,7 @@ public final class Texts {
       case CharSequence _, Number _, StringJoiner _, BitSet _, MathContext _ -> true;
       case OptionalInt _, OptionalLong _, OptionalDouble _, Pattern _, Charset _ -> true;
       case Locale _, AtomicBoolean _, ByteOrder _, Buffer _, HexFormat _, Matcher _ -> true;
-      default -> false;
+      default -> Identity.isTime(object);
     };
   }
 
@@ -226,7 +235,7 @@ public final class Texts {
     while (element.isArray()) {
       element = element.componentType();
     }
-    return element.isHidden() ? "Lambda" : type.getName();
+    return element.isHidden() ? "Lambda" : Platform.shownName(type.getName());
   }
 
   /** The JDK keeps this text only until memory is short, so it is not always one object. */
@@ -290,6 +299,22 @@ public final class Texts {
 
   public static String lineSeparator() {
     return "\n";
+  }
+
+  public static void newLine(BufferedWriter out) throws IOException {
+    out.write("\n");
+  }
+
+  /** The rules and names of time zones change with each update of a JDK. */
+  public static DateTimeFormatter ofPattern(String pattern) {
+    if (pattern.replaceAll("'[^']*+'", "").matches("(?s).*[Vvz].*")) {
+      throw Guards.forbiddenHere("has a pattern with a time zone; use an offset, as in XXX");
+    }
+    return DateTimeFormatter.ofPattern(pattern, Locale.US);
+  }
+
+  public static DateTimeFormatter ofPattern(String pattern, Locale locale) {
+    return ofPattern(pattern).withLocale(locale);
   }
 
   public static String repeat(String text, int count) {

@@ -1,0 +1,36 @@
+package quarry.jdk;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** On one thread it is a list of fixed size. */
+public class AtomicReferenceArray<E> {
+  private final List<@Nullable E> elements;
+
+  public AtomicReferenceArray(int length) {
+    elements = new ArrayList<>(Collections.nCopies(length, null));
+  }
+
+  public int length() {
+    return elements.size();
+  }
+
+  public @Nullable E get(int index) {
+    return elements.get(index);
+  }
+
+  public void set(int index, @Nullable E element) {
+    elements.set(index, element);
+  }
+
+  public @Nullable E getAndSet(int index, @Nullable E element) {
+    return elements.set(index, element);
+  }
+
+  @Override
+  public String toString() {
+    return elements.toString();
+  }
+}

@@ -1,0 +1,70 @@
+package quarry.jdk;
+
+import java.util.AbstractMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
+import org.jspecify.annotations.Nullable;
+
+/** It takes no null, and its iterators show the entries that it had when they were made. */
+public class ConcurrentHashMap<K, V> extends AbstractMap<K, V> implements ConcurrentMap<K, V> {
+  private final Map<K, V> table = new HashMap<>();
+
+  public ConcurrentHashMap() {}
+
+  public ConcurrentHashMap(int unusedCapacity) {}
+
+  public ConcurrentHashMap(int unusedCapacity, float unusedLoad, int unusedThreads) {}
+
+  public ConcurrentHashMap(Map<? extends K, ? extends V> entries) {
+    table.putAll(Map.copyOf(entries));
+  }
+
+  @Override
+  public @Nullable V get(Object key) {
+    return table.get(Objects.requireNonNull(key));
+  }
+
+  @Override
+  public boolean containsKey(Object key) {
+    return get(key) != null;
+  }
+
+  @Override
+  public @Nullable V put(K key, V value) {
+    return table.put(Objects.requireNonNull(key), Objects.requireNonNull(value));
+  }
+
+  @Override
+  public @Nullable V putIfAbsent(K key, V value) {
+    return table.putIfAbsent(Objects.requireNonNull(key), Objects.requireNonNull(value));
+  }
+
+  @Override
+  public @Nullable V remove(Object key) {
+    return table.remove(Objects.requireNonNull(key));
+  }
+
+  @Override
+  public boolean remove(Object key, Object value) {
+    return table.remove(Objects.requireNonNull(key), value);
+  }
+
+  @Override
+  public @Nullable V replace(K key, V value) {
+    return table.replace(Objects.requireNonNull(key), Objects.requireNonNull(value));
+  }
+
+  @Override
+  public boolean replace(K key, V old, V value) {
+    return table.replace(
+        Objects.requireNonNull(key), Objects.requireNonNull(old), Objects.requireNonNull(value));
+  }
+
+  @Override
+  public Set<Entry<K, V>> entrySet() {
+    return new Snapshots<>(table, entry -> entry);
+  }
+}

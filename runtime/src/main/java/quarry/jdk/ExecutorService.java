@@ -1,0 +1,6 @@
+package quarry.jdk;
+
+/** See {@link ForkJoinPool}. */
+public interface ExecutorService {
+  void shutdown();
+}

@@ -1,0 +1,4 @@
+package quarry.jdk;
+
+/** What a {@link Timer} never runs. */
+public abstract class TimerTask implements Runnable {}
