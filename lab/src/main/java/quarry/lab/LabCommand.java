@@ -21,6 +21,7 @@ import quarry.lab.script.RealScenario;
 import quarry.lab.script.Setup;
 import quarry.sim.history.Report;
 import quarry.sim.scenarios.Scenario;
+import quarry.sim.scenarios.fleet.FleetRun;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code quarry lab}. It is an extension, so that volunteers are not shipped liars and faults. */
@@ -58,6 +59,9 @@ public final class LabCommand implements Extension {
       @Mixin Output output) {
     Setup setup = options.setup();
     options.refuseDrills();
+    if (setup.fleet() != null) {
+      return show(FleetRun.play(setup.fleetScript(), output::note), output);
+    }
     Problem.requireRange("--machines", machines, 1, setup.peers());
     List<Integer> trips = roundTripsMs == null ? List.of() : roundTripsMs;
     trips.forEach(ms -> Problem.requireRange("a round trip", ms, 0, 10_000));

@@ -1,8 +1,10 @@
 package quarry.lab;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -23,6 +25,9 @@ import quarry.lab.script.Setup;
 import quarry.model.Hash;
 import quarry.sim.liars.Lie;
 import quarry.sim.scenarios.Settings;
+import quarry.sim.scenarios.fleet.FleetOptions;
+import quarry.sim.scenarios.fleet.FleetOptions.Ingredient;
+import quarry.sim.scenarios.fleet.FleetScript;
 
 /** The options that choose a run on real processes. */
 final class SetupOptions {
@@ -87,6 +92,14 @@ final class SetupOptions {
       description = "The liars are one member's machines, and hold each other's keys.")
   private boolean oneOwner;
 
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "PART",
+      description =
+          "For fleet: leave out bell, churn, liars, wasters, code, inputs, rounds or nat.")
+  private Set<Ingredient> without = EnumSet.noneOf(Ingredient.class);
+
   /** With every other option at its default. */
   static Setup usual(RealScenario scenario, Settings settings) {
     SetupOptions options = new SetupOptions();
@@ -149,7 +162,24 @@ final class SetupOptions {
     Problem.requireRange("--leaves", leaves, 1, Integer.MAX_VALUE);
     Problem.requireRange("--leaf-ms", leafMs, 0, 30_000);
     Problem.requireRange("--duration, in seconds,", length().toSeconds(), 1, 86_400);
+    if (isFleet()) {
+      Problem.requireRange("--peers", peers, FleetScript.MIN_PEERS, LocalGrid.MAX_PEERS);
+      Problem.requireRange(
+          "--duration, in seconds,",
+          length().toSeconds(),
+          FleetOptions.MIN_LENGTH_MS / 1000,
+          86_400);
+    } else if (!without.isEmpty()) {
+      throw Problem.usage("--without is only for fleet");
+    }
+    if (without.contains(Ingredient.JOBS) || without.contains(Ingredient.DRAIN)) {
+      throw Problem.usage("only `lab sim` can leave out the jobs or the drain");
+    }
     return unchecked();
+  }
+
+  private boolean isFleet() {
+    return scenario() == RealScenario.FLEET;
   }
 
   private Duration length() {
@@ -157,7 +187,8 @@ final class SetupOptions {
   }
 
   private Setup unchecked() {
-    boolean oversubscribed = peers * slots > Runtime.getRuntime().availableProcessors();
+    boolean oversubscribed =
+        isFleet() || peers * slots > Runtime.getRuntime().availableProcessors();
     return new Setup(
         scenario,
         peers,
@@ -168,6 +199,7 @@ final class SetupOptions {
         tasks == null ? oversubscribed : tasks == Tasks.WAIT,
         Recipe.tree(shape.name().toLowerCase(Locale.ROOT), leaves, leafMs),
         lie,
-        oneOwner);
+        oneOwner,
+        isFleet() ? FleetOptions.lasting(length().toMillis()).leavingOut(without) : null);
   }
 }

@@ -1,7 +1,6 @@
 package quarry.lab;
 
 import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +19,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Problem;
 import quarry.cli.Units;
 import quarry.lab.clients.ComputingJobs;
+import quarry.lab.clients.FleetJobs;
 import quarry.lab.clients.Jobs;
 import quarry.lab.clients.Researcher;
 import quarry.lab.clients.WaitingJobs;
@@ -45,10 +46,12 @@ import quarry.lab.script.Script;
 import quarry.lab.script.Setup;
 import quarry.model.Hash;
 import quarry.peer.client.GridClient;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.RefusedJob;
 import quarry.sim.history.History;
 import quarry.sim.history.Violation;
+import quarry.sim.scenarios.fleet.Research;
 
 /** Plays one machine's part of a script: its peers, their faults, and its researchers. */
 final class Share {
@@ -128,15 +131,19 @@ final class Share {
     try (Fleet fleet = new Fleet(setup, script, layout, roll, scratch, records)) {
       fleet.start(rendezvous == null ? Instant.now().plus(START_PATIENCE) : rendezvous.start());
       for (Script.Order order : orders) {
-        enrol(order.researcher());
+        enrol(order.researcher(), layout.gatewaysOf(order.researcher(), setup));
       }
-      warmUp(requireNonNull(solved.get(warmUp)));
+      if (setup.fleet() == null) {
+        warmUp(requireNonNull(solved.get(warmUp)));
+      } else {
+        enrolAll(setup.fleetScript().research(), fleet.steadyPeers());
+      }
       Timeline time =
           new Timeline(
               rendezvous == null
-                  ? System.currentTimeMillis() + SETTLE_MS
+                  ? System.currentTimeMillis() + SETTLE_MS + setup.leadInMs()
                   : rendezvous.start().toEpochMilli());
-      if (time.nowMs() > 0) {
+      if (time.nowMs() > -setup.leadInMs()) {
         throw new IOException("this machine was not ready at the start; choose a later one");
       }
       perform(fleet, solved, time, rendezvous).write(records);
@@ -164,7 +171,9 @@ final class Share {
         }
         Future<?> drilled = pool.submit(() -> drill(fleet, saboteur, time));
         background.add(drilled);
-        await(placeOrders(solved, time, pool), background, limitMs, time);
+        List<Future<?>> load =
+            setup.fleet() == null ? placeOrders(solved, time, pool) : placeResearch(time, pool);
+        await(load, background, limitMs, time);
         scriptEnded.countDown();
         await(List.of(drilled), background, Long.MAX_VALUE, time);
         // The sampler finishes the second in which the last result came.
@@ -252,6 +261,46 @@ final class Share {
     return placed;
   }
 
+  /** Each researcher keeps one job open. Those of the small jobs are numbered after them. */
+  private List<Future<?>> placeResearch(Timeline time, ExecutorService pool) {
+    Research research = setup.fleetScript().research();
+    List<Future<?>> placed = new ArrayList<>();
+    for (int index : IntStream.range(0, research.researchers()).filter(layout::isHere).toArray()) {
+      Action keepOneOpen =
+          () -> {
+            for (int earlier = 0; time.nowMs() < setup.durationMs(); earlier++) {
+              see(
+                  index,
+                  "#" + index + "." + earlier,
+                  research.job(index, earlier, time.nowMs()),
+                  time);
+            }
+          };
+      placed.add(at(research.firstJobAtMs(index), time, pool, keepOneOpen));
+    }
+    for (Research.SmallJob small : research.smallJobs()) {
+      int index = research.researchers() + small.researcher();
+      if (layout.isHere(index)) {
+        placed.add(
+            at(
+                small.atMs(),
+                time,
+                pool,
+                () -> see(index, "small #" + small.atMs(), small.job(), time)));
+      }
+    }
+    return placed;
+  }
+
+  private void see(int index, String name, Research.Job job, Timeline time)
+      throws IOException, InterruptedException {
+    Researcher researcher = requireNonNull(researchers.get(index));
+    Hash id = new FleetJobs(setup.collusion(), scratch).see(researcher, name, job, time);
+    if (id != null) {
+      secondLooks.add(new SecondLook(researcher, id));
+    }
+  }
+
   /** Waits for the tasks until the limit. A broken helper ends the run: its figures would lie. */
   private void await(List<Future<?>> tasks, List<Future<?>> helpers, long limitMs, Timeline time)
       throws IOException, InterruptedException {
@@ -303,12 +352,21 @@ final class Share {
     }
   }
 
-  private void enrol(int index) throws IOException {
+  private void enrolAll(Research research, int steadyPeers) throws IOException {
+    int count =
+        research.researchers()
+            + 1
+            + research.smallJobs().stream().mapToInt(Research.SmallJob::researcher).max().orElse(0);
+    for (int index : IntStream.range(0, count).filter(layout::isHere).toArray()) {
+      enrol(index, layout.steadyGatewaysOf(index, steadyPeers));
+    }
+  }
+
+  private void enrol(int index, List<Contact> gateways) throws IOException {
     if (!researchers.containsKey(index)) {
       String name = "researcher-" + index;
       Profile profile = roll.admit(name, setup.campusOf(index), scratch.resolve(name));
-      researchers.put(
-          index, new Researcher(profile, layout.gatewaysOf(index, setup), jobs, history));
+      researchers.put(index, new Researcher(profile, gateways, jobs, history));
     }
   }
 

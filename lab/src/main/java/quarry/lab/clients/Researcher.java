@@ -19,6 +19,7 @@ import quarry.sim.history.History;
 import quarry.sim.history.History.Reply;
 import quarry.sim.history.History.State;
 import quarry.wire.Outcome;
+import quarry.wire.Submission;
 
 /** A client that submits and follows jobs as a patient user would, and writes down all it sees. */
 public final class Researcher implements AutoCloseable {
@@ -90,6 +91,8 @@ public final class Researcher implements AutoCloseable {
   public @Nullable Hash save(String plan, Jobs.Solved job, @Nullable Ticket ready, Timeline time)
       throws IOException, InterruptedException {
     write(it -> it.plans().add(job.plan(plan, name)));
+    Submission.Body body = job.draft().body();
+    long fileBytes = body.getCode().getSize() + body.getInputTree().getBytes();
     AtomicReference<@Nullable Ticket> signed = new AtomicReference<>(ready);
     while (true) {
       long sentMs = time.nowMs();
@@ -116,7 +119,12 @@ public final class Researcher implements AutoCloseable {
         Ticket ticket = signed.get();
         History.Attempt attempt =
             new History.Attempt(
-                plan, sentMs, time.nowMs(), reply, ticket == null ? null : ticket.id().hex());
+                plan,
+                sentMs,
+                time.nowMs(),
+                reply,
+                ticket == null ? null : ticket.id().hex(),
+                fileBytes);
         write(it -> it.attempts().add(attempt));
       }
       if (reply != Reply.UNKNOWN) {

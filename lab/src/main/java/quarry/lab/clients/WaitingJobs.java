@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import quarry.core.blobs.Chunks;
 import quarry.lab.script.Recipe;
+import quarry.model.Hash;
+import quarry.model.inputs.InputData;
 import quarry.peer.client.Draft;
 import quarry.sim.history.History;
 import quarry.sim.jobs.JobSpec;
@@ -46,17 +48,25 @@ public final class WaitingJobs implements Jobs {
   }
 
   private Solved solve(Recipe recipe) {
-    JobSpec spec = standIn(recipe);
+    return solve(standIn(recipe), recipe.toString(), CODE, InputData.NONE);
+  }
+
+  Solved solve(JobSpec spec, String title, ByteString code, InputData inputs) {
+    Chunks.Split split = Chunks.split("code", code);
+    Map<Hash, ByteString> chunks =
+        split.chunks().stream().collect(Collectors.toMap(Chunks::hash, chunk -> chunk));
     Oracle.Answer answer = spec.answer();
-    Submission.Body body =
+    Submission.Body.Builder body =
         Submission.Body.newBuilder()
-            .setCode(Chunks.split("code", CODE).blob())
+            .setCode(split.blob())
             .setRoot(spec.root())
             .setCollusion(collusion)
-            .setTitle(recipe.toString())
-            .build();
+            .setTitle(title);
+    if (inputs.tree().hasRoot()) {
+      body.setInputTree(inputs.tree());
+    }
     return new Solved(
-        new Draft(body, Map.of(Chunks.hash(CODE), CODE)),
+        new Draft(body.build(), chunks, inputs),
         History.State.DONE,
         text(answer.outcome()),
         answer.cpuUs() / 1000,

@@ -7,8 +7,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import quarry.cli.grid.LocalGrid;
 import quarry.lab.peer.LabPeer;
+import quarry.lab.peer.ShapedNetwork;
 import quarry.lab.records.Entry;
 import quarry.lab.records.Stock;
 import quarry.lab.script.Script;
@@ -27,6 +29,7 @@ public final class Fleet implements AutoCloseable {
   final Layout layout;
   final Roll roll;
   final Path records;
+  final Path networkMap;
   final List<Machine> machines = new ArrayList<>();
   private volatile int cutOff;
   private volatile boolean closed;
@@ -37,6 +40,7 @@ public final class Fleet implements AutoCloseable {
     this.layout = layout;
     this.roll = roll;
     this.records = records;
+    networkMap = scratch.resolve("network-map");
     for (int peer = 0; peer < setup.peers(); peer++) {
       if (layout.isHere(peer)) {
         machines.add(new Machine(this, peer, script.conductOf(peer), scratch));
@@ -47,6 +51,9 @@ public final class Fleet implements AutoCloseable {
   /** Starts the peers, and returns when each of them knows the whole fleet. */
   public void start(Instant deadline) throws IOException, InterruptedException {
     admitClones();
+    if (!script.seats().isEmpty()) {
+      ShapedNetwork.writeMap(networkMap, layout, script.seats());
+    }
     // Too many JVMs at once starve each other until their handshakes time out.
     int atOnce = Math.max(8, Runtime.getRuntime().availableProcessors());
     for (int i = 0; i < machines.size(); i++) {
@@ -56,8 +63,12 @@ public final class Fleet implements AutoCloseable {
       machines.get(i).start();
     }
     for (Machine machine : machines) {
-      await(machine, setup.peers(), deadline);
+      await(machine, steadyPeers(), deadline);
     }
+  }
+
+  public int steadyPeers() {
+    return (int) IntStream.range(0, setup.peers()).filter(script::isSteady).count();
   }
 
   /** Until now every peer is honest, so that no liar is caught during the warm-up. */
@@ -149,7 +160,7 @@ public final class Fleet implements AutoCloseable {
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
             "peer %d came to know only %d of the %d peers"
-                .formatted(machine.index, Math.max(0, known), setup.peers()));
+                .formatted(machine.index, Math.max(0, known), members));
       }
       Thread.sleep(POLL);
     }

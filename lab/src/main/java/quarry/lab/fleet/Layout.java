@@ -36,6 +36,14 @@ public record Layout(List<Address> addresses, int share, int shares) {
     return contactsOf(IntStream.range(0, CONTACTS).boxed().toList());
   }
 
+  /** A few of the steady peers, which come first. */
+  public List<Contact> steadyGatewaysOf(int researcher, int steadyPeers) {
+    return IntStream.range(0, CONTACTS)
+        .mapToObj(i ->
+            new Contact(addressOf((researcher * (CONTACTS + 1) + i) % steadyPeers, false), null))
+        .toList();
+  }
+
   /** A few peers of the researcher's own campus, so that a cut campus has clients too. */
   public List<Contact> gatewaysOf(int researcher, Setup setup) {
     return contactsOf(

@@ -14,14 +14,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.grid.JavaProcess;
 import quarry.cli.grid.Scratch;
+import quarry.core.transport.DefaultCaps;
 import quarry.lab.peer.LabPeer;
 import quarry.lab.records.Entry;
 import quarry.lab.records.ShareRecord;
 import quarry.lab.records.Stock;
 import quarry.lab.script.Conduct;
+import quarry.lab.script.Fault;
 import quarry.model.Hash;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
+import quarry.peer.volunteer.Preferences;
+import quarry.sim.scenarios.fleet.Role;
+import quarry.sim.scenarios.fleet.Seat;
 
 /** One peer's place in the fleet: its process, its folder, and what can be done to them. */
 final class Machine {
@@ -35,10 +40,12 @@ final class Machine {
   final ReentrantLock fault = new ReentrantLock();
 
   private final Fleet fleet;
+  private final @Nullable Seat seat;
   private volatile @Nullable Process process;
   private volatile Conduct conduct;
   private volatile boolean paused;
   private boolean begun;
+  private boolean awaitsBetrayal;
   private boolean roamed;
   private int owners;
 
@@ -47,6 +54,10 @@ final class Machine {
     this.index = index;
     this.conduct = conduct;
     folder = scratch.resolve("peer-" + index);
+    seat = fleet.script.seatOf(index);
+    awaitsBetrayal =
+        fleet.script.faults().stream()
+            .anyMatch(it -> it.kind() == Fault.Kind.BETRAY && it.target() == index);
   }
 
   synchronized void start() throws IOException {
@@ -55,19 +66,25 @@ final class Machine {
     }
     if (!Profile.exists(folder)) {
       boolean alwaysOn = fleet.script.alwaysOn().contains(index);
-      fleet
-          .roll
-          .invite(Roll.ownerName(index, owners++), fleet.setup.campusOf(index), alwaysOn)
-          .join(folder);
+      int campus = seat == null ? fleet.setup.campusOf(index) : seat.campus();
+      fleet.roll.invite(Roll.ownerName(index, owners++), campus, alwaysOn).join(folder);
+      if (seat != null && seat.role() != Role.DEDICATED) {
+        Preferences.change(
+            folder,
+            List.of(
+                "disk_mb=" + DefaultCaps.DISK_MB,
+                "traffic_mb_per_day=" + DefaultCaps.TRAFFIC_MB_PER_DAY));
+      }
     }
     LabPeer.Options options =
         new LabPeer.Options(
             folder,
             address(),
-            fleet.setup.slots(),
+            seat == null ? fleet.setup.slots() : seat.cores(),
             fleet.setup.waiting(),
             records(),
             fleet.setup.liarsAgree() ? 0 : index,
+            seat == null ? null : fleet.networkMap,
             fleet.script.workerFlagsOf(index));
     Files.writeString(records(), "", CREATE, APPEND);
     process = JavaProcess.forPeer(LabPeer.class, options.toArgs(), log()).start();
@@ -79,7 +96,12 @@ final class Machine {
 
   synchronized void begin() throws IOException {
     begun = true;
-    cue(LabPeer.Cue.BEHAVE, conduct.toString());
+    cue(LabPeer.Cue.BEHAVE, (awaitsBetrayal ? Conduct.HONEST : conduct).toString());
+  }
+
+  synchronized void betray() throws IOException {
+    awaitsBetrayal = false;
+    begin();
   }
 
   synchronized void behave(Conduct changed) throws IOException {
@@ -213,7 +235,7 @@ final class Machine {
   double offeredCores() {
     return process == null || paused || !conduct.isHonest()
         ? 0
-        : fleet.setup.slots() * conduct.speed();
+        : seat == null ? fleet.setup.slots() * conduct.speed() : seat.cores() * seat.speed();
   }
 
   boolean isHonest() {

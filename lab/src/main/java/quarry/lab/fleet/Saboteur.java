@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import quarry.core.kernel.Timings;
 import quarry.lab.peer.LabPeer;
 import quarry.lab.script.Conduct;
 import quarry.lab.script.Fault;
@@ -19,6 +20,9 @@ import quarry.lab.script.Fault.Kind;
 /** Injects this machine's share of the faults. */
 public final class Saboteur {
   private static final Duration JOIN_PATIENCE = Duration.ofMinutes(2);
+
+  /** A peer that is warned of a sleep has handed over by then. */
+  private static final long WARNING_MS = Timings.LEAVE_MS + 500;
 
   private final Fleet fleet;
   private final Consumer<String> log;
@@ -138,6 +142,26 @@ public final class Saboteur {
       case PAUSE -> {
         victim.pause(true);
         yield () -> victim.pause(false);
+      }
+      case SLEEP -> {
+        victim.pause(true);
+        yield () -> {
+          victim.roam();
+          victim.pause(false);
+        };
+      }
+      case SUSPEND -> {
+        victim.cue(LabPeer.Cue.DOZE, "true");
+        Thread.sleep(WARNING_MS);
+        Repair wake = strike(Kind.SLEEP, victim);
+        yield () -> {
+          wake.run();
+          victim.cue(LabPeer.Cue.DOZE, "false");
+        };
+      }
+      case BETRAY -> {
+        victim.betray();
+        yield () -> {};
       }
       case ROAM -> {
         victim.roam();

@@ -15,7 +15,7 @@ public final class LabLiar implements DemoLiar {
   public Process start(Path profile, Address listen) throws IOException {
     LabPeer.Options options =
         new LabPeer.Options(
-            profile, listen, 1, false, profile.resolve("liar.record"), 0, List.of());
+            profile, listen, 1, false, profile.resolve("liar.record"), 0, null, List.of());
     Process liar =
         JavaProcess.forPeer(LabPeer.class, options.toArgs(), profile.resolve("liar.log")).start();
     LabPeer.Cue.BEHAVE.give(liar, Conduct.telling(Lie.ALWAYS_WRONG).toString());

@@ -3,11 +3,16 @@ package quarry.lab.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -22,16 +27,22 @@ import quarry.lab.script.Conduct;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.Hooks;
+import quarry.peer.disk.PayloadFiles;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
+import quarry.peer.net.LocalNetwork;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.liars.FalseGateway;
 import quarry.sim.liars.Liar;
 import quarry.sim.liars.Lie;
 import quarry.sim.liars.Plot;
+import quarry.sim.scenarios.fleet.Role;
+import quarry.sim.world.Costs;
+import quarry.sim.world.SimInputs;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.Payload;
 
 /**
  * A real peer that records what it does and misbehaves to order. The lab that started it names
@@ -42,6 +53,7 @@ public final class LabPeer implements Hooks {
    * What the lab tells a new peer.
    *
    * @param quirk liars with the same one give the same wrong answers
+   * @param networkMap that of a {@link ShapedNetwork}, or null for the network as it is
    */
   public record Options(
       Path folder,
@@ -50,10 +62,13 @@ public final class LabPeer implements Hooks {
       boolean waiting,
       Path records,
       long quirk,
+      @Nullable Path networkMap,
       List<String> workerFlags) {
     public List<String> toArgs() {
       return Stream.concat(
-              Stream.of(folder, listen, slots, waiting, records, quirk), workerFlags.stream())
+              Stream.of(
+                  folder, listen, slots, waiting, records, quirk, Objects.toString(networkMap, "")),
+              workerFlags.stream())
           .map(Object::toString)
           .toList();
     }
@@ -66,7 +81,8 @@ public final class LabPeer implements Hooks {
           Boolean.parseBoolean(args[3]),
           Path.of(args[4]),
           Long.parseLong(args[5]),
-          List.of(args).subList(6, args.length));
+          args[6].isEmpty() ? null : Path.of(args[6]),
+          List.of(args).subList(7, args.length));
     }
   }
 
@@ -82,6 +98,8 @@ public final class LabPeer implements Hooks {
     CUT,
     /** To this address. */
     ROAM,
+    /** With true, hand over as before a sleep. With false, wake. */
+    DOZE,
     /** Hang for good, after sending so many messages with a keeper's vote. */
     HANG_WHILE_VOTING,
     /** Write its {@link Stock} to this file. */
@@ -96,6 +114,8 @@ public final class LabPeer implements Hooks {
   private final Options options;
   private final Recorder recorder;
   private final FaultyNetwork network = new FaultyNetwork();
+  private final @Nullable ShapedNetwork shaped;
+  private final CompletableFuture<PayloadFiles> payloads = new CompletableFuture<>();
   private volatile Conduct conduct = Conduct.HONEST;
   private @Nullable Stocktaker stocktaker;
   private @Nullable FalseGateway falseGateway;
@@ -106,6 +126,8 @@ public final class LabPeer implements Hooks {
   private LabPeer(Options options) throws IOException {
     this.options = options;
     recorder = new Recorder(options.records());
+    Path map = options.networkMap();
+    shaped = map == null ? null : new ShapedNetwork(map, options.listen());
   }
 
   /** It halts however it ends, since other threads would keep a peer alive that does nothing. */
@@ -126,9 +148,10 @@ public final class LabPeer implements Hooks {
   private void run() throws IOException {
     DaemonOptions dedicated = DaemonOptions.dedicated(options.listen(), options.slots());
     Daemon daemon = Daemon.start(options.folder(), dedicated.with(this));
+    payloads.complete(daemon.payloadFiles());
     daemon.call(peer -> {
       network.watch(peer.membership().members());
-      recorder.watch(peer.work(), daemon.metrics());
+      recorder.watch(peer.work(), daemon.metrics(), shaped);
       return peer;
     });
     BufferedReader cues = new BufferedReader(new InputStreamReader(System.in, UTF_8));
@@ -140,6 +163,11 @@ public final class LabPeer implements Hooks {
         case DELAY -> network.delay(Long.parseLong(words[1]));
         case CUT -> network.cut(Integer.parseInt(words[1]));
         case ROAM -> daemon.moveTo(Address.parse(words[1]));
+        case DOZE ->
+            daemon.execute(
+                Boolean.parseBoolean(words[1])
+                    ? peer -> peer.doze(() -> {})
+                    : peer -> peer.wake(options.slots()));
         case HANG_WHILE_VOTING ->
             daemon.execute(_ -> network.muteAfterVotes(Integer.parseInt(words[1]), this::hang));
         case TAKE_STOCK ->
@@ -154,9 +182,47 @@ public final class LabPeer implements Hooks {
     new Semaphore(0).acquireUninterruptibly();
   }
 
+  private Workers waitingWorkers(Env env) {
+    SimInputs inputs = new SimInputs(payload -> payloads.join().has(payload), this::read);
+    return shaped == null
+        ? new WaitingWorkers(env, 1, Costs.LIGHT, inputs, (_, _) -> {})
+        : new WaitingWorkers(
+            env, shaped.seat().speed(), Costs.MEASURED, inputs, recorder::noteLeaves);
+  }
+
+  private ByteString read(Payload payload) {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(payload.getSize()));
+    try {
+      payloads.join().read(payload, 0, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return ByteString.copyFrom(bytes.array());
+  }
+
+  @Override
+  public LocalNetwork localNetwork() {
+    return shaped == null ? LocalNetwork.REAL : shaped;
+  }
+
+  @Override
+  public boolean countsOwnMachine() {
+    return shaped != null;
+  }
+
+  @Override
+  public boolean findsOwnAddress() {
+    return shaped != null && shaped.seat().role() != Role.DEDICATED;
+  }
+
+  @Override
+  public boolean mayBeSteady() {
+    return shaped == null || shaped.seat().role().isSteady();
+  }
+
   @Override
   public Env wrap(Env env) {
-    Workers cores = options.waiting() ? new WaitingWorkers(env.clock()) : env.workers();
+    Workers cores = options.waiting() ? waitingWorkers(env) : env.workers();
     stocktaker = new Stocktaker(cores, env.disk());
     Workers recorded = recorder.wrap(stocktaker, env.clock());
     Env slowed =

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.LieProofs;
+import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Workers;
@@ -29,7 +30,9 @@ import quarry.lab.records.Entry;
 import quarry.peer.Metrics;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.history.Waits;
+import quarry.sim.jobs.SyntheticEngine;
 import quarry.sim.liars.Liar;
+import quarry.sim.world.Engine;
 import quarry.wire.StepReport;
 
 /** Writes down what a peer's cores and queues really do. All of it runs on the peer's thread. */
@@ -43,6 +46,7 @@ final class Recorder {
   private final Set<Integer> shunned = new HashSet<>();
   private @Nullable Clock clock;
   private @Nullable Workload workload;
+  private @Nullable ShapedNetwork line;
   private long startedSteps;
   private boolean lookIsDue;
   private Waits.View last = Waits.View.AWAY;
@@ -52,7 +56,15 @@ final class Recorder {
     file = new FileOutputStream(records.toFile(), true);
   }
 
-  void watch(Work work, Metrics metrics) {
+  void noteLeaves(Job job, Engine.Step step) {
+    for (SyntheticEngine.Leaf leaf : SyntheticEngine.leavesOf(step)) {
+      write(new Entry.Leaf(Entry.nowUs(), job.id().a() ^ leaf.key(), leaf.costUs()));
+    }
+  }
+
+  /** Traffic is recorded only on a line. */
+  void watch(Work work, Metrics metrics, @Nullable ShapedNetwork line) {
+    this.line = line;
     workload = work.workload();
     tick(metrics, work.lies(), Entry.nowUs());
   }
@@ -132,6 +144,14 @@ final class Recorder {
             since(metrics, "stealing_requests_received"),
             since(metrics, Liar.LIES),
             running.stream().mapToLong(Timed::ranUs).sum()));
+    if (line != null) {
+      write(
+          new Entry.Traffic(
+              nowUs,
+              line.takeCarriedBytes(),
+              since(metrics, Engine.INPUT_BYTES_READ),
+              metrics.gauges().getOrDefault("net_links", 0L)));
+    }
     noteShuns(lies);
     noteBugs(metrics);
     look(true);

@@ -211,6 +211,8 @@ public final class Twin {
         faults.later(fault.forMs(), () -> seat.network.delay(0));
       }
       case CUT -> throw new IllegalArgumentException("a cut strikes a campus");
+      case SLEEP, SUSPEND, BETRAY ->
+          throw new IllegalArgumentException("the simulator has its own fleet");
     }
   }
 }

@@ -32,6 +32,12 @@ public sealed interface Entry {
   record Tick(long atUs, long spanUs, long messages, long requests, long lies, long sunkUs)
       implements Entry {}
 
+  /** In and out since the last tick, what steps read of their inputs, and the links now open. */
+  record Traffic(long atUs, long bytes, long inputBytes, long links) implements Entry {}
+
+  /** A waiting task has run, which takes so long on a machine of speed 1. */
+  record Leaf(long atUs, long task, long costUs) implements Entry {}
+
   /** The lab has killed or paused the peer. */
   record Stop(long atUs, boolean killed) implements Entry {}
 
@@ -62,6 +68,8 @@ public sealed interface Entry {
           line("load", at, v.ready(), v.idleSlots(), v.startedSteps());
       case Tick t ->
           line("tick", t.atUs(), t.spanUs(), t.messages(), t.requests(), t.lies(), t.sunkUs());
+      case Traffic t -> line("traffic", t.atUs(), t.bytes(), t.inputBytes(), t.links());
+      case Leaf l -> line("leaf", l.atUs(), l.task(), l.costUs());
       case Stop s -> line("stop", s.atUs(), bit(s.killed()));
       case Shun s -> line("shun", s.atUs(), s.peer());
       case Bug b -> "bug " + b.atUs() + " " + b.trace() + "\n";
@@ -90,6 +98,8 @@ public sealed interface Entry {
           new Run(n[0], new Step(n[1], n[2], (int) n[3], n[4] == 1), n[5], n[6], n[7] == 1);
       case "load" -> new Load(n[0], new Waits.View(true, (int) n[1], (int) n[2], n[3]));
       case "tick" -> new Tick(n[0], n[1], n[2], n[3], n[4], n[5]);
+      case "traffic" -> new Traffic(n[0], n[1], n[2], n[3]);
+      case "leaf" -> new Leaf(n[0], n[1], n[2]);
       case "stop" -> new Stop(n[0], n[1] == 1);
       case "shun" -> new Shun(n[0], (int) n[1]);
       default -> throw new IllegalArgumentException(line);

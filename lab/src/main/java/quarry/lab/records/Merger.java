@@ -115,6 +115,12 @@ public final class Merger {
       report.put("goodput_before_tail", (1 - TAIL_SHARE) * cpuMs / offeredMs);
     }
     addPeerFigures(report, setup, endMs);
+    if (setup.fleet() != null) {
+      FleetTally tally = new FleetTally(script(), setup.fleet(), setup.collusion());
+      long startMs = shares.getFirst().startMs();
+      lines.forEach(it -> tally.add(it.peer(), it.entry().atUs() / 1000 - startMs, it.entry()));
+      tally.addTo(report, this::offeredMs);
+    }
     report.put("longest_stall_s", longestStallMs() / 1000.0);
     for (History.Attempt attempt : history.attempts()) {
       report.atLeast("slowest_answer_s", (attempt.answeredMs() - attempt.sentMs()) / 1000.0);
@@ -265,6 +271,7 @@ public final class Merger {
           messages = Math.max(messages, measured ? tick.messages() / seconds : 0);
           requests = Math.max(requests, measured ? tick.requests() / seconds : 0);
         }
+        case Entry.Traffic _, Entry.Leaf _ -> {}
         case Entry.Shun shun -> liars.shunned(shun, line.peer());
         case Entry.Bug bug -> {
           if (script.conductOf(line.peer()).isHonest()) {

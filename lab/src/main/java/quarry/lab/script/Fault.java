@@ -21,6 +21,12 @@ public record Fault(long atMs, Kind kind, int target, long forMs) {
     REPLACE,
     /** SIGSTOP, then SIGCONT. */
     PAUSE,
+    /** A pause, from which it wakes on another port. */
+    SLEEP,
+    /** The same, after a warning. */
+    SUSPEND,
+    /** A liar begins to lie only now. */
+    BETRAY,
     /** It loses its links and listens on another port. */
     ROAM,
     /** All that it sends arrives {@link #DELAY_MS} late. */

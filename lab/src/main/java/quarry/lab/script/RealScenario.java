@@ -13,6 +13,7 @@ import quarry.wire.Charter;
 /** Every scenario that runs on real processes. The simulator plays the same scripts. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum RealScenario {
+  FLEET("laptops behind NAT on slow lines, and jobs with large files", 600, VolunteerFleet::write),
   CAMPUS("many researchers' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
   CAMPUS_BASELINE("a frozen campus, for comparing versions", 60, Campus::baseline),
   CAMPUS_DEATHS("campus-baseline, and two peers die at peak load", 60, Campus::deaths),
@@ -97,7 +98,7 @@ public enum RealScenario {
 
   /** Whether its job is the simulator's alone. */
   public boolean mustWait() {
-    return this == WIDE_JOIN;
+    return this == WIDE_JOIN || this == FLEET;
   }
 
   /** Changes what the scenario needs changed in a new cooperative's charter. */

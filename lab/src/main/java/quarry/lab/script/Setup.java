@@ -1,7 +1,10 @@
 package quarry.lab.script;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.fleet.FleetOptions;
+import quarry.sim.scenarios.fleet.FleetScript;
 
 /**
  * What the user chose about a run.
@@ -11,6 +14,7 @@ import quarry.sim.liars.Lie;
  * @param tree the job of the {@code tree} scenario
  * @param lie what every liar tells; if null, the scenario and the seed choose
  * @param oneOwner whether the liars are one owner's machines, and hold each other's keys
+ * @param fleet null unless the scenario is {@code fleet}
  */
 public record Setup(
     String scenario,
@@ -22,10 +26,20 @@ public record Setup(
     boolean waiting,
     Recipe tree,
     @Nullable Lie lie,
-    boolean oneOwner) {
+    boolean oneOwner,
+    @Nullable FleetOptions fleet) {
 
   private static final int WARM_UP_LEAVES = 16;
   private static final int LEAF_MS = 200;
+
+  public FleetScript fleetScript() {
+    return FleetScript.write(peers, seed, collusion, Objects.requireNonNull(fleet));
+  }
+
+  /** For how long the grid runs before the first job. */
+  public long leadInMs() {
+    return fleet == null ? 0 : 2 * fleet.idleMs();
+  }
 
   public int campuses() {
     return Math.clamp(peers / 4, 2, 12);

@@ -25,7 +25,7 @@ import quarry.sim.scenarios.Pairs.Moment;
 /** One round of each drill. They share a fleet, as starting one takes longer than a round. */
 class DrillsTest {
   private static final Setup SETUP =
-      new Setup("pairs", 10, 1, 1, 1, 1500, true, Recipe.tree("binary", 1, 1), null, false);
+      new Setup("pairs", 10, 1, 1, 1, 1500, true, Recipe.tree("binary", 1, 1), null, false, null);
 
   @Test
   @Timeout(600)
@@ -37,6 +37,7 @@ class DrillsTest {
             new TreeMap<>(),
             List.of(),
             Set.of(),
+            List.of(),
             List.of());
     Report report = LocalRun.play(SETUP, script, DrillsTest::playEach, null, System.out::println);
     assertThat(report.violations()).isEmpty();

@@ -24,7 +24,7 @@ import quarry.sim.history.Report;
 class MergerTest {
   private static final Hash JOB = new Hash(1, 2, 3, 4);
   private Setup setup =
-      new Setup("burst", 2, 1, 1, 1, 2000, false, Recipe.tree("wide", 2, 1), null, false);
+      new Setup("burst", 2, 1, 1, 1, 2000, false, Recipe.tree("wide", 2, 1), null, false, null);
 
   @TempDir Path dir;
 
@@ -115,7 +115,7 @@ class MergerTest {
 
   @Test
   void aLiarsStepsCountAsOffered() throws IOException {
-    setup = new Setup("bloc", 2, 1, 1, 1, 2000, false, setup.tree(), null, false);
+    setup = new Setup("bloc", 2, 1, 1, 1, 2000, false, setup.tree(), null, false, null);
     int liar = RealScenario.BLOC.write(setup).conducts().firstKey();
     Entry second = new Entry.Run(1, new Entry.Step(JOB.a(), 1, 1, true), 1_000_000, 1, true);
     writeShare(liar, history("42"), 1000, List.of(second));
@@ -125,7 +125,7 @@ class MergerTest {
 
   @Test
   void aJobAloneIsSetAgainstItsTarget() throws IOException {
-    setup = new Setup("alone", 2, 1, 1, 1, 2000, false, setup.tree(), null, false);
+    setup = new Setup("alone", 2, 1, 1, 1, 2000, false, setup.tree(), null, false, null);
     writeShare(0, history("42"), 1000, List.of(run(1, true)));
     writeShare(1, History.empty(), 1000, List.of());
     double targetMs = 1.25 * (2 * 1000 / 2.0 + 150 + 50) + 1000;

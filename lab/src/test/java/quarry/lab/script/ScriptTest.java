@@ -13,7 +13,8 @@ class ScriptTest {
   private static Script write(RealScenario scenario, int peers, long seed, long durationMs) {
     Recipe tree = Recipe.tree("binary", 64, 50);
     return scenario.write(
-        new Setup(scenario.toString(), peers, 1, seed, 1, durationMs, false, tree, null, false));
+        new Setup(
+            scenario.toString(), peers, 1, seed, 1, durationMs, false, tree, null, false, null));
   }
 
   /** Versions are compared on this workload. If this fails, undo the change to it. */
@@ -26,7 +27,7 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "FLEET", mode = EnumSource.Mode.EXCLUDE)
   void everyMachineWritesTheSameScriptAtAnySize(RealScenario scenario) {
     for (int peers : List.of(8, 1000)) {
       for (long durationMs : List.of(1000L, 3_600_000L)) {
