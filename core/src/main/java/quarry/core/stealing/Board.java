@@ -56,8 +56,11 @@ final class Board implements Uplink.Source {
   /** Tasks go before backups but for one deal in so many, since the tasks may be made up. */
   private static final int BACKUPS_TURN = 8;
 
-  /** Likewise for the takers of least cost, which may be made up too. */
-  private static final int BLIND_TURN = 4;
+  /**
+   * Costs may be made up too. So one deal in so many ignores them, once a name has been given in
+   * vain.
+   */
+  private static final int BLIND_TURN = 2;
 
   /** Costs that differ by less are alike. */
   private static final int COST_STEP = 30;
@@ -262,7 +265,10 @@ final class Board implements Uplink.Source {
       takers.sort(Comparator.comparingInt(taker -> -taker.stillWants()));
     }
     // An idle peer that goes to a poor researcher spares a busy one the change of jobs.
-    if (env.random().nextInt(BLIND_TURN) > 0) {
+    boolean hasFailed =
+        Stream.concat(fromAbove.stream(), givers.stream().flatMap(giver -> giver.idle.stream()))
+            .anyMatch(this::isLeftOver);
+    if (!hasFailed || env.random().nextInt(BLIND_TURN) > 0) {
       takers.sort(Comparator.comparingInt(taker -> taker.cost / COST_STEP));
     }
     takers.sort(Comparator.comparing(taker -> taker.onlyBackups != backupsFirst));
@@ -327,6 +333,11 @@ final class Board implements Uplink.Source {
 
   private Given given(Idle name) {
     return given.getOrDefault(name.getPeer(), NOT_GIVEN);
+  }
+
+  /** Whether it was given out a moment ago, and is still listed. */
+  private boolean isLeftOver(Idle name) {
+    return given(name).atMs() > env.clock().nowMs() - 3 * REST_MS && !isResting(name);
   }
 
   private boolean isResting(Idle name) {

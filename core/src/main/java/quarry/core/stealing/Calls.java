@@ -106,6 +106,12 @@ final class Calls {
     }
   }
 
+  /** Whether this peer has called for pledges to the job. */
+  boolean hasGathered(Job job) {
+    Cause cause = causes.get(job.id());
+    return cause != null && cause.hasRoot;
+  }
+
   /** This peer has made room for the job, so others may as well. */
   void joined(Job job) {
     causeOf(job).gapMs = FIRST_GAP_MS;

@@ -31,8 +31,16 @@ final class Crews {
 
   private static final long FREE_FETCH_DEBT_MS = 600_000;
 
-  /** Ten megabytes of code weigh as much as a whole share. */
-  private static final long BYTES_PER_COST = 100_000;
+  /** Fetching so much code costs about as much as ten seconds of a working peer's messages. */
+  private static final double CHEAP_BYTES = 128 << 10;
+
+  /** Each e-fold of code beyond that weighs as much as this percentage of a share. */
+  private static final double COST_PER_E_FOLD = 100;
+
+  /**
+   * A job that has its share may still need a stranger, for a task that its whole crew has tried.
+   */
+  private static final double LEAST_WANT = 0.05;
 
   private final Env env;
   private final Members members;
@@ -92,8 +100,22 @@ final class Crews {
     return divideTheGrid()
         ? (int)
             (100 * shares.gridCores(demand) / shares.level()
-                + (double) codeBytes(demand.job()) / BYTES_PER_COST)
+                + COST_PER_E_FOLD * StrictMath.log1p(codeBytes(demand.job()) / CHEAP_BYTES))
         : 0;
+  }
+
+  /**
+   * Whether to have a peer fetch a job for a fairer share, or for a second run. Outside the crew
+   * that is a matter of chance, so that the bytes fetched follow the researcher's want and not the
+   * size of the code.
+   */
+  boolean isWorthFetching(Demand demand, OwnerId thief) {
+    Job job = demand.job();
+    if (!divideTheGrid() || codeBytes(job) <= CHEAP_BYTES || of(job).contains(thief)) {
+      return true;
+    }
+    double want = Math.max(0, 1 - shares.gridCores(demand) / shares.level());
+    return env.random().nextDouble() * codeBytes(job) < CHEAP_BYTES * Math.max(want, LEAST_WANT);
   }
 
   private static long codeBytes(Job job) {

@@ -266,7 +266,12 @@ public final class Stealing implements Finder {
   private @Nullable Demand push(Identity to, Room room, @Nullable Hash job) {
     Room there = room.on(to.peer(), members);
     return victim.lend(
-        to, demand -> there.fits(demand) && (job == null || job.equals(demand.job().id())), false);
+        to,
+        demand ->
+            there.fits(demand)
+                && (job == null
+                    ? calls.hasGathered(demand.job()) || crews.isWorthFetching(demand, to.owner())
+                    : job.equals(demand.job().id())));
   }
 
   private void called(Identity from, Call call) {

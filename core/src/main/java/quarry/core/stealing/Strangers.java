@@ -79,6 +79,10 @@ final class Strangers {
     return namedMs;
   }
 
+  boolean hasInvited(PeerId thief) {
+    return invited.containsKey(thief);
+  }
+
   boolean hasNames() {
     for (Tree tree : trees) {
       if (!tree.names.isEmpty()) {

@@ -1,10 +1,13 @@
 package quarry.core.stealing;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
@@ -158,18 +161,18 @@ final class Victim {
         new Room(ask.getHeapMib(), ask.getFullForList())
             .onlyFor(ask.getOnlyForList())
             .on(thief.peer(), members);
+    boolean mustTakeAny = idle && (!ask.getAwaitsBoards() || strangers.hasInvited(thief.peer()));
+    Set<Long> loaded = new HashSet<>(ask.getLoadedList());
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
+      boolean orBackup = ask.getBackups() && lent == 0;
       Demand taken =
-          lend(
-              thief,
-              wanted.and(left::fits),
-              ask.getBackups() && lent == 0,
-              idle && room.onlyFor().isEmpty());
+          lend(thief, wanted.and(left::fits), loaded, orBackup, mustTakeAny && lent == 0);
       if (taken == null) {
         break;
       }
+      loaded.add(taken.job().id().a());
       left = left.after(taken);
       if (crews.divideTheGrid()) {
         lifelines.shareLoanWith(thief.peer(), taken.researcher());
@@ -219,28 +222,47 @@ final class Victim {
   }
 
   /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
-  @Nullable Demand lend(Identity thief, Predicate<Demand> wanted, boolean orBackup) {
-    return lend(thief, wanted, orBackup, false);
+  @Nullable Demand lend(Identity thief, Predicate<Demand> wanted) {
+    return lendFirst(thief, inOrder(wanted, _ -> 0), false, _ -> true);
   }
 
+  /** With {@code anyJob}, the thief gets a task whatever it must fetch for that. */
   private @Nullable Demand lend(
-      Identity thief, Predicate<Demand> wanted, boolean orBackup, boolean mustFetch) {
-    List<Demand> demands =
-        workload.surplus().stream()
-            .map(Surplus::demand)
-            .filter(wanted)
-            .sorted(
-                Comparator.<Demand>comparingInt(it -> mustFetch ? crews.costOfJoining(it) : 0)
-                    .thenComparing(shares.poorestFirst())
-                    .thenComparing(Demand.IN_TURN))
-            .toList();
-    Demand lent = lendFirst(thief, demands, false);
-    return lent == null && orBackup ? lendFirst(thief, demands, true) : lent;
+      Identity thief,
+      Predicate<Demand> wanted,
+      Set<Long> loaded,
+      boolean orBackup,
+      boolean anyJob) {
+    Predicate<Demand> isLoaded = it -> loaded.contains(it.job().id().a());
+    Predicate<Demand> isWorthIt = isLoaded.or(it -> crews.isWorthFetching(it, thief.owner()));
+    List<Demand> demands = inOrder(wanted, it -> isLoaded.test(it) ? 0 : crews.costOfJoining(it));
+    Demand lent = lendFirst(thief, demands, false, anyJob ? _ -> true : isWorthIt);
+    return lent == null && orBackup
+        ? lendFirst(thief, demands, true, isWorthIt.or(it -> anyJob && hasUnheld(it)))
+        : lent;
   }
 
-  private @Nullable Demand lendFirst(Identity thief, List<Demand> demands, boolean backups) {
+  /** Speculative tasks count as backups, but are no second runs. */
+  private boolean hasUnheld(Demand demand) {
+    return workload.surplus().stream()
+        .anyMatch(it -> it.unheld() > 0 && it.demand().job().id().equals(demand.job().id()));
+  }
+
+  private List<Demand> inOrder(Predicate<Demand> wanted, ToIntFunction<Demand> cost) {
+    return workload.surplus().stream()
+        .map(Surplus::demand)
+        .filter(wanted)
+        .sorted(
+            Comparator.comparingInt(cost)
+                .thenComparing(shares.poorestFirst())
+                .thenComparing(Demand.IN_TURN))
+        .toList();
+  }
+
+  private @Nullable Demand lendFirst(
+      Identity thief, List<Demand> demands, boolean backups, Predicate<Demand> allowed) {
     for (Demand demand : demands) {
-      if (workload.lend(thief, demand.job(), backups)) {
+      if (allowed.test(demand) && workload.lend(thief, demand.job(), backups)) {
         return demand;
       }
     }
