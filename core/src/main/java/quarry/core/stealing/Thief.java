@@ -51,6 +51,9 @@ final class Thief {
   /** Boards know who is poorest, so for this long they alone find it a job that it lacks. */
   private static final long BOARDS_FIRST_MS = 300;
 
+  /** For so long into an idle spell, it fetches a large job only on the word of a board. */
+  private static final long BOARDS_CHOOSE_MS = 1_200;
+
   private static final long BACKUPS_AFTER_MS = 300;
 
   /** Speculative tasks count as backups, and must still reach an idle core within two seconds. */
@@ -346,6 +349,8 @@ final class Thief {
   }
 
   private void ask(PeerId victim, Ask.Builder ask) {
+    ask.addAllLoaded(crews.preferredJobs())
+        .setAwaitsBoards(idleSinceMs > env.clock().nowMs() - BOARDS_CHOOSE_MS);
     long deadlineMs = env.clock().nowMs() + ANSWER_MS;
     pending.put(victim, new Pending(ask.getTasks(), deadlineMs));
     welcome.put(victim, new Pending(ask.getTasks(), deadlineMs + WELCOME_MS));

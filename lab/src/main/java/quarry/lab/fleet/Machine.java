@@ -251,7 +251,13 @@ final class Machine {
     Process running = process;
     return running == null || running.isAlive()
         ? Optional.empty()
-        : Optional.of("peer " + index + " stopped: " + JavaProcess.lastWords(log()));
+        : Optional.of(
+            "peer "
+                + index
+                + " stopped with status "
+                + running.exitValue()
+                + ": "
+                + JavaProcess.lastWords(log()));
   }
 
   synchronized Address address() {

@@ -7,7 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.ForwardingWorkers;
@@ -18,6 +22,7 @@ import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.history.Waits;
+import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
@@ -32,17 +37,26 @@ class CrewsTest {
   private static final int RESEARCHERS = 16;
   private static final long FILL_MS = 20_000;
 
+  private static final JobFiles SMALL_CODE = new JobFiles(4096, 0);
+  private static final JobFiles LARGE_CODE = new JobFiles(2_000_000, 0);
+
   private record Load(Host host, Hash job) {}
 
   private final Grid grid = new Grid(1, Fleet.uniform(PEERS));
   private final Set<Load> loads = new HashSet<>();
+  private final Set<Load> loadsToHost = new HashSet<>();
   private final List<Order> large = new ArrayList<>();
 
   private void fill() {
+    fill(_ -> SMALL_CODE);
+  }
+
+  private void fill(IntFunction<JobFiles> files) {
     grid.forEveryHost(this::watchLoads);
     grid.start();
     for (int i = 0; i < RESEARCHERS; i++) {
-      large.add(submit(JobSpec.of(Shape.BINARY, 100_000, 1_000).withSalt(i)));
+      JobSpec spec = JobSpec.of(Shape.BINARY, 100_000, 1_000).withSalt(i);
+      large.add(grid.newResearcher(0).shipping(files.apply(i)).submit(spec, 1));
     }
     grid.world().runFor(FILL_MS);
   }
@@ -57,9 +71,10 @@ class CrewsTest {
     assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 3);
   }
 
-  @Test
-  void peersWhoseJobsEndFindOthersWithinTwoSeconds() {
-    fill();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersWhoseJobsEndFindOthersWithinTwoSeconds(boolean muchCode) {
+    fill(i -> muchCode && i == 0 ? LARGE_CODE : SMALL_CODE);
     Waits waits = grid.measureWaits();
     large.stream().skip(1).forEach(Order::cancel);
     grid.world().runFor(15_000);
@@ -68,6 +83,38 @@ class CrewsTest {
     assertThat(grid.hosts())
         .filteredOn(host -> host.machine().runningSteps() > 0)
         .hasSizeGreaterThan(PEERS * 9 / 10);
+  }
+
+  @Test
+  void idlePeersGoToTheJobsWithLittleCode() {
+    fill(_ -> LARGE_CODE);
+    List<Order> later =
+        IntStream.range(0, 4)
+            .mapToObj(i -> submit(JobSpec.of(Shape.BINARY, 100_000, 1_000).withSalt(-1 - i)))
+            .toList();
+    grid.world().runFor(FILL_MS / 2);
+    Set<Load> before = Set.copyOf(loads);
+    large.subList(0, RESEARCHERS / 2).forEach(Order::cancel);
+    grid.world().runFor(3_000);
+    List<Load> fetched = loadsToHost.stream().filter(it -> !before.contains(it)).toList();
+    List<Hash> small = later.stream().map(Order::id).toList();
+
+    assertThat(fetched)
+        .filteredOn(it -> small.contains(it.job()))
+        .hasSizeGreaterThan(fetched.size() / 2);
+  }
+
+  @Test
+  void aStarvedJobWithMuchCodeIsFetchedByFewStrangers() {
+    fill();
+    Order order =
+        grid.newResearcher(0)
+            .shipping(new JobFiles(20_000_000, 0))
+            .submit(JobSpec.of(Shape.WIDE, 150, 1_000), 1);
+    long atItsShareMs = 2 * 150 * 1_000 * (RESEARCHERS + 1) / PEERS;
+    assertThat(grid.world().runUntil(order::isSaved, 120_000)).isTrue();
+    assertThat(grid.world().runUntil(order::isClosed, 2 * atItsShareMs)).isTrue();
+    assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
   }
 
   @Test
@@ -109,7 +156,10 @@ class CrewsTest {
                 new ForwardingWorkers(env.workers()) {
                   @Override
                   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-                    loads.add(new Load(host, job.id()));
+                    Load load = new Load(host, job.id());
+                    if (loads.add(load) && !order.hasMaxFuel()) {
+                      loadsToHost.add(load);
+                    }
                     return env.workers().run(job, order, done);
                   }
                 }));
