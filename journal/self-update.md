@@ -12,7 +12,7 @@
 | A supervising JVM for every peer | Memory on each laptop, before any update |
 | **The installed program becomes the launcher once there is something newer** | Chosen. The service keeps its command and process, and the code that goes back is known to run here |
 
-The price is an idle JVM beside each updated peer, and a contract that can never change: `bin/quarry peer ARGS`, one variable, exit status 76 and a file named `proven`. The launcher runs the
+The price is an idle JVM beside each updated peer. It had 28 MB of private memory, or 85 to 105 MB if it had been the peer itself, until the next login. There is also a contract that can never change: `bin/quarry peer ARGS`, one variable, exit status 76 and a file named `proven`. The launcher runs the
 release's own script, so each release picks its flags and its Java. The child halts when its standard input closes, so a killed launcher is still one crash. A stop goes by the `stop` file,
 since Windows has no gentle signal. Only Linux has run any of this.
 
@@ -27,7 +27,10 @@ A peer compares the version with its own, and then asks the unpacked command for
 peers, since one that has just woken may hold a release that has been stopped.
 
 The operator gives the files to three peers. Four more keep each, by its hash. A peer first asks four that announce the new version on its platform. The share whose turn has come grows with
-the cube of the time, so nearly everyone finds such peers, and the first seven serve only the first few. That is reasoning: no large grid has been updated. The stages follow the clock alone.
+the cube of the time, so nearly everyone finds such peers, and the first seven serve only the first few. In the simulator the busiest peer served 9 copies among 100 peers, and 10 among 400 (one seed, all listed, in turn).
+When a mistake in that test lost the archive at each restart, the seed served 63 and 291. A busy cache could do the same, so updated peers now hold it.
+
+Researchers' peers are in the last third, since an updated one submits to the new runtime, which is busy until half the members have it. The stages follow the clock alone.
 A gate on peers' reports of failure would let liars hold back a fix, so stopping is the operator's decision.
 
 Archives are unpacked by the system's `tar`. The JDK has no reader, and a library for it would have to restore modes and times, on which the archive of classes depends.
@@ -46,4 +49,4 @@ member convicted. The note now has each file's size and time, which are checked 
 ## The test
 
 `scripts/test-update` makes two further releases from the built one, by compiling changed sources into its jar. One has the next protocol and another runtime, and one also fails at its start.
-That takes seconds, where a whole build took 95 s. Their messages and engines are the same apart from the numbers, so it tests the change-over and not a real change of format.
+That takes seconds, where a whole build took about 90 s. Their messages and engines are the same apart from the numbers, so it tests the change-over and not a real change of format.

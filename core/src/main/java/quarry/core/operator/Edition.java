@@ -7,8 +7,8 @@ import com.google.protobuf.Parser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
-import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -47,13 +47,17 @@ public record Edition(Topic topic, ByteString key, Hash id, Publication.Body bod
   /**
    * When it is the peer's turn, in Unix time, if all are to have had theirs by {@code latestMs}.
    * The share of peers grows with the cube of the time, so a bad release first shows on few, and
-   * each stage is served by those before it.
+   * each stage is served by those before it. Researchers come late, since their peers submit to the
+   * newest runtime, which half the members must have.
    */
-  public long turnMs(PeerId peer, long latestMs) {
-    long draw = Hasher.of("turn 1").add(id).add(peer.key()).hash().a();
+  public long turnMs(Identity peer, long latestMs) {
+    long draw = Hasher.of("turn 1").add(id).add(peer.peer().key()).hash().a();
     long spreadMs = Math.max(0, Math.min(body.getSpreadMs(), latestMs - body.getPublishedMs()));
-    return body.getPublishedMs()
-        + (long) ((double) spreadMs * StrictMath.cbrt((double) (draw >>> 1) * 0x1p-63));
+    double place = (double) (draw >>> 1) * 0x1p-63;
+    if (topic == Topic.RELEASE && peer.maySubmit()) {
+      place = (2 + place) / 3;
+    }
+    return body.getPublishedMs() + (long) ((double) spreadMs * StrictMath.cbrt(place));
   }
 
   List<Payload> chunks() {

@@ -214,6 +214,9 @@ public final class Publications {
         Fetch fetch = new Fetch(edition, file, _ -> {});
         kept.files.put(file, fetch);
         fetch.from(List.of());
+      } else if (env.network().release().startsWith(edition.body().getVersion() + "-")) {
+        // Were it evicted from busy peers' caches, everyone would turn to the few holders.
+        kept.files.put(file, payloads.holdFiles(keyOf(file), chunksOf(file)));
       }
       if (before != null) {
         before.release();
@@ -232,7 +235,7 @@ public final class Publications {
     return holders;
   }
 
-  /** Peers of this one's platform that run the release, and so have its archive in their caches. */
+  /** Peers of this one's platform that run the release, and so keep its archive. */
   private List<PeerId> updated(Edition edition) {
     String release = env.network().release().replaceFirst("^[0-9.]*", "");
     Predicate<Member> runsIt =

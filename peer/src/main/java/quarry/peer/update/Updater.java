@@ -241,7 +241,7 @@ public final class Updater implements AutoCloseable {
     return daemon
         .call(peer -> peer.publications().latest(topic))
         .filter(_ -> looksInCompany >= LOOKS_TO_BE_CURRENT)
-        .filter(it -> it.turnMs(self.peer(), latestMs) <= System.currentTimeMillis())
+        .filter(it -> it.turnMs(self, latestMs) <= System.currentTimeMillis())
         .orElse(null);
   }
 }

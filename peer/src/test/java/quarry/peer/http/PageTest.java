@@ -131,6 +131,9 @@ class PageTest {
     await("#job-" + small, "done");
     choose(small);
     await("#job pre", "6765");
+    browser.findElement(By.id("survey")).click();
+    await("#usage", "not certified");
+    await("#usage", "CPU hours");
   }
 
   @Test

@@ -13,10 +13,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.core.blobs.Chunks;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.SigningKey;
+import quarry.core.kernel.Network;
 import quarry.core.operator.Edition;
+import quarry.core.operator.Publications;
 import quarry.core.operator.Topic;
 import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
@@ -25,6 +28,8 @@ import quarry.sim.grid.Host;
 import quarry.sim.world.Cooperative;
 import quarry.sim.world.Machine;
 import quarry.wire.ClientReply;
+import quarry.wire.Credential;
+import quarry.wire.Message;
 import quarry.wire.Publication;
 import quarry.wire.PublicationUpload;
 import quarry.wire.RenewalShard;
@@ -55,7 +60,10 @@ class PublicationsTest {
 
   private PublicationUpload sign(Topic topic, long atMs, SigningKey key, List<ByteString> files) {
     var body =
-        Publication.Body.newBuilder().setPublishedMs(atMs).addSeeds(seed().machine().id().bytes());
+        Publication.Body.newBuilder()
+            .setPublishedMs(atMs)
+            .setVersion("9.0.0")
+            .addSeeds(seed().machine().id().bytes());
     var upload = PublicationUpload.newBuilder();
     for (ByteString file : files) {
       Chunks.Split split = Chunks.split("", file);
@@ -182,11 +190,69 @@ class PublicationsTest {
   void aReleaseReachesFewPeersFirstAndAllInTime() {
     var body = Publication.Body.newBuilder().setSpreadMs(1000).build();
     Edition edition = new Edition(Topic.RELEASE, ByteString.EMPTY, new Hash(1, 2, 3, 4), body);
-    List<PeerId> peers =
-        IntStream.range(0, 10_000).mapToObj(i -> new PeerId(new Hash(i, 0, 0, 0))).toList();
+    List<Identity> peers =
+        IntStream.range(0, 10_000)
+            .mapToObj(i ->
+                new Identity(
+                    new PeerId(new Hash(i, 0, 0, 0)),
+                    seed().machine().identity().owner(),
+                    Credential.getDefaultInstance()))
+            .toList();
     assertThat(peers.stream().filter(it -> edition.turnMs(it, Long.MAX_VALUE) < 200).count())
         .isBetween(40L, 120L);
     assertThat(peers)
         .allMatch(it -> edition.turnMs(it, Long.MAX_VALUE) <= 1000 && edition.turnMs(it, 10) <= 10);
+    assertThat(grid.hosts())
+        .as("researchers")
+        .allMatch(it -> edition.turnMs(it.machine().identity(), Long.MAX_VALUE) > 870);
+  }
+
+  @Test
+  void thoseWhoHaveUpdatedServeTheRest() {
+    grid = new Grid(1, Fleet.uniform(100));
+    Set<Host> updated = new HashSet<>();
+    grid.forEveryHost(host ->
+        host.machine()
+            .wrap(
+                env -> updated.contains(host) ? env.withNetwork(new Updated(env.network())) : env));
+    grid.start();
+    int bytes = 200_000;
+    upload(sign(Topic.RELEASE, 1, nameReleaseKey(), List.of(ByteString.copyFrom(new byte[bytes]))));
+    assertThat(believed()).containsExactly(1L);
+    for (Host host : grid.hosts().reversed()) {
+      Publications publications = host.peer().publications();
+      Edition edition = publications.latest(Topic.RELEASE).orElseThrow();
+      boolean fetched =
+          await(done -> publications.fetch(edition, edition.body().getFiles(0), done));
+      assertThat(fetched).isTrue();
+      // A simulated crash loses what is not synced yet, which a real restart does not.
+      grid.world()
+          .after(
+              6000,
+              () -> {
+                updated.add(host);
+                host.machine().crash();
+                host.machine().restart();
+              });
+      grid.world().runFor(updated.size() < 8 ? 6000 : 400);
+    }
+    long mostServed =
+        grid.hosts().stream()
+            .mapToLong(it -> it.machine().monitor().value("payloads_bytes_served"))
+            .max()
+            .orElseThrow();
+    assertThat(mostServed / bytes).isBetween(1L, 30L);
+  }
+
+  private record Updated(Network network) implements Network {
+    @Override
+    public void send(PeerId to, Message message) {
+      network.send(to, message);
+    }
+
+    @Override
+    public String release() {
+      return "9.0.0";
+    }
   }
 }
