@@ -19,6 +19,7 @@ from typing import Any
 
 from audit.command import QUARRY
 from audit.promises.answers import (
+    C_KINDS,
     DATA,
     FILES,
     FLOWS,
@@ -43,7 +44,7 @@ CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: 
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"
 MIXES = dict(all=list(SIZES), joins=list(JOINS), data=list(DATA), searches=list(SEARCHES))
-MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS))
+MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS), c=list(C_KINDS))
 LARGE_GRID = 24
 
 
@@ -96,6 +97,8 @@ class Run:
         self.spawn(self.sample_load)
         for name, source in SOURCES.items():
             (self.folder / name).write_text(source)
+        probe = Path(__file__).parent / "jobs/probe.c"
+        sh(QUARRY, "build", str(probe), f"--output={self.folder}/probe.wasm")
         for private in ("/run", "/dev/shm"):
             sh("mount", "-t", "tmpfs", "private", private)
         sh("ip", "link", "add", "lan", "up", "type", "bridge")
@@ -362,6 +365,12 @@ class Run:
         memory = dict(memory=job.memory) if job.memory else {}
         return dict(name=job.name, collusion=job.collusion, args=args, **memory)
 
+    def code_of(self, job: Job) -> Event:
+        name = FILES[job.kind]
+        if name in SOURCES:
+            return dict(sources={name: SOURCES[name]})
+        return dict(module={name: base64.b64encode((self.folder / name).read_bytes()).decode()})
+
     def by_upload(self, job: Job, request: Event) -> str:
         """Sends all files ahead as one upload, whose ranges the job then names."""
         host, files = job.host, files_of(job.kind, job.seed, job.size)
@@ -379,12 +388,12 @@ class Run:
             name: dict(upload=job.name, offset=offset, size=len(data))
             for (name, data), offset in zip(files.items(), offsets, strict=False)
         }
-        request["sources"] = {FILES[job.kind]: SOURCES[FILES[job.kind]]}
+        request |= self.code_of(job)
         return self.by_http("submit", job, host, "/v1/jobs", request, job.name)
 
     def attempt(self, job: Job) -> str:
         request = self.request(job)
-        has_input = job.kind in ("input", "upload", *INPUTS) and not job.resumes
+        has_input = job.kind in ("input", "c-input", "upload", *INPUTS) and not job.resumes
         if has_input and job.kind in INPUTS and job.client == "http":
             return self.by_upload(job, request)
         folder = self.folder / "inputs" / job.name
@@ -397,7 +406,7 @@ class Run:
             return self.by_python(job, request | dict(key=job.name, inputs=[str(path)] * has_input))
         if job.client == "http":
             if not job.resumes:
-                request["sources"] = {FILES[job.kind]: SOURCES[FILES[job.kind]]}
+                request |= self.code_of(job)
             if has_input:
                 request["inputs"] = {"data.bin": base64.b64encode(path.read_bytes()).decode()}
             return self.by_http("submit", job, job.host, "/v1/jobs", request, job.name)
@@ -522,6 +531,7 @@ class Run:
             if self.loading and self.live() and sum(job.pending for job in self.jobs) < 30:
                 invalid = self.random.random() < 0.04
                 kind = self.random.choice(MIXES[self.options.mix])
+                invalid &= kind not in C_KINDS  # Only a Java job has a constructor to refuse it.
                 self.submit(self.job(kind, 0 if invalid else None, client=client))
 
     def reader(self, cli: bool) -> None:

@@ -100,13 +100,46 @@ QUARRY_IMPORT(input_read) void quarry_input_read_(quarry_value, int64_t, void *,
 #define quarry_input_read(name, offset, to, size) \
   quarry_input_read_(quarry_text(name), offset, to, size)
 
+static inline void *quarry_allocate_(size_t size) {
+  void *block = malloc(size);
+  if (!block) quarry_fail("a task has at most 1 GiB of memory");
+  return block;
+}
+
 // The contents of a text or an array, in memory from malloc, with a zero byte after them.
 static inline void *quarry_contents(quarry_value value) {
   size_t size = quarry_copy(value, NULL, 0);
-  char *contents = (char *)malloc(size + 1);
-  if (!contents) quarry_fail("a task has at most 1 GiB of memory");
+  char *contents = (char *)quarry_allocate_(size + 1);
   contents[quarry_copy(value, contents, size)] = 0;
   return contents;
+}
+
+// ---- qsort, as a stable merge sort. The C library's own takes four times as long as glibc's.
+
+static inline void quarry_sort_(char *all, char *spare, size_t count, size_t size,
+                                int (*compare)(const void *, const void *)) {
+  char *left = all, *middle = all + count / 2 * size, *right = middle, *end = all + count * size;
+  if (count > 3) quarry_sort_(left, spare, count / 2, size, compare);
+  if (count > 2) quarry_sort_(right, spare, count - count / 2, size, compare);
+  char *to = spare;
+  for (; left < middle && right < end; to += size) {
+    bool takes_left = compare(left, right) <= 0;
+    char *from = takes_left ? left : right;
+    if (size == 4) memcpy(to, from, 4);
+    else if (size == 8) memcpy(to, from, 8);
+    else memcpy(to, from, size);
+    if (takes_left) left += size;
+    else right += size;
+  }
+  memmove(all + (to - spare), left, middle - left);
+  memcpy(all, spare, to - spare);
+}
+
+__attribute__((weak)) void qsort(void *all, size_t count, size_t size,
+                                 int (*compare)(const void *, const void *)) {
+  char *spare = (char *)quarry_allocate_(count * size + 1);
+  quarry_sort_((char *)all, spare, count, size, compare);
+  free(spare);
 }
 
 // ---- The rest is how a worker enters the program.

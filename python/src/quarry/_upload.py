@@ -34,6 +34,8 @@ def body(
     }
     if job is not None and Path(job).is_dir():
         submission["folder"] = Path(os.path.abspath(job)).name
+    elif job is not None and Path(job).suffix == ".wasm":
+        submission["module"] = {key: _base64(path.read_bytes()) for key, path in code.items()}
     return lambda inputs: json.dumps({**submission, "inputs": inputs}).encode()
 
 
@@ -41,11 +43,13 @@ def _code(job: Path) -> dict[str, Path]:
     """The files to send, by their paths in the submission."""
     if job.is_dir():
         return {path.relative_to(job).as_posix(): path for path in sorted(_visible_code(job))}
-    if job.suffix == ".java":
+    if job.suffix in (".java", ".wasm"):
         return {job.name: job}
     if job.suffix == ".jar":
         return _with_libraries(job)
-    raise Refused(f"{job} is not a job: give a .java file, a folder of them, or a .jar")
+    if job.suffix in (".c", ".cc", ".cpp", ".cxx", ".rs"):
+        raise Refused(f"compile it first: quarry build {job} --output {job.with_suffix('.wasm')}")
+    raise Refused(f"{job} is not a job: give a .java file, a folder of them, a .jar or a .wasm")
 
 
 def _visible_code(folder: Path) -> Iterator[Path]:

@@ -65,7 +65,8 @@ class Client:
     ) -> Job:
         """Returns once the job is saved.
 
-        `job` is a .java file, a folder or a jar. `inputs` are paths of files and folders, or map
+        `job` is a .java, .jar or .wasm file, or a folder.
+        `inputs` are paths of files and folders, or map
         names to contents, paths or jobs that are done. For large inputs, `progress` is called with
         an activity, the bytes done and all bytes.
         Submissions with the same `key` are one job. The other settings are those of

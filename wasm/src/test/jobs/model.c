@@ -94,6 +94,20 @@ static uint64_t floats(int rounds) {
   return hash;
 }
 
+static int by_first_byte(const void *a, const void *b) { return *(char *)a - *(char *)b; }
+
+// Whether elements of a key and a serial number come out in the order of both, for every count.
+static bool sorts(int size) {
+  for (int count = 0; count < 100; count++) {
+    char *all = calloc(count + 1, size);
+    for (int i = 0; i < count; i++) all[i * size] = rand() % 9, all[i * size + size - 1] = i;
+    qsort(all, count, size, by_first_byte);
+    for (int i = 1; i < count; i++)
+      if (memcmp(all + (i - 1) * size, all + i * size, size) >= 0) return false;
+  }
+  return true;
+}
+
 quarry_step quarry_main(int argc, char **argv) {
   int n = argc > 2 ? atoi(argv[2]) : 0;
 #define IS(name) !strcmp(argv[1], name)
@@ -114,6 +128,7 @@ quarry_step quarry_main(int argc, char **argv) {
   if (IS("input")) return quarry_forward(read_at, &n);
   if (IS("print")) return number(printf("%d is\n%.1f", n, 1.0 * n));
   if (IS("floats")) return number(floats(n));
+  if (IS("sort")) return number(sorts(3) + sorts(4) + sorts(8) + sorts(24));
   if (IS("nest")) return number(nest(n));
   if (IS("stack")) return number(stack_up(0));
   if (IS("divide")) return number(share(n));

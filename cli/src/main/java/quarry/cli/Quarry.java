@@ -34,6 +34,7 @@ import quarry.cli.grid.DemoCommand;
 import quarry.cli.grid.GridCommand;
 import quarry.cli.grid.PageCommand;
 import quarry.cli.grid.PeerCommand;
+import quarry.cli.job.BuildCommand;
 import quarry.cli.job.CancelCommand;
 import quarry.cli.job.ListCommand;
 import quarry.cli.job.ProfileCommand;
@@ -148,6 +149,7 @@ public final class Quarry {
     commands.put("cancel", CancelCommand::new);
     commands.put("list", ListCommand::new);
     commands.put("replay", ReplayCommand::new);
+    commands.put("build", BuildCommand::new);
     commands.put("verify", VerifyCommand::new);
     commands.put("join", JoinCommand::new);
     commands.put("peer", PeerCommand::new);

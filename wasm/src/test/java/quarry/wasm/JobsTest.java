@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.MendedRun;
@@ -60,6 +59,7 @@ class JobsTest {
           mistyped 2     | mistake: a value was read as an integer, and is a bool
           handle 99      | mistake: a value or a step was not made by this task
           exit 3         | failed: the task called exit(3)
+          sort           | 4
           grow 20000     | 1
           """)
   void givesTheSameWhetherTasksAreInlinedOrTravel(String args, String expected) throws Exception {
@@ -107,7 +107,6 @@ class JobsTest {
   }
 
   @Test
-  @ExpectedToFail("mended code is still read as a jar")
   void aFailedTaskIsReplayedAsItIsOrMended() throws Exception {
     JobPackage job = job("stray 2");
     Failure failure = SequentialRun.run(job, Tools.SILENT).outcome().getFailure();

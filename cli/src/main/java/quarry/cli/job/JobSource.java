@@ -22,7 +22,7 @@ final class JobSource {
       index = "0",
       arity = "0..1",
       paramLabel = "JOB",
-      description = "A .java file whose public record is the root task, a folder, or a jar.")
+      description = "A .java, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm.")
   private @Nullable Path job;
 
   @Parameters(

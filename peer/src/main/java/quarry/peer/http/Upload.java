@@ -46,7 +46,7 @@ final class Upload {
                   .build())
           .build();
 
-  /** Sources and jars. */
+  /** Sources and jars, or a module. */
   final Map<String, byte[]> code = new LinkedHashMap<>();
 
   final GivenInputs inputs = new GivenInputs();
@@ -87,7 +87,12 @@ final class Upload {
             && upload.perTask.isEmpty()
             && !upload.stillClock;
     require(
-        onlyResumes || !upload.code.isEmpty(), "a job needs a file in \"sources\" or in \"jars\"");
+        onlyResumes || !upload.code.isEmpty(),
+        "a job needs a file in \"sources\", \"jars\" or \"module\"");
+    require(
+        upload.code.size() == 1
+            || upload.code.keySet().stream().noneMatch(path -> path.endsWith(".wasm")),
+        "a job with a module has no other code");
     require(upload.columns.isEmpty() || !upload.rows.isEmpty(), "columns need rows");
     upload.requireDistinctPaths();
     return upload;
@@ -101,6 +106,7 @@ final class Upload {
     switch (key) {
       case "sources" -> readFiles(key, ".java", in);
       case "jars" -> readFiles(key, ".jar", in);
+      case "module" -> readFiles(key, ".wasm", in);
       case "inputs" -> inputs.read(in);
       case "args" -> args.addAll(words(key, in));
       case "columns" -> columns.addAll(words(key, in));
@@ -134,7 +140,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, folder, inputs, args, rows, columns, per_task, still_clock, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, module, folder, inputs, args, rows, columns, per_task, still_clock, name, collusion, priority, memory and resume");
     }
   }
 

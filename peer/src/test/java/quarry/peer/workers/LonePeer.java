@@ -108,7 +108,7 @@ final class LonePeer implements AutoCloseable {
         Submission.Body.newBuilder()
             .setCode(blob("code", job.jar()))
             .setRoot(job.root())
-            .setRuntime(JobPackage.RUNTIME)
+            .setRuntime(job.runtime())
             .setMemoryMib(memoryMiB);
     if (job.inputs().tree().hasRoot()) {
       body.setInputTree(job.inputs().tree());

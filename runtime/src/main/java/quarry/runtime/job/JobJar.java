@@ -68,8 +68,11 @@ final class JobJar {
 
   private JobJar() {}
 
-  /** Reads a jar that {@link #build} made. */
+  /** Reads what {@link #build} made. Another language's code has no classes. */
   static Contents read(byte[] jar) {
+    if (Language.of(jar).isPresent()) {
+      return new Contents(Map.of(), "");
+    }
     try (JarInputStream in = new JarInputStream(new ByteArrayInputStream(jar))) {
       Map<String, byte[]> classes = new TreeMap<>();
       for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
@@ -120,7 +123,9 @@ final class JobJar {
     } else if (job.toString().endsWith(".jar")) {
       return fromJar(job);
     }
-    throw new RefusedJob(job + " is not a job: give a .java file, a folder of them, or a .jar");
+    throw new RefusedJob(
+        job
+            + " is not a job: give a .java, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm");
   }
 
   /** Notebooks, editors and macOS keep hidden copies of sources, so nothing hidden is entered. */

@@ -200,14 +200,14 @@ public final class Packaging {
     }
   }
 
-  /** Builds what a user would name on the command line: one source, the first jar, or a folder. */
+  /** Builds what a user would name on the command line: one file, the first jar, or a folder. */
   private static byte[] build(PackagingRequest request, Path folder, JarCache cache)
       throws RefusedJob, IOException {
     List<PackagingRequest.File> files = request.getCodeList();
     Path first = folder.resolve(files.getFirst().getName());
     if (!request.getFolder().isEmpty()) {
       return JobJar.build(folder, request.getFolder(), cache);
-    } else if (files.stream().noneMatch(file -> file.getName().endsWith(".java"))) {
+    } else if (files.stream().allMatch(file -> file.getName().endsWith(".jar"))) {
       JobJar.requireLibrariesWithin(first, folder);
     } else if (files.size() > 1) {
       return JobJar.build(folder, "the upload", cache);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import quarry.runtime.codec.Names;
+import quarry.runtime.engine.Language;
 
 /** The classes that a jar's manifest marks, since their author cannot write {@code @PerTask}. */
 final class PerTaskClasses {
@@ -16,6 +17,8 @@ final class PerTaskClasses {
   static byte[] mark(byte[] jar, JobFlags flags) throws RefusedJob, IOException {
     if (flags.isEmpty()) {
       return jar;
+    } else if (Language.of(jar).isPresent()) {
+      throw new RefusedJob("--per-task and --still-clock are only for jobs in Java");
     }
     JobJar.Contents contents = JobJar.read(jar);
     List<String> known =

@@ -1,0 +1,38 @@
+package quarry.cli.job;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quarry.cli.Exit;
+import quarry.cli.Problem;
+import quarry.cli.UserFolders;
+import quarry.runtime.job.JobFlags;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.RefusedJob;
+
+/** {@code quarry build}. */
+@Command(description = "Compile a job to the module or jar that it travels as.")
+public final class BuildCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JOB", description = "A source file, or a folder of them.")
+  private Path job = Path.of("");
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "A .wasm file, or for Java a .jar.")
+  private Path file = Path.of("");
+
+  @Override
+  public Integer call() throws IOException, RefusedJob {
+    if (!file.toString().matches(".*\\.(wasm|jar)")) {
+      throw Problem.usage("--output must name a .wasm file, or for Java a .jar");
+    }
+    Files.write(file, JobPackage.jarOf(job, JobFlags.NONE, UserFolders.cache()));
+    return Exit.OK;
+  }
+}
