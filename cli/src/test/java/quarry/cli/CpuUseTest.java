@@ -34,7 +34,7 @@ class CpuUseTest {
     Path invitation = dir.resolve("invitation");
     Path profile = dir.resolve("profile");
     String address = new Ports().next().toString();
-    quarry("init", "Test", "--dir", cooperative, "--owners=1", "--contact", address)
+    quarry("init", "Test", "--dir", cooperative, "--members=1", "--contact", address)
         .expect(Exit.OK);
     quarry("invite", "member", "--researcher", "--dir", cooperative, "-o", invitation)
         .expect(Exit.OK);

@@ -88,7 +88,7 @@ final class SetupOptions {
   private @Nullable Lie lie;
 
   @Option(
-      names = {"--one-member", "--one-owner"},
+      names = "--one-member",
       description = "The liars are one member's machines, and hold each other's keys.")
   private boolean oneOwner;
 

@@ -30,7 +30,7 @@ public final class InitCommand implements Callable<Integer> {
   private List<Contact> contacts = new ArrayList<>();
 
   @Option(
-      names = {"--members", "--owners"},
+      names = "--members",
       paramLabel = "N",
       description = "For a small lab: how many members run peers. Below 8, promises are weaker.")
   private int members = Integer.MAX_VALUE;

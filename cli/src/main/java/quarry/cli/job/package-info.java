@@ -1,0 +1,2 @@
+/** A researcher's commands. */
+package quarry.cli.job;

@@ -1,0 +1,2 @@
+/** A bounded map that forgets what was used least lately. */
+package quarry.core.cache;

@@ -1,0 +1,2 @@
+/** Real runs that each aim at one kind of fault. */
+package quarry.lab.drills;

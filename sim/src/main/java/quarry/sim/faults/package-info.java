@@ -1,0 +1,2 @@
+/** The faults that the simulator can inject. */
+package quarry.sim.faults;

@@ -1,0 +1,2 @@
+/** Whole peers and researchers on simulated machines. */
+package quarry.sim.grid;

@@ -1,0 +1,2 @@
+/** Synthetic jobs, whose right answers are known without running them. */
+package quarry.sim.jobs;

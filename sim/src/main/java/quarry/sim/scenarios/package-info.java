@@ -1,0 +1,2 @@
+/** The simulator's named runs. Each follows from its seed alone. */
+package quarry.sim.scenarios;
