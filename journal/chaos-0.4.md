@@ -32,6 +32,8 @@ Of six stack samples of the second, four were in reading or storing ledgers. A g
 **Run to its limit at e0dfb67b, seed 7300030 reports `lost` 1:** a job of checked tasks had no result 1,200 s after the healing. Nothing was wrong or changed. Its liar told 177,000 lies, and by the seed's draws
 gives false hints and makes needless loans, which nothing bounds yet. That is a lead, and not a trace. Seed 7200022 ends clean there, 196 s after the healing, with 4.1 runs a step. Its liar spoils checks and asks for false merges.
 
+[The first seed was later traced and mended](bugs/sitter-with-needless-loans.md). In the second, the liar lends the job's own root to every peer, which [is still open](credit.md#still-open).
+
 ## Other findings
 
 - `ChaosTest` had a late answer to a submission on seed 14 at 9cfd7519, and on seed 18 at 58fbfeeb. It passes at dc442cd7 and 434a8127, after "Keep an upload's allowances from adding up past the promised time". No fresh seed that ended was late.

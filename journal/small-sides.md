@@ -55,6 +55,15 @@ The rest is from reading, and was not run.
 - Forged messages gain little. A pass or a drop speaks only for its sender, and an alarm needs two members' signatures. But disputes were rationed by machine, so one member with many keys could fill a keeper's 64 places. They now go by member.
 - [The odds for crews](crews.md) take draws to be even. If a faulty machine is drawn 1.4 times as often, as one that never refuses is, the floor of 0.37% becomes about 0.52% for the whole grid, and 0.4% for a crew of 200. That is arithmetic.
 
+### Two of those, run and mended
+
+Both have a test in `OutbreakTest` that failed before.
+
+- **The large item.** A roll call now names a voter that has passed, and the others fetch the item from it. No alarm comes sooner than two tests after that voter's answer.
+- **The stretched wait.** A job of 46 s took 422 s. A dispute that only one member has told of now holds an end for at most the job's age. Both parties tell of a true one, and so does each member of its panel that differs.
+
+The list can still be stripped. To sign it, a checker would need the lists of all its inputs, up to 2.9 KB each, which requests now leave out. The `screened` mark would need the same.
+
 ## The changed tests
 
 | Change | Finding |

@@ -163,6 +163,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Any member kept voiding a job's large results](false-losses.md)
 - [Two honest workers and one wrong one never ended a job](few-workers-never-end.md)
 - [One needless loan held a job for ever](endless-loans.md)
+- [A liar sat on tasks, and its needless loans kept their backups waiting](sitter-with-needless-loans.md)
+- [Voters who had passed a specimen and left had a job done again](voters-who-left.md)
 - [Catching a faulty machine stalled a job at f = 0](caught-cheat-stalls-a-job.md)
 - [A false "no solution" stood until all else was searched](hidden-solution.md)
 - [A backup could end the loan that it backed up](stolen-tickets.md)
