@@ -23,13 +23,20 @@ import quarry.wire.Task;
  * A job that is ready to run or to submit: compiled, checked, and given its arguments. The same
  * sources and arguments give the same bytes.
  *
+ * @param jar what peers fetch and load
  * @param inputs the read-only files, and any {@link LargeRoot}
  * @param title the root task as text
  * @param workTotal all the work in the job's own measure, or 0 if it declares none
+ * @param wholeJar with the unused classes of its libraries too, which plain Java may need to link
  */
 @SuppressWarnings("ArrayRecordComponent") // Up to 64 MiB, so it is shared instead of copied.
-public record JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
+public record JobPackage(
+    byte[] jar, InputData inputs, Task root, String title, double workTotal, byte[] wholeJar) {
   public static final String RUNTIME = Program.RUNTIME;
+
+  public JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
+    this(jar, inputs, root, title, workTotal, jar);
+  }
 
   /** Java's runtime, and that of each other {@link Language}. One worker has them all. */
   public static List<String> runtimes() {
@@ -72,9 +79,12 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
       Path cacheDir,
       InputPacker.Progress progress)
       throws RefusedJob, IOException {
-    byte[] jar = jarOf(job, flags, cacheDir);
+    byte[] whole = jarOf(job, flags, cacheDir);
+    byte[] jar = TrimmedJar.of(whole, new JarCache(cacheDir));
     try {
-      return start(jar, inputs.pack(progress), args).withSmallRoot(inputs);
+      JobPackage it = start(jar, inputs.pack(progress), args);
+      return new JobPackage(jar, it.inputs, it.root, it.title, it.workTotal, whole)
+          .withSmallRoot(inputs);
     } catch (Malformed pastLimit) {
       throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
     }
@@ -106,7 +116,7 @@ public record JobPackage(byte[] jar, InputData inputs, Task root, String title, 
     }
     InputData all =
         packer.add(JobInputs.LARGE_ROOT, root.getBody()).pack(InputPacker.Progress.NONE);
-    return new JobPackage(jar, all, LargeRoot.STAND_IN, title, workTotal);
+    return new JobPackage(jar, all, LargeRoot.STAND_IN, title, workTotal, wholeJar);
   }
 
   /** Runs job code: the classes' initialisers and the root task's constructor. */

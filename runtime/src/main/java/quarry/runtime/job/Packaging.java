@@ -180,7 +180,7 @@ public final class Packaging {
           PerTaskClasses.mark(
               build(request, folder, cache),
               new JobFlags(request.getPerTaskList(), request.getStillClock()));
-      return PackagingReply.newBuilder().setJar(ByteString.copyFrom(jar));
+      return PackagingReply.newBuilder().setJar(ByteString.copyFrom(TrimmedJar.of(jar, cache)));
     } catch (RefusedJob e) {
       throw new RefusedJob(String.valueOf(e.getMessage()).replace(folder + File.separator, ""));
     } catch (InvalidPathException e) {

@@ -58,7 +58,7 @@ public final class PlainRun {
   }
 
   public static PlainRun of(JobPackage job, List<String> args) throws RefusedJob, IOException {
-    return new PlainRun(load(job.jar()), job.jar(), JobInputs.unmetered(job.inputs()), args);
+    return new PlainRun(load(job.wholeJar()), job.jar(), JobInputs.unmetered(job.inputs()), args);
   }
 
   /** The same classes, which the JIT has then already seen, with other arguments. */

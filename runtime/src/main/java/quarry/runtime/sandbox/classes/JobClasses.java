@@ -51,6 +51,11 @@ public final class JobClasses {
     return UnpackedJar.isAuthors(name, jar.mainClass());
   }
 
+  /** Whether anything has asked for the class so far. */
+  public boolean hasParsed(String name) {
+    return parsed.containsKey(name);
+  }
+
   /** The class, if it is the job's own and can be used. */
   public @Nullable JobClass find(String name) {
     JobClass found = parse(name);
