@@ -22,6 +22,7 @@ import quarry.peer.keys.PrivateFiles;
 public record Spreadsheet(List<String> header, List<Row> rows) {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
   private static final int MAX_TITLE_ROWS = 20;
+  private static final String LAST_LINE = "\0the table's end";
   private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
 
   /** A row that is not empty. It may have fewer or more cells than the header. */
@@ -41,7 +42,8 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
   public record Layout(char separator, long headerLine, List<String> titles) {
     /** The rows below the header. Close the stream. */
     public Stream<Row> rows(Path file, Reader text) {
-      return records(text, separator)
+      return records(new WithLastLine(text), separator)
+          .takeWhile(row -> !isLastLine(file, row))
           .map(row -> decoded(file, row))
           .filter(row -> row.line() > headerLine);
     }
@@ -90,6 +92,35 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
       }
     }
     throw trouble;
+  }
+
+  private static boolean isLastLine(Path file, Row row) {
+    if (row.cells().getLast().endsWith("\n" + LAST_LINE)) {
+      throw Problem.usage(
+          "%s has a quote that is never closed, in row %d".formatted(file, row.line()));
+    }
+    return row.cells().equals(List.of(LAST_LINE));
+  }
+
+  /** The parser lets an open quote swallow all later rows. It then swallows this line too. */
+  private static final class WithLastLine extends Reader {
+    private final Reader text;
+    private final Reader last = new StringReader("\n" + LAST_LINE);
+
+    WithLastLine(Reader text) {
+      this.text = text;
+    }
+
+    @Override
+    public int read(char[] chars, int from, int length) throws IOException {
+      int count = text.read(chars, from, length);
+      return count >= 0 ? count : last.read(chars, from, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      text.close();
+    }
   }
 
   private static Problem badQuotes(Path file, String column, CsvParseException cause) {

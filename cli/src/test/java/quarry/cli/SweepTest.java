@@ -88,6 +88,7 @@ class SweepTest {
         "rate,steps/1,2,3 | row 2: it has more cells",
         "rate/1 | no column for Logistic's steps",
         "rate,steps,rate/1,2,3 | two columns for rate",
+        "rate,steps,note/1,2,\"a/3,4,b | never closed, in row 2",
         "a,b/1,2 | needs a header",
         "rate,steps | no rows"
       })

@@ -129,14 +129,14 @@ public final class SweepCommand implements Callable<Integer> {
   }
 
   private Hash saveNew(Draft draft, SweepFolder folder, GridClient client) throws IOException {
-    Ticket ticket = client.sign(draft);
-    folder.keep(ticket.record());
-    return send(ticket, client);
+    try (ProgressBar bar = new ProgressBar("Sending", output)) {
+      return client.submit(draft, ticket -> folder.keep(ticket.record()), bar);
+    }
   }
 
-  private Hash send(Ticket ticket, GridClient client) throws IOException {
+  private void send(Ticket ticket, GridClient client) throws IOException {
     try (ProgressBar bar = new ProgressBar("Sending", output)) {
-      return client.retry(ticket, bar);
+      client.retry(ticket, bar);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,8 +43,12 @@ final class SweepFolder implements AutoCloseable {
   }
 
   /** Call it before any peer gets the job. */
-  void keep(JobRecord signed) throws IOException {
-    WholeFiles.write(job, signed::writeTo);
+  void keep(JobRecord signed) {
+    try {
+      WholeFiles.write(job, signed::writeTo);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void forget() throws IOException {

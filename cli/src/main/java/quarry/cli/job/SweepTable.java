@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.job.Sweep;
@@ -31,6 +32,9 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   SweepTable(Path file, Path copy) throws IOException {
     this.name = file;
     this.copy = copy;
+    if (Files.isDirectory(file)) {
+      throw Problem.usage("the table " + file + " is a folder");
+    }
     try (InputStream in = Files.newInputStream(file)) {
       Files.copy(in, copy, StandardCopyOption.REPLACE_EXISTING);
     }
