@@ -1,5 +1,7 @@
 package quarry.sim.liars;
 
+import java.util.random.RandomGenerator;
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,6 +40,17 @@ public final class Cast {
         host.serveThrough(new FalseGateway(machine.env(), plot));
       }
     }
+  }
+
+  /** A host with a line lies as a registrar and drops envelopes as a relay, from that time on. */
+  public static void falseGoBetween(Host host, long fromMs) {
+    Machine machine = host.machine();
+    BooleanSupplier lies = () -> machine.world().nowMs() >= fromMs;
+    RandomGenerator random = machine.world().newRandom();
+    double dropped = random.nextBoolean() ? 1 : random.nextDouble();
+    host.markDishonest();
+    host.daemon().dropEnvelopesWhile(() -> lies.getAsBoolean() && random.nextDouble() < dropped);
+    machine.wrap(env -> FalseRegistrar.wrap(env, lies));
   }
 
   /** A real liar would find them by running the steps that a ledger lists. */

@@ -1,5 +1,6 @@
 package quarry.sim.scenarios;
 
+import quarry.sim.grid.Daemon;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,11 +31,15 @@ import quarry.sim.world.World;
  * promises cover. Then the grid is healed, and every saved job must finish.
  *
  * <p>{@code chaos-all} adds every kind of lie, volunteers' strains, memory needs, resumed jobs,
- * keepers at their limits, and a {@link Stranding}.
+ * keepers at their limits, and a {@link Stranding}. Some of its grids have the real transport, with
+ * liars as relays and registrars.
  */
 public final class Chaos {
   private static final List<Shape> SHAPES = Shape.DRAWN;
   private static final int MAX_PEERS = 200;
+  private static final int SEEDS_PER_LINES = 4;
+  private static final int STEADY_PEERS = 20;
+  private static final int PEERS_WITH_UNLISTED = 170;
   private static final int SEEDS_PER_MESH = 3;
   private static final int MESH_CELLS = 1500;
   private static final long HEALED_LIMIT_MS = 1_200_000;
@@ -49,6 +54,7 @@ public final class Chaos {
 
   private final Settings settings;
   private final boolean all;
+  private final boolean hasLines;
   private final Grid grid;
   private final World world;
   private final RandomGenerator random;
@@ -66,6 +72,13 @@ public final class Chaos {
     int campuses = random.nextInt(1, Math.min(12, peers / 2) + 1);
     grid = new Grid(settings.seed(), new Fleet(peers, campuses, 1, random.nextInt(1, 5), 1.5));
     world = grid.world();
+    hasLines =
+        all
+            && (peers >= PEERS_WITH_UNLISTED
+                || (peers >= 2 * STEADY_PEERS && Math.floorMod(settings.seed(), SEEDS_PER_LINES) == 1));
+    if (hasLines) {
+      grid.forEveryHost(Chaos::connect);
+    }
     grid.judgeVotes();
     faults = new Faults(grid);
     trouble = new RandomFaults(grid, faults);
@@ -87,6 +100,13 @@ public final class Chaos {
     return chaos.play();
   }
 
+  /** Most casual peers are behind NAT. */
+  private static void connect(Host host) {
+    int index = host.machine().index();
+    host.machine().setSteady(index < STEADY_PEERS);
+    host.connect(Daemon.Terms.volunteer(100, index >= STEADY_PEERS && index % 10 != 0));
+  }
+
   private Report play() {
     // Wrong booleans agree, so more than f liars would be outside the promise. A shunned owner
     // keeps no jobs, so the smallest grids have none to spare.
@@ -95,7 +115,11 @@ public final class Chaos {
             ? 0
             : settings.collusion();
     if (all) {
-      castAnyLies(grid.pick(liars, _ -> true));
+      List<Host> bloc = grid.pick(liars, it -> !hasLines || it.machine().index() < STEADY_PEERS);
+      castAnyLies(bloc);
+      if (hasLines) {
+        bloc.forEach(host -> Cast.falseGoBetween(host, random.nextLong(faultPhaseMs / 2)));
+      }
       limitHosts();
     } else {
       grid.pick(random.nextInt(liars + 1), _ -> true)

@@ -205,9 +205,11 @@ final class Link implements Connection<Frame> {
   }
 
   private void read(Frame frame, boolean saysCrowded) {
-    if (state == State.BROKEN) {
-      Link writer = Objects.requireNonNull(otherEnd);
-      socket.send(TrafficKinds.SIGNALS, TrafficKinds.SIGNALS, 0, writer::breakOff);
+    if (otherEnd == null) {
+      // A cut has swallowed the end of the handshake.
+      return;
+    } else if (state == State.BROKEN) {
+      socket.send(TrafficKinds.SIGNALS, TrafficKinds.SIGNALS, 0, otherEnd::breakOff);
       return;
     }
     spendOn(frame);
