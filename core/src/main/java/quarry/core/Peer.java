@@ -181,6 +181,7 @@ public final class Peer {
 
   /** How much this machine may still send and receive today. */
   public void setSpareTrafficBytes(long bytes) {
+    membership.setSpareTrafficBytes(bytes);
     keepers.setSpareTrafficBytes(bytes);
   }
 

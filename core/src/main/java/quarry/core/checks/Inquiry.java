@@ -46,6 +46,9 @@ final class Inquiry {
   /** A checker that is alive gets so many times its patience, if this peer has no core to spare. */
   private static final int FULL_GRID_PATIENCE = 8;
 
+  /** After so many it looks among other unlisted peers, and does not first ask the whole list. */
+  private static final int MANY_REFUSALS = 32;
+
   private static final class Engagement {
     final List<Question> questions;
     final long lastMs;
@@ -89,6 +92,7 @@ final class Inquiry {
   private Clock.@Nullable Timer timer;
   private List<Identity> parties = List.of();
   private int engagements;
+  private int refusals;
 
   /** How many verdicts have lacked a vote for want of data that this peer has. */
   private int unfetched;
@@ -220,6 +224,9 @@ final class Inquiry {
     boolean involved = wasEngaged || asked != null;
     if (involved) {
       deck.bench(peer);
+      if (++refusals >= MANY_REFUSALS && !deck.isOfCrew()) {
+        certifier.standing.members().sampleFurther();
+      }
     }
     return involved;
   }

@@ -8,7 +8,8 @@ import quarry.core.kernel.Env;
 /**
  * Decides whether this peer is in the list. A steady one is. A casual one is while the list is
  * short, while it keeps a job, or if its registrars cannot serve it. It leaves the list only when
- * it starts or wakes, since by then it has no role that others count on.
+ * it starts or wakes, or has been relieved of its duties, since by then it has no role that others
+ * count on.
  */
 final class Enlistment {
   /** A casual peer stays out of a list of this many live peers. */

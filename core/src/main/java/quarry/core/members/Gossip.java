@@ -116,7 +116,7 @@ final class Gossip {
     } else if (listed != null) {
       list.remove(listed);
     }
-    self = sign(self().member().presence(), Listing.Kind.UNLISTED);
+    self = sign(self().member().presence().with(Member.Duty.USUAL), Listing.Kind.UNLISTED);
   }
 
   private void giveNotice() {

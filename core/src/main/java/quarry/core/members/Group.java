@@ -5,6 +5,7 @@ enum Group {
   LIVE,
   /** Those at which unlisted peers register. */
   REGISTRARS,
+  ON_DUTY,
   /** Includes those that are always on. */
   STEADY,
   ALWAYS_ON;
@@ -14,6 +15,7 @@ enum Group {
         && switch (this) {
           case LIVE -> true;
           case REGISTRARS -> listing.registers;
+          case ON_DUTY -> listing.onDuty;
           case STEADY -> Tier.STEADY.includes(listing.tier);
           case ALWAYS_ON -> listing.tier == Tier.ALWAYS_ON;
         };

@@ -27,7 +27,8 @@ final class KeeperOrder {
   private KeeperOrder() {}
 
   static List<Member> of(MemberList list, Hash key, int count) {
-    List<Member> surest = pick(list, key, count, _ -> true, Tier.values());
+    List<Member> surest =
+        pick(list, key, count, _ -> true, Tier.ALWAYS_ON, Tier.STEADY, Tier.CASUAL);
     int alwaysOn = list.roster().owners(Group.ALWAYS_ON);
     double crowding = list.roster().owners(Group.STEADY) / (STEADY_PER_ALWAYS_ON * alwaysOn);
     if (alwaysOn == 0 || crowding <= 1) {

@@ -71,6 +71,7 @@ final class Listing {
   /** Whether unlisted peers may register with it while it is alive. */
   final boolean registers;
 
+  final boolean onDuty;
   final Tier tier;
   final long fingerprint;
   final long campusBit;
@@ -99,7 +100,8 @@ final class Listing {
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
     kind = Kind.of(entry.getAnnouncement());
     alive = witnesses == 0 && kind == Kind.LISTED;
-    registers = Contacts.isDialable(member);
+    registers = Contacts.isDialable(member) && member.presence().duty() != Member.Duty.EXCUSED;
+    onDuty = member.presence().isOnDuty();
     tier = Tier.of(member);
     // Leaves out who testified, so that two verdicts on one death make equal lists.
     fingerprint =
@@ -135,6 +137,8 @@ final class Listing {
             .setAddress(presence.address())
             .addAllRelays(presence.relays().stream().limit(MAX_RELAYS).map(PeerId::bytes).toList())
             .setSteady(presence.steady())
+            .setDeputy(presence.duty() == Member.Duty.DEPUTY)
+            .setExcused(presence.duty() == Member.Duty.EXCUSED)
             .setLeft(kind == Kind.LEFT || kind == Kind.WITHDRAWN)
             .setUnlisted(kind == Kind.UNLISTED || kind == Kind.WITHDRAWN)
             .setCertificate(certificateOf(signer.identity()))
@@ -183,8 +187,14 @@ final class Listing {
 
   private static Member memberOf(Identity who, Announcement said) {
     List<PeerId> relays = List.copyOf(said.getRelaysList().stream().map(PeerId::from).toList());
+    Member.Duty duty =
+        said.getExcused()
+            ? Member.Duty.EXCUSED
+            : said.getDeputy() ? Member.Duty.DEPUTY : Member.Duty.USUAL;
     return new Member(
-        who, new Member.Presence(said.getAddress(), relays, said.getSteady()), Abilities.of(said));
+        who,
+        new Member.Presence(said.getAddress(), relays, said.getSteady(), duty),
+        Abilities.of(said));
   }
 
   static List<Signature> witnessesOf(Entry entry) {

@@ -103,7 +103,12 @@ public interface Members {
    */
   List<Member> closest(Hash key, int count, Predicate<Member> wanted);
 
-  /** As {@link #closest}, but spread over as many campuses as can be had. */
+  /** As {@link #closest}, but {@linkplain Member.Presence#isOnDuty those on duty} come first. */
+  default List<Member> closestOnDuty(Hash key, int count, Predicate<Member> wanted) {
+    return closest(key, count, wanted);
+  }
+
+  /** As {@link #closestOnDuty}, but spread over as many campuses as can be had. */
   List<Member> closestAcrossCampuses(Hash key, int count, Predicate<Member> wanted);
 
   /**

@@ -64,6 +64,7 @@ public final class Membership {
   private final Acquaintances acquaintances;
   private final Headcount headcount;
   private final Enlistment enlistment;
+  private final DutyRota rota;
   private final SegmentQueries queries;
   private final Samples samples;
   private final Ration answers;
@@ -90,6 +91,7 @@ public final class Membership {
     acquaintances = new Acquaintances(env.clock());
     headcount = new Headcount(list);
     enlistment = new Enlistment(env, list, headcount);
+    rota = new DutyRota(env, list, headcount);
     queries = new SegmentQueries(env, list);
     samples = new Samples(env, list, headcount, queries);
     answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
@@ -162,6 +164,11 @@ public final class Membership {
     this.hasRole = hasRole;
   }
 
+  /** How much this machine may still send and receive today. */
+  public void setSpareTrafficBytes(long bytes) {
+    rota.setSpareBytes(bytes);
+  }
+
   /** Call it for each message of the other protocols, before they get it. */
   public void heard(Identity from) {
     lookups.heard(from);
@@ -221,12 +228,31 @@ public final class Membership {
     offered = presence;
     Member.Presence told =
         new Member.Presence(presence.address(), presence.relays(), presence.steady() && !going);
-    if (running && isWorthTelling(gossip.self().member().presence(), told)) {
+    if (running && isWorthTelling(gossip.self().member().presence(), told.with(duty()))) {
       withdrawIfWaking();
-      gossip.announce(told, gossip.self().kind);
+      gossip.announce(told.with(duty()), gossip.self().kind);
       if (told.steady()) {
         enlist();
       }
+    }
+  }
+
+  private Member.Duty duty() {
+    Member.Duty announced = gossip.self().member().presence().duty();
+    return going && announced == Member.Duty.DEPUTY ? Member.Duty.USUAL : announced;
+  }
+
+  private void reviewDuty() {
+    Member.Presence own = gossip.self().member().presence();
+    Member.Duty next = rota.next(own);
+    if (next == Member.Duty.DEPUTY) {
+      enlist();
+    }
+    if (enlistment.isListed() && next != own.duty()) {
+      env.monitor().event("members_duties", "now " + next);
+      gossip.announce(own.with(next), Listing.Kind.LISTED);
+    } else if (rota.isRelieved(own) && isSpare(list.roster().live - 1)) {
+      withdraw();
     }
   }
 
@@ -239,6 +265,7 @@ public final class Membership {
         list.roster().live >= Enlistment.ENOUGH
             && before.steady()
             && now.steady()
+            && before.duty() == now.duty()
             && before.address().equals(now.address())
             && now.relays().size() <= LinkRules.DRAWN_RELAYS
             && !Collections.disjoint(before.relays(), now.relays());
@@ -453,6 +480,7 @@ public final class Membership {
       registry.expire();
     }
     if (lateMs > SLEEP_MS) {
+      rota.woke();
       repair.unsettle();
       awayUntilMs = env.clock().nowMs() + AWAY_MS;
       links.all().forEach(link -> links.introduce(link, true));
@@ -464,6 +492,9 @@ public final class Membership {
     }
     repair.tick();
     countHeads();
+    if (repair.settled() && !going) {
+      reviewDuty();
+    }
     if (enlistment.isUnlisted()) {
       tickUnlisted();
     } else {

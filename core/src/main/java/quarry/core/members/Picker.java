@@ -33,10 +33,9 @@ final class Picker implements Roster.Search {
     this.wanted = wanted;
   }
 
-  List<Member> anywhere() {
+  List<Member> anywhere(List<Tier> tiers) {
     campuses = EVERY_CAMPUS;
-    search(Tier.STEADY);
-    search(Tier.CASUAL);
+    tiers.forEach(this::search);
     return picked;
   }
 

@@ -37,6 +37,7 @@ final class Roster {
   final int live;
   final int liveOwners;
   private final int registrarOwners;
+  private final int onDutyOwners;
   private final int steadyOwners;
   private final int alwaysOnOwners;
 
@@ -45,6 +46,7 @@ final class Roster {
 
   private final long alwaysOnCampuses;
   private final long casualCampuses;
+  private final long onDutyCampuses;
   private final Roster @Nullable [] children;
   private final Listing[] listings;
 
@@ -56,6 +58,7 @@ final class Roster {
     long alwaysOn = 0;
     long steady = 0;
     long casual = 0;
+    long onDuty = 0;
     int alive = 0;
     for (Listing listing : sorted) {
       sum += listing.fingerprint;
@@ -63,6 +66,7 @@ final class Roster {
         alive++;
         alwaysOn |= listing.tier == Tier.ALWAYS_ON ? listing.campusBit : 0;
         steady |= Tier.STEADY.includes(listing.tier) ? listing.campusBit : 0;
+        onDuty |= listing.onDuty ? listing.campusBit : 0;
         casual |= listing.tier == Tier.CASUAL ? listing.campusBit : 0;
       }
     }
@@ -71,11 +75,13 @@ final class Roster {
     live = alive;
     liveOwners = countOwners(Group.LIVE, sorted, sorted.length);
     registrarOwners = countOwners(Group.REGISTRARS, sorted, sorted.length);
+    onDutyOwners = countOwners(Group.ON_DUTY, sorted, sorted.length);
     steadyOwners = countOwners(Group.STEADY, sorted, sorted.length);
     alwaysOnOwners = countOwners(Group.ALWAYS_ON, sorted, sorted.length);
     alwaysOnCampuses = alwaysOn;
     steadyCampuses = steady;
     casualCampuses = casual;
+    onDutyCampuses = onDuty;
     children = null;
     listings = sorted;
     tags = new int[sorted.length];
@@ -89,11 +95,13 @@ final class Roster {
     live = base.live - removed.live + added.live;
     liveOwners = base.liveOwners - removed.liveOwners + added.liveOwners;
     registrarOwners = base.registrarOwners - removed.registrarOwners + added.registrarOwners;
+    onDutyOwners = base.onDutyOwners - removed.onDutyOwners + added.onDutyOwners;
     steadyOwners = base.steadyOwners - removed.steadyOwners + added.steadyOwners;
     alwaysOnOwners = base.alwaysOnOwners - removed.alwaysOnOwners + added.alwaysOnOwners;
     alwaysOnCampuses = base.alwaysOnCampuses | added.alwaysOnCampuses;
     steadyCampuses = base.steadyCampuses | added.steadyCampuses;
     casualCampuses = base.casualCampuses | added.casualCampuses;
+    onDutyCampuses = base.onDutyCampuses | added.onDutyCampuses;
     this.children = children;
     listings = EMPTY.listings;
     tags = EMPTY.tags;
@@ -224,6 +232,7 @@ final class Roster {
     return switch (group) {
       case LIVE -> liveOwners;
       case REGISTRARS -> registrarOwners;
+      case ON_DUTY -> onDutyOwners;
       case STEADY -> steadyOwners;
       case ALWAYS_ON -> alwaysOnOwners;
     };
@@ -319,6 +328,7 @@ final class Roster {
       case ALWAYS_ON -> alwaysOnCampuses;
       case STEADY -> steadyCampuses;
       case CASUAL -> casualCampuses;
+      case ON_DUTY -> onDutyCampuses;
     };
   }
 
@@ -343,7 +353,7 @@ final class Roster {
     for (Listing listing : byDistance) {
       if (listing.alive
           && (listing.campusBit & search.campuses()) != 0
-          && search.tier().includes(listing.tier)) {
+          && search.tier().has(listing)) {
         search.offer(listing);
       }
     }

@@ -22,6 +22,8 @@ record View(
     Samples samples,
     Pages pages)
     implements Members {
+  private static final List<Tier> BY_DUTY = List.of(Tier.ON_DUTY, Tier.STEADY, Tier.CASUAL);
+
   /** A peer that was found absent is not drawn for this long. */
   private static final long ABSENCE_MS = 120_000;
 
@@ -145,13 +147,17 @@ record View(
 
   @Override
   public List<Member> closest(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted).anywhere();
+    return list.picker(key, count, wanted).anywhere(List.of(Tier.STEADY, Tier.CASUAL));
+  }
+
+  @Override
+  public List<Member> closestOnDuty(Hash key, int count, Predicate<Member> wanted) {
+    return list.picker(key, count, wanted).anywhere(BY_DUTY);
   }
 
   @Override
   public List<Member> closestAcrossCampuses(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted)
-        .across(list.liveByCampus().keySet(), List.of(Tier.STEADY, Tier.CASUAL));
+    return list.picker(key, count, wanted).across(list.liveByCampus().keySet(), BY_DUTY);
   }
 
   @Override

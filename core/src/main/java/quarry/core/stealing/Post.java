@@ -65,7 +65,8 @@ public record Post(int tree, int bits, int prefix) {
   public List<PeerId> holders(Members members, int count) {
 
     return members
-        .closest(key(), count, member -> Math.floorMod(member.owner().key().b(), TREES) == tree)
+        .closestOnDuty(
+            key(), count, member -> Math.floorMod(member.owner().key().b(), TREES) == tree)
         .stream()
         .map(Member::peer)
         .toList();

@@ -19,6 +19,13 @@ final class Uplink {
   static final int HOLDERS = 3;
   private static final long GAP_MS = 150;
   private static final long ANSWER_MS = 500;
+
+  /** A holder that is only slow gets longer, or its overload would spread to its stand-ins. */
+  private static final long LONGEST_ANSWER_MS = 2_000;
+
+  /** A board has forgotten a report of this age. */
+  private static final long FORGOTTEN_MS = 15_000;
+
   private static final long LOOKUP_MS = 5_000;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -62,6 +69,12 @@ final class Uplink {
   private long lookUpAtMs;
   private int silentHolders;
   private long answerByMs = NEVER;
+  private long patienceMs = ANSWER_MS;
+
+  /** When the first holder was sent the oldest report that it has not answered. */
+  private long askedMs = NEVER;
+
+  private long sentWallMs;
   private long sentMs;
   private long usageSentMs;
   private long sentVersion;
@@ -90,6 +103,11 @@ final class Uplink {
 
   /** Looks the board up anew, and reports soon if it has moved. */
   void review() {
+    // After a sleep, which the monotonic clock may not show.
+    if (env.clock().wallMs() - sentWallMs > FORGOTTEN_MS) {
+      heldVersion = 0;
+      sentVersion = 0;
+    }
     lookUpAtMs = env.clock().nowMs();
     lookUp(lookUpAtMs);
     poke();
@@ -104,6 +122,10 @@ final class Uplink {
     int holder = holders.indexOf(sender);
     if (holder < 0 || holder > silentHolders || !Post.from(notice.getBoard()).equals(board)) {
       return false;
+    }
+    if (holder == 0 && askedMs != NEVER) {
+      patienceMs = Math.clamp(2 * (env.clock().nowMs() - askedMs), ANSWER_MS, LONGEST_ANSWER_MS);
+      askedMs = NEVER;
     }
     silentHolders = holder;
     answerByMs = NEVER;
@@ -166,6 +188,8 @@ final class Uplink {
       board = wanted;
       holders = found;
       silentHolders = 0;
+      patienceMs = ANSWER_MS;
+      askedMs = NEVER;
       heldVersion = 0;
       sentVersion = 0;
       answerByMs = NEVER;
@@ -175,6 +199,8 @@ final class Uplink {
 
   private void report(long nowMs) {
     sentMs = nowMs;
+    sentWallMs = env.clock().wallMs();
+    askedMs = Math.min(askedMs, nowMs);
     sentVersion = source.idleVersion();
     standing = source.wanted();
     sentOnlyBackups = source.onlyBackups();
@@ -201,7 +227,7 @@ final class Uplink {
       report.setUsage(source.usage());
     }
     for (int i = 0; i <= silentHolders && i < holders.size(); i++) {
-      answerByMs = Math.min(answerByMs, nowMs + ANSWER_MS);
+      answerByMs = Math.min(answerByMs, nowMs + patienceMs);
       Wire.send(env, holders.get(i), StealingMessage.newBuilder().setReport(report));
     }
   }

@@ -1,10 +1,10 @@
 package quarry.sim.liars;
 
-import java.util.random.RandomGenerator;
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
 import quarry.core.identity.Signer;

@@ -1,6 +1,5 @@
 package quarry.sim.scenarios;
 
-import quarry.sim.grid.Daemon;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import quarry.core.keepers.Limits;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.faults.RandomFaults;
+import quarry.sim.grid.Daemon;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -75,7 +75,8 @@ public final class Chaos {
     hasLines =
         all
             && (peers >= PEERS_WITH_UNLISTED
-                || (peers >= 2 * STEADY_PEERS && Math.floorMod(settings.seed(), SEEDS_PER_LINES) == 1));
+                || (peers >= 2 * STEADY_PEERS
+                    && Math.floorMod(settings.seed(), SEEDS_PER_LINES) == 1));
     if (hasLines) {
       grid.forEveryHost(Chaos::connect);
     }

@@ -82,7 +82,7 @@ class SignedBodiesTest {
             JobCard.Body: 1 2 3 4 100
             MemberCertificate: 1 2
             MemberCertificate.Body: 1 2 3 4 5 6 7 8 100
-            MembersMessage.Announcement: 1 2 3 4 5 6 7 8 9 20 100
+            MembersMessage.Announcement: 1 2 3 4 5 6 7 8 9 10 11 20 100
             Outcome: 1 2 3
             Payload: 1 2 3
             Seat: 1 2 3
