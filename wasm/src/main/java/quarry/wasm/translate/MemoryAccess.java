@@ -56,7 +56,7 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
   }
 
   private void load(int offset, Operands stack, Ops ops) {
-    address(stack.popToVariable(Type.I32), offset, ops);
+    address(offset, stack, ops);
     MethodTypeDesc get = MethodTypeDesc.of(stored.upperBound(), BYTES, CD_int);
     ops.add(
         3,
@@ -74,7 +74,7 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
   private void store(int offset, Operands stack, Ops ops) {
     stack.canonicalise(1);
     Variable value = stack.popToVariable(type);
-    address(stack.popToVariable(Type.I32), offset, ops);
+    address(offset, stack, ops);
     ops.load(value);
     if (type == Type.I64 && bytes() < 8) {
       ops.add(1, CodeBuilder::l2i);
@@ -92,18 +92,30 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
    * Pushes the view, the array and the index. The view is called from the function itself, since
    * the JIT always inlines those, and would soon stop inlining a helper.
    */
-  private void address(Variable base, int offset, Ops ops) {
+  private void address(int offset, Operands stack, Ops ops) {
+    Op.Constant fixed = ops.takeBack(Op.Constant.class);
+    if (fixed != null) {
+      stack.pop(Type.I32);
+      array(ops);
+      ops.push((int) Math.min(Integer.toUnsignedLong(fixed.value()) + offset, Integer.MAX_VALUE));
+      return;
+    }
+    Variable base = stack.popToVariable(Type.I32);
     if (offset != 0) {
       // The JVM refuses a negative index, but the offset could bring one back above 0.
       ops.trapIfNegative(base, "outOfBounds");
     }
-    if (bytes() > 1) {
-      ops.add(3, code -> code.getstatic(VIEWS, stored.name(), CD_VarHandle));
-    }
-    ops.add(Op.Simple.PUSH_MEMORY);
+    array(ops);
     ops.load(base);
     if (offset != 0) {
       ops.add(4, code -> code.loadConstant(offset).iadd());
     }
+  }
+
+  private void array(Ops ops) {
+    if (bytes() > 1) {
+      ops.add(3, code -> code.getstatic(VIEWS, stored.name(), CD_VarHandle));
+    }
+    ops.add(Op.Simple.PUSH_MEMORY);
   }
 }

@@ -53,6 +53,7 @@ class MethodWriter {
   final void write(Op op) {
     switch (op) {
       case Op.Plain plain -> plain.code().accept(code);
+      case Op.Constant(int value) -> code.loadConstant(value);
       case Op.Load(Variable variable) -> load(variable);
       case Op.Store(Variable variable) -> store(variable);
       case Op.Canonicalise(Variable variable) -> {

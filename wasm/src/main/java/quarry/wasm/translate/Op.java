@@ -19,6 +19,8 @@ sealed interface Op {
   /** Straight code of at most so many bytes, which uses only the stack. */
   record Plain(int bytes, Consumer<CodeBuilder> code) implements Op {}
 
+  record Constant(int value) implements Op {}
+
   record Load(Variable variable) implements Op {}
 
   record Store(Variable variable) implements Op {}
@@ -53,16 +55,21 @@ sealed interface Op {
     SEAM
   }
 
-  /** The most that it takes in a whole method, in which no jump is long. */
+  /** The most that it takes in a whole method, even one whose jumps are all long. */
   default int bytes() {
     return switch (this) {
       case Mark _ -> 0;
-      case Canonicalise _ -> 18;
-      case Load _, Store _, Jump _ -> 4;
+      case Constant _ -> 3;
+      case Load it -> it.variable.slot < 256 ? 2 : 4;
+      case Store it -> it.variable.slot < 256 ? 2 : 4;
+      case Charge it -> it.fuel <= 128 ? 3 : 6;
+      case Test _ -> 15;
+      case Canonicalise _ -> 23;
       case Switch it -> 16 + 8 * it.cases.size();
       case Simple.SEAM -> 0;
       case Simple.PUSH_INSTANCE, Simple.PUSH_MEMORY, Simple.PUSH_FUEL -> 2;
-      case Simple.RESTORE, Simple.REFUEL_IF_EMPTY -> 14;
+      case Simple.RESTORE -> 14;
+      case Simple.REFUEL_IF_EMPTY -> 19;
       default -> 8;
     };
   }

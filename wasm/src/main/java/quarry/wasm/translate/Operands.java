@@ -82,9 +82,13 @@ final class Operands {
     }
   }
 
-  /** Moves the top value to the variable of its height. */
+  /** Takes the top value off the JVM's stack. The variable holds it until this instruction ends. */
   Variable popToVariable(Type type) {
     pop(type);
+    Op.Load load = ops.takeBack(Op.Load.class);
+    if (load != null) {
+      return load.variable();
+    }
     Variable variable = variableAt(height(), type);
     ops.store(variable);
     return variable;
@@ -189,7 +193,7 @@ final class Operands {
   private void canonicaliseTop(int at, Type type) {
     if (loose.get(at)) {
       loose.clear(at);
-      ops.add(10, code -> Ops.canonicalise(type, code));
+      ops.add(15, code -> Ops.canonicalise(type, code));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.wasm.binary.BadModule;
 import quarry.wasm.binary.Signature;
 import quarry.wasm.binary.Type;
@@ -29,7 +30,7 @@ final class Ops {
 
   private static final ClassDesc TRAP = describe(Trap.class);
   private static final int MAX_OPS = 1_000_000;
-  private static final int MAX_CASES = 512;
+  private static final int MAX_CASES = 256;
 
   /** Each branch stands beside its opposite. */
   private static final List<Opcode> BRANCHES =
@@ -155,7 +156,7 @@ final class Ops {
   }
 
   void push(int value) {
-    add(3, code -> code.loadConstant(value));
+    add(new Op.Constant(value));
   }
 
   /** The constant pool would change a NaN's bits. */
@@ -199,11 +200,14 @@ final class Ops {
 
   /** The branch that is taken if the i32 on top is not 0. It may take back the comparison. */
   Opcode takeCondition() {
-    if (isLive && !list.isEmpty() && list.getLast() instanceof Op.Test(Opcode branch)) {
-      list.removeLast();
-      return branch;
-    }
-    return Opcode.IFNE;
+    Op.Test test = takeBack(Op.Test.class);
+    return test == null ? Opcode.IFNE : test.branch();
+  }
+
+  /** Removes the op that made the top value, if it is of that kind. */
+  <T extends Op> @Nullable T takeBack(Class<T> kind) {
+    boolean isLast = isLive && !list.isEmpty() && kind.isInstance(list.getLast());
+    return isLast ? kind.cast(list.removeLast()) : null;
   }
 
   void jump(Opcode opcode, Target target) {

@@ -31,8 +31,8 @@ final class SplitFunction {
   static final MethodTypeDesc PART_TYPE =
       MethodTypeDesc.of(CD_int, Ops.LONGS, CD_int, Ops.INSTANCE);
 
-  /** As {@link Op#bytes} counts. A part's method takes up to five times as much. */
-  private static final int MAX_PART_BYTES = 13_000;
+  /** As {@link Op#bytes} counts. A part's method takes up to nine times as much. */
+  private static final int MAX_PART_BYTES = 7_000;
 
   private static final int DONE = -1;
   private static final int PART_SHIFT = 16;

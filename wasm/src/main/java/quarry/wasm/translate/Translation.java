@@ -23,8 +23,8 @@ public final class Translation {
   /** What the estimates of all frames may add up to: a quarter of a step thread's stack. */
   private static final int STACK_BYTES = 64 << 20;
 
-  /** As {@link Op#bytes} counts. Every jump in a method of this size is short. */
-  private static final int MAX_METHOD_BYTES = 32_000;
+  /** As {@link Op#bytes} counts. */
+  private static final int MAX_METHOD_BYTES = 65_000;
 
   /** The verifier keeps each variable's type for each target of a jump. */
   private static final int MAX_METHOD_SLOTS = 1_000;
@@ -132,7 +132,7 @@ public final class Translation {
           code -> ops.list.forEach(new MethodWriter(code, ops.instanceSlot, result)::write));
       return;
     }
-    SplitFunction split = new SplitFunction(method, ops, maxMethodBytes / 10);
+    SplitFunction split = new SplitFunction(method, ops, maxMethodBytes / 20);
     type.withMethodBody(method.name(), descriptor, FLAGS, split::writeEntry);
     for (int i = 0; i < split.partCount(); i++) {
       int part = i;
