@@ -150,6 +150,17 @@ class ClientTest(unittest.TestCase):
         ended.set()
         self.assertTrue(called.wait(PATIENCE_S))
 
+    def test_a_job_in_c_is_sent_as_its_module(self):
+        source, module = ROOT / "examples/c/queens.c", self.scratch / "queens.wasm"
+        with self.assertRaisesRegex(quarry.Refused, "quarry build"):
+            self.client.submit(source, 8)
+        build = [ROOT / "quarry", "build", source, "--output", module]
+        if "needs clang" in subprocess.run(build, capture_output=True, text=True).stderr:
+            self.skipTest("clang is missing")
+        self.assertEqual(value_of(self.client.submit(module, 8)), 92)
+        with self.assertRaisesRegex(quarry.Refused, "only for jobs in Java"):
+            self.client.submit(module, 8, per_task="Board")
+
     def test_a_class_can_be_marked_per_task(self):
         tickets = JOBS / "Tickets.java"
         for marks in ("Tickets.Counter", ["Tickets$Counter", "Tickets"]):

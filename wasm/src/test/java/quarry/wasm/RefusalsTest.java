@@ -60,6 +60,22 @@ class RefusalsTest {
   }
 
   @Test
+  void aSmallModuleCannotBecomeALargeTranslation() throws Exception {
+    String manyLocals = "(func (local " + "i64 ".repeat(49_000) + "))";
+    assertRefused(Tools.assemble(folder, manyLocals.repeat(30) + EXPORTS), "grows so much");
+    String select = "(drop (select (local.get 0) (local.get 0) (local.get 0)))";
+    String manyFrames = "(func (local " + "i32 ".repeat(900) + ")" + select.repeat(1500) + ")";
+    assertRefused(Tools.assemble(folder, manyFrames.repeat(30) + EXPORTS), "grows so much");
+  }
+
+  @Test
+  void aFunctionMayHaveOnlySoManyParts() throws Exception {
+    String table = "(block (br_table " + "0 ".repeat(60_000) + "(i32.const 0)))";
+    assertRefused(
+        Tools.assemble(folder, "(func " + table.repeat(20) + ")" + EXPORTS), "so large a function");
+  }
+
+  @Test
   void aHugeFileIsNotRead() throws Exception {
     try (RandomAccessFile file = new RandomAccessFile(folder.resolve("job.wasm").toFile(), "rw")) {
       file.setLength(3L << 30);

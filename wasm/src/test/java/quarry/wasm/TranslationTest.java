@@ -68,6 +68,14 @@ class TranslationTest {
     assertThat(instance.burnt).isEqualTo(8 * 1_000_000 + 3);
   }
 
+  /** If this changes after a release, so must {@code Program.REVISION}. */
+  @Test
+  void theRuntimeIsThatOfItsVersion() throws Exception {
+    BareInstance instance = instance(Files.readString(Tools.JOBS.resolve("features.wat")));
+    assertThat(instance.call("run")[0] + " for " + instance.burnt + " fuel")
+        .isEqualTo("-965536364939756290 for 17981 fuel");
+  }
+
   @Test
   void bulkInstructionsCostByTheirLength() throws Exception {
     BareInstance instance =

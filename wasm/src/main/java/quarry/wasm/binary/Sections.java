@@ -141,6 +141,7 @@ final class Sections {
     int add = type == Type.I32 ? 0x6A : 0x7C;
     for (int opcode = in.u8(); opcode != 0x0B; opcode = in.u8()) {
       if (opcode >= 0x41 && opcode <= 0x44 && Type.ofConstant(opcode) == type) {
+        BadModule.supports(stack.size() < 100, "so long an initial value");
         stack.push(in.constant(type));
       } else {
         BadModule.unless(

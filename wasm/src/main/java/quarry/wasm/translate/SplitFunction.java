@@ -34,6 +34,9 @@ final class SplitFunction {
   /** As {@link Op#bytes} counts. A part's method takes up to nine times as much. */
   private static final int MAX_PART_BYTES = 7_000;
 
+  /** The entry must be able to call them all. */
+  private static final int MAX_PARTS = 2_000;
+
   private static final int DONE = -1;
   private static final int PART_SHIFT = 16;
   private static final int FRAME_SLOT = 0;
@@ -86,6 +89,7 @@ final class SplitFunction {
   }
 
   private void beginPart(Target start) {
+    BadModule.supports(parts.size() < MAX_PARTS, "so large a function");
     parts.add(new Part(new ArrayList<>(), new TreeMap<>()));
     add(new Op.Mark(start));
     makeEntry(start);

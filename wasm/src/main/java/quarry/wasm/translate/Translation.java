@@ -29,7 +29,12 @@ public final class Translation {
   /** The verifier keeps each variable's type for each target of a jump. */
   private static final int MAX_METHOD_SLOTS = 1_000;
 
-  private static final long MAX_OPS = 30_000_000;
+  /** Compilers' code takes a third of these. A small module must not cost much time or memory. */
+  private static final int OPS_PER_BYTE = 8;
+
+  private static final int CLASS_BYTES_PER_BYTE = 16;
+  private static final int FREE_BYTES = 1 << 18;
+  private static final String TOO_MUCH = "code that grows so much when it is translated";
   private static final String LOADER = "wasm";
   private static final int FLAGS = ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC;
 
@@ -48,7 +53,8 @@ public final class Translation {
   private final Callees callees;
   private final Runnable checkpoint;
   private final int maxMethodBytes;
-  private long opCount;
+  private long opsLeft;
+  private long classBytesLeft;
 
   /**
    * Throws {@link BadModule}.
@@ -65,6 +71,9 @@ public final class Translation {
     this.checkpoint = checkpoint;
     this.maxMethodBytes = maxMethodBytes;
     callees = new Callees(module);
+    long bytes = FREE_BYTES + module.bodies.stream().mapToLong(body -> body.remaining() + 8L).sum();
+    opsLeft = OPS_PER_BYTE * bytes;
+    classBytesLeft = CLASS_BYTES_PER_BYTE * bytes;
     Map<String, List<Integer>> classes = new LinkedHashMap<>();
     for (int function = 0; function < module.functions.size(); function++) {
       classes
@@ -120,8 +129,8 @@ public final class Translation {
 
   private void addMethod(ClassBuilder type, Callees.Method method, Ops ops) {
     checkpoint.run();
-    opCount += ops.written;
-    BadModule.supports(opCount <= MAX_OPS, "so much code");
+    opsLeft -= ops.written;
+    BadModule.supports(opsLeft >= 0, TOO_MUCH);
     MethodTypeDesc descriptor = Callees.typeOf(ops.signature);
     if (ops.bytes() <= maxMethodBytes && ops.slots <= MAX_METHOD_SLOTS) {
       TypeKind result = TypeKind.from(descriptor.returnType());
@@ -149,7 +158,10 @@ public final class Translation {
 
   /** Has the JVM verify the class now, so that no task meets a fault of the translator's. */
   private void define(String name, Consumer<ClassBuilder> contents) {
-    Class<?> type = loader.define(name, ClassFile.of().build(ClassDesc.of(name), contents));
+    byte[] bytes = ClassFile.of().build(ClassDesc.of(name), contents);
+    classBytesLeft -= bytes.length;
+    BadModule.supports(classBytesLeft >= 0, TOO_MUCH);
+    Class<?> type = loader.define(name, bytes);
     try {
       MethodHandles.lookup().ensureInitialized(type);
     } catch (IllegalAccessException e) {
