@@ -46,3 +46,24 @@ Each row is an attempt around the proofreading of its value, so a value that can
 
 The command keeps the signed job beside its output, and nothing else. A second run constructs the rows again, and compares hashes. Keeping a count of written rows too would save a second or so,
 and would be wrong whenever a spreadsheet had saved the file in between.
+
+## Times
+
+Eight peers and the client shared three cores of a busy machine, at f = 1. A row is `Logistic` with 100 steps. Each figure is one run, in seconds. A command's includes about a second to start.
+
+| | 3 rows | 10,000 | A million |
+|---|---|---|---|
+| `quarry sweep` | 1.3, 1.6; 9.1 as a grid's first job | 2.7, 3.0, 6.2; 14.4 as a grid's first job | 28, 42, 64, in a heap of 64 MB |
+| `client.map` | 0.2, 0.9 | 0.9 | 59 on four peers, in 86 MB |
+| `result --partial` of the finished sweep | 1.1 | 1.2 | 5.5 |
+| the same over HTTP | 0.16 | 0.13 | 2.0 |
+| in Python | 0.005 | 0.10 | 6.0 |
+| in Java | 0.14 | 0.10 | 0.8 |
+
+Every fiftieth of a million rows was computed again in Python, and all agreed. The million are about 5 s of work, and the command spends over 20 s of CPU, so it is the bottleneck. I did not profile it.
+The run of 64 s was on a nearly fresh grid.
+
+A job of 160 parts took 19.5 and 18.5 s unread, and 19.1 and 18.5 s when read twice a second. Every value that was read equalled the final one.
+
+**Found on the way.** `retry` of a fresh job with 23 MB of inputs took 16 s, where `submit` took 1 to 3 s. The command now submits. A quote that was never closed made the CSV parser take all later rows for one cell,
+so a sweep ran one row of two and reported success. Such a table is now refused.
