@@ -52,6 +52,8 @@ final class ProbeSource {
             .map(Platform::describe)
             .toList();
     return rule.advice() == null
+        && !rule.has("clock")
+        && !Platform.STOOD_IN_FOR.contains(call.owner.getName())
         && (!rule.has("via") || AllowList.substitute(rule, member.getName(), operands) != null)
         && !member.isSynthetic()
         && !(inherited && Modifier.isStatic(member.getModifiers()));

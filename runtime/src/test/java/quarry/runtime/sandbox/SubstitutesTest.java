@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -82,6 +83,11 @@ class SubstitutesTest {
     return switch (call.member().getName()) {
       case "forName" -> got.matches("(?s)FORBIDDEN: .*use StandardCharsets.UTF_8");
       case "getInstance" -> got.matches("(?s)FORBIDDEN: .*use SHA-256.*");
+      case "getConstructor", "getDeclaredConstructor" -> got.matches("(?s)FORBIDDEN: .*directly");
+      case "identityHashCode" -> true;
+      // It gives the set itself, which the probe shows in its own order if it has one.
+      case "synchronizedSet" ->
+          Arrays.equals(got.chars().sorted().toArray(), expected.chars().sorted().toArray());
       // There is one such object, and so one address.
       case "hashCode" -> call.owner() == Class.class || call.owner() == ByteOrder.class;
       default -> false;

@@ -27,11 +27,15 @@ public final class Surroundings {
   private Surroundings() {}
 
   public static @Nullable String getProperty(String name) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("key can't be empty");
+    }
     return PROPERTIES.get(name);
   }
 
   public static String getProperty(String name, String absent) {
-    return PROPERTIES.getOrDefault(name, absent);
+    String value = getProperty(name);
+    return value == null ? absent : value;
   }
 
   public static boolean getBoolean(String unused) {
