@@ -57,7 +57,7 @@ public final class Hasher {
   }
 
   public Hash hash() {
-    MessageDigest digest = DIGEST.get();
+    MessageDigest digest = PayloadHash.digestFor(size);
     digest.update(fields, 0, size);
     return Hash.from(digest.digest());
   }

@@ -2,7 +2,6 @@ package quarry.core.certification;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import quarry.core.checks.Screening;
 import quarry.core.cores.Account;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
+import quarry.core.facts.Hints;
 import quarry.core.facts.Own;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
@@ -26,6 +26,7 @@ import quarry.core.graph.TaskGraph;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.model.TopJoins;
+import quarry.wire.Outcome;
 import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
@@ -38,6 +39,12 @@ public final class Batcher implements Prover {
 
   /** A batch waits for at most so much work, so that its checker need not fetch a large value. */
   private static final long MOST_CHAINED_MICROS = 2 * Timings.BATCH_MICROS;
+
+  /** How long an unhurried result waits for others. Its lender would back it up after a second. */
+  private static final long UNHURRIED_MS = 300;
+
+  /** The size at which they go sooner, since the job's end may have to wait for their check. */
+  private static final long UNHURRIED_MICROS = 60_000;
 
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
@@ -66,10 +73,14 @@ public final class Batcher implements Prover {
   private final Map<Node, Question> asked = new HashMap<>();
   private final Map<Node, Crumbs> crumbs = new HashMap<>();
 
+  /** Where each shortcut ends that is on its way to a certificate. */
+  private final Map<Node, Node> lastLinks = new HashMap<>();
+
   /** Answers that wait until this peer has passed a specimen. Their nodes still count as asked. */
   private final LinkedHashMap<Node, Runnable> unscreened = new LinkedHashMap<>();
 
-  private final LoanStream stream;
+  private long queuedSinceMs;
+  private boolean isTimed;
   private long queuedWeight;
   private boolean awaited;
   private boolean stale;
@@ -94,7 +105,6 @@ public final class Batcher implements Prover {
     this.screening = screening;
     this.stamp = stamp;
     this.unproven = unproven;
-    stream = new LoanStream(env.clock());
   }
 
   @Override
@@ -131,6 +141,7 @@ public final class Batcher implements Prover {
     Own queued = queue.remove(node);
     queuedWeight -= queued == null ? 0 : queued.weight();
     crumbs.remove(node);
+    lastLinks.remove(node);
     unscreened.remove(node);
     Question question = asked.remove(node);
     if (question != null) {
@@ -155,20 +166,23 @@ public final class Batcher implements Prover {
 
   /** Looks among a root's nodes, parents first, for what is worth a certificate by now. */
   public void review(List<Node> nodes) {
-    Set<Node> covered = new HashSet<>();
+    // A long chain has several shortcuts under way, each from where the one before it ends.
+    Map<Node, Node> coveredUpTo = new HashMap<>(lastLinks);
     for (Node node : nodes) {
-      if (node.isTail() && covered.contains(node.parent())) {
-        covered.add(node);
+      Node lastLink = node.isTail() ? coveredUpTo.get(node.parent()) : null;
+      if (lastLink != null && lastLink != node.parent()) {
+        coveredUpTo.put(node, lastLink);
       } else if (node.isOpen() && !node.root().isOneStep()) {
-        Own smaller = Folding.compacted(account.job(), node, this::has);
+        Folding.Shortcut smaller = Folding.compacted(account.job(), node, this::has);
         boolean isOld = env.clock().nowMs() - node.bornMs() > Timings.OPEN_SPAWN_MS;
         if (isOld && smaller == null) {
           certifyIdleParts(node);
         }
         if (smaller != null) {
           env.monitor().count("work_shortcuts", 1);
-          enqueue(node, smaller);
-          covered.add(node);
+          enqueue(node, smaller.claim());
+          lastLinks.put(node, smaller.lastLink());
+          coveredUpTo.put(node, smaller.lastLink());
           due = true;
         } else if (isOld && (node.isWanted() || (node.outcome() == null && isCrumb(node)))) {
           enqueue(node);
@@ -187,6 +201,11 @@ public final class Batcher implements Prover {
     while (!unscreened.isEmpty() && screening.admit(account.job())) {
       unscreened.pollFirstEntry().getValue().run();
     }
+    boolean isUnhurried = isUnhurried();
+    if (isUnhurried && awaitsMoreLoans()) {
+      return;
+    }
+    isHungry &= !isUnhurried;
     long fullMicros =
         account.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
@@ -200,7 +219,7 @@ public final class Batcher implements Prover {
       fullMicros = Math.max(fullMicros, Math.min(fetchMicros, MOST_CHAINED_MICROS));
     }
     while (!queue.isEmpty()
-        && (due || queuedWeight >= fullMicros || ((awaited || !isBusy) && !stream.holdsBatch()))
+        && (due || queuedWeight >= fullMicros || awaited || !isBusy)
         && !certifier.isFull(account)) {
       certifier.certify(account.job(), cut(fullMicros), isHungry);
     }
@@ -219,6 +238,33 @@ public final class Batcher implements Prover {
     }
   }
 
+  /** Whether all that is queued are results of loans, by whose hints their lenders go on. */
+  private boolean isUnhurried() {
+    for (Node node : queue.keySet()) {
+      Outcome hint = node.outcome();
+      if (!node.isRoot()
+          || !node.root().isUnhurried()
+          || hint == null
+          || !hint.hasValue()
+          || hint.getSerializedSize() > Hints.MAX_OUTCOME_BYTES / 2) {
+        return false;
+      }
+    }
+    return !queue.isEmpty();
+  }
+
+  /** If so, an event comes when that is over. */
+  private boolean awaitsMoreLoans() {
+    long leftMs = queuedSinceMs + UNHURRIED_MS - env.clock().nowMs();
+    boolean awaits =
+        leftMs > 0 && (account.job().collusion() == 0 || queuedWeight < UNHURRIED_MICROS);
+    if (awaits && !isTimed) {
+      isTimed = true;
+      env.clock().after(leftMs, () -> isTimed = false);
+    }
+    return awaits;
+  }
+
   private static boolean isCrumb(Node node) {
     return node.sound() instanceof Own own && own.weight() < Timings.CRUMB_MICROS;
   }
@@ -234,9 +280,9 @@ public final class Batcher implements Prover {
       due = false;
       awaited = false;
       stale = false;
+      queuedSinceMs = env.clock().nowMs();
     }
     if (!has(node)) {
-      stream.queued(node.isRoot() && own.facts().isEmpty(), queue.isEmpty());
       queue.put(node, own);
       queuedWeight += own.weight();
     }
@@ -274,6 +320,7 @@ public final class Batcher implements Prover {
       return;
     }
     Question question = Objects.requireNonNull(asked.remove(node));
+    lastLinks.remove(node);
     if (node.isRoot() && own.fact().hasOutcome()) {
       cost.getWaitsBuilder()
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));

@@ -328,7 +328,10 @@ public final class Checker {
       CopyRoom room = CopyRoom.ofChecker(request.getSerializedSize());
       for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
         claims.add(Facts.claimOf(from, job, entry, env.trust().signatures()));
-        evaluations.add(new Evaluation(job, entry.getItem(), env.trust().signatures(), room, this));
+        CheckItem item = key.isAudit() ? Witness.withSpareFuel(entry.getItem()) : entry.getItem();
+        Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
+        evaluation.claimedMicros = microsOf(entry);
+        evaluations.add(evaluation);
         microsLeft += microsOf(entry);
         certifier.payloads.heard(
             job, Items.payloads(entry.getItem()), from.peer(), request.getStockList());
@@ -508,7 +511,7 @@ public final class Checker {
 
     @Override
     public void found(Evaluation evaluation, @Nullable Fact fact) {
-      microsLeft -= Math.min(evaluation.item.getCpuMicros(), Integer.MAX_VALUE);
+      microsLeft -= evaluation.claimedMicros;
       if (fact != null && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS) {
         longAnswers.put(nameOf(evaluation), new Answer(fact, evaluation.cpuMicros));
       }

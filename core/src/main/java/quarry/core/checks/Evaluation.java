@@ -39,6 +39,10 @@ final class Evaluation implements Turn.Errand {
   }
 
   final CheckItem item;
+
+  /** What its host says that it takes. An audit allows it far more. */
+  long claimedMicros;
+
   long cpuMicros;
   long bytesFetched;
   @Nullable Turn turn;
@@ -60,6 +64,7 @@ final class Evaluation implements Turn.Errand {
     this.room = room;
     this.item = item;
     this.batch = batch;
+    claimedMicros = item.getCpuMicros();
     fuelLeft =
         Math.min(
             item.getFuel(),
@@ -90,7 +95,7 @@ final class Evaluation implements Turn.Errand {
   void queue() {
     turn = null;
     // A host that claims too little time gets the express lane only until that is used up.
-    long leftMicros = item.getCpuMicros() - cpuMicros;
+    long leftMicros = claimedMicros - cpuMicros;
     batch.queue(
         this,
         order.getTask().getPayloadsList(),

@@ -132,14 +132,7 @@ public final class Witness {
         answer.setVote(votes.removeFirst());
       }
       if (draws(host.owner(), item)) {
-        long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
-        audit.addEntries(
-            entry.toBuilder()
-                .setItem(
-                    item.toBuilder()
-                        .setFuel(fuel)
-                        .setCpuMicros(
-                            Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO))));
+        audit.addEntries(entry);
         answer.setCpuMicros(item.getCpuMicros());
       }
     }
@@ -172,6 +165,13 @@ public final class Witness {
     return (isQuick && sampled.put(owner, true) == null) || drawn;
   }
 
+  /** The item with the bounds that an audit gives it. */
+  static CheckItem withSpareFuel(CheckItem item) {
+    long fuel = Math.min(item.getFuel(), Long.MAX_VALUE / 2) + SPARE_FUEL;
+    long micros = Math.max(item.getCpuMicros(), fuel / Own.MAX_FUEL_PER_MICRO);
+    return item.toBuilder().setFuel(fuel).setCpuMicros(micros).build();
+  }
+
   private static boolean restsOnWitnessed(Job job, CheckItem item) {
     return item.getFactsList().stream().allMatch(fact -> Facts.isSeconded(job, fact));
   }
@@ -200,7 +200,6 @@ public final class Witness {
     void await(CheckMessage.Request request) {
       checker.audit(host, request, this);
       remind(CheckMessage.newBuilder().setWaitMs(0));
-      // An audit's own claim of time has spare fuel in it, and the verdict has the host's.
       if (!isOver
           && verdict.getEntriesList().stream()
               .anyMatch(entry -> entry.getCpuMicros() >= Timings.LONG_CHECK_MICROS)) {

@@ -17,8 +17,8 @@ public final class Account {
   int fetching;
   long longestStepMs;
 
-  /** Whether a step here has been cut into more work. A loan of such a job may last for long. */
-  boolean hasGrown;
+  /** How many more loans must end in one step here, before the next is expected to be brief. */
+  int briefLoansOwed;
 
   LongSupplier graphBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;

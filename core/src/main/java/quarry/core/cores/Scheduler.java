@@ -28,6 +28,9 @@ public final class Scheduler {
   /** How far into one job's queue to look for a turn that can start. */
   private static final int LOOKAHEAD = 8;
 
+  /** After a loan that has spawned, it takes so many that do not to show that they are brief. */
+  private static final int BRIEF_LOANS = 4;
+
   private final Env env;
   private final Payloads payloads;
   private final Runnable settle;
@@ -355,7 +358,11 @@ public final class Scheduler {
   private void stepped(Turn turn, StepOrder order, StepReport report) {
     turn.account.leads().stepped(order, report);
     if (turn.kind != Turn.Kind.CHECK) {
-      turn.account.hasGrown |= report.hasGraph() && !order.getTask().getTile();
+      if (report.hasGraph() && !order.getTask().getTile()) {
+        turn.account.briefLoansOwed = BRIEF_LOANS;
+      } else if (report.hasOutcome() && turn.errand.isAwaited()) {
+        turn.account.briefLoansOwed = Math.max(0, turn.account.briefLoansOwed - 1);
+      }
       turn.account.longestStepMs =
           Math.max(turn.account.longestStepMs, report.getCpuMicros() / 1000);
     }

@@ -182,7 +182,7 @@ public final class Slots {
   private boolean givesWay(Turn step, Account account) {
     return step.kind == Turn.Kind.CHECK
         && step.account == account
-        && !account.hasGrown
+        && account.briefLoansOwed == 0
         && !((step.paused && steps.size() > count)
             || step.gaveWay
             || rests(step)

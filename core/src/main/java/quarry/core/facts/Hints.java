@@ -14,7 +14,7 @@ import quarry.wire.Vertex;
 /** Which of another peer's answers are safe to go ahead on. The rest await their certificates. */
 public final class Hints {
   /** A lender keeps its hints, and a join may copy each many times. */
-  private static final int MAX_OUTCOME_BYTES = 64 << 10;
+  public static final int MAX_OUTCOME_BYTES = 64 << 10;
 
   private static final int MAX_GRAPH_BYTES = 1 << 20;
 

@@ -18,6 +18,9 @@ public final class Folding {
   private static final long MIN_COMPACTED_BYTES = 256 << 10;
   private static final int MIN_COMPACTED_LINKS = 8;
 
+  /** A smaller graph for a node, and the last of its tails that has gone into that. */
+  public record Shortcut(Own claim, Node lastLink) {}
+
   private final Predicate<Node> isAsked;
   private final Own.Parts parts = new Own.Parts();
   private long ownWeight;
@@ -56,7 +59,7 @@ public final class Folding {
    *
    * @param isAsked whether a node's own evidence is on its way to a checker
    */
-  public static @Nullable Own compacted(Job job, Node top, Predicate<Node> isAsked) {
+  public static @Nullable Shortcut compacted(Job job, Node top, Predicate<Node> isAsked) {
     if (top.branches == null
         || top.sound() == null
         || !top.wanted
@@ -84,7 +87,7 @@ public final class Folding {
       return null;
     }
     Own own = folding.parts.derive(job, top.task);
-    return own.fact().getGraph().equals(top.branches.graph()) ? null : own;
+    return own.fact().getGraph().equals(top.branches.graph()) ? null : new Shortcut(own, last.node);
   }
 
   /** Most nodes have a few children and no open tail, and are passed over at once. */

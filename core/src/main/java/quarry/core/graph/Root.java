@@ -13,6 +13,7 @@ public final class Root {
   boolean decisive;
   boolean resting;
   boolean oneStep;
+  private boolean unhurried;
   long progressedMs;
   private long certificates;
   private long round;
@@ -57,6 +58,15 @@ public final class Root {
   /** Says that its lender will want a certificate if the outcome is true. */
   public void setDecisive(boolean decisive) {
     this.decisive = decisive;
+  }
+
+  /** Whether its lender goes on by the hint, so that the certificate may wait for others. */
+  public boolean isUnhurried() {
+    return unhurried;
+  }
+
+  public void setUnhurried(boolean unhurried) {
+    this.unhurried = unhurried;
   }
 
   /** Of one job's roots, those of the latest round get cores first. */

@@ -44,6 +44,9 @@ final class Loans implements Lent {
   /** Whether the path through the node has had a holder's part. */
   private boolean timed;
 
+  /** Whether its holder may keep the certificate back for a moment: see {@link LoanStream}. */
+  private boolean isUnhurried;
+
   private ByteString hintedCut = ByteString.EMPTY;
 
   /** The lost loans whose homes the latest holder was to read. */
@@ -92,10 +95,24 @@ final class Loans implements Lent {
 
   void lend(PeerId thief, List<LoanMessage.Ticket> lost) {
     passedOn = lost;
+    isUnhurried =
+        placement.stream.isFlowing()
+            && isEmpty()
+            && node.isWanted()
+            && node.root().node().outcome() == null
+            && !site.suspects().doubts(thief);
     if (placement.recovery.mayHaveBeenLent(node)) {
       lending().setHasHistory(true);
     }
     lending().lend(thief, lost);
+  }
+
+  /** The certificate is now all that its root waits for. */
+  void hurry() {
+    if (isUnhurried) {
+      isUnhurried = false;
+      lending().press();
+    }
   }
 
   /** Becomes a lender to those who are said to hold the task, and says whether there were any. */
@@ -163,6 +180,7 @@ final class Loans implements Lent {
         .setLenderTaskId(node.root().node().id().bytes())
         .setResting(node.root().isResting())
         .setSeldom(isRenewedSeldom())
+        .setUnhurried(isUnhurried)
         .setAttainedMicros(site.account().attainedMicros())
         .build();
   }

@@ -12,6 +12,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
 import quarry.core.payloads.Payloads;
+import quarry.core.tiles.Tiling;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
 import quarry.wire.StepOrder;
@@ -124,6 +125,9 @@ final class Place implements Turn.Errand {
     }
     split =
         cut == null && unread.isEmpty() && !retries.any() ? placement.dealer.splitting(node) : null;
+    if (split != null && Tiling.in(split) != null) {
+      placement.dealer.awaitTilesOf(this);
+    }
     boolean movable = isMovable();
     if (movable) {
       placement.shelf.addReady(this, node.isSpeculative());
@@ -337,5 +341,6 @@ final class Place implements Turn.Errand {
   public void done(StepReport report) {
     become(State.NOWHERE);
     placement.stepped(this, report);
+    placement.dealer.stepped(this);
   }
 }

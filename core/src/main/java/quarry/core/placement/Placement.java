@@ -40,6 +40,8 @@ public final class Placement implements Placer {
   /** Of the results that wait for their joins, a ledger holds a few times as many. */
   private static final int BACKED_UP_NODES = 8192;
 
+  private static final int MANY_CERTIFICATES = 200;
+
   final Site site;
   final TaskGraph graph;
   final Shelf shelf;
@@ -48,12 +50,14 @@ public final class Placement implements Placer {
   final RangeDealer dealer;
   final Rota rota = new Rota(this);
   final Trials trials = new Trials();
+  final LoanStream stream = new LoanStream();
   final Presence presence = new Presence();
   private final Overtaking overtaking = new Overtaking(this);
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
   private long serial;
+  private int newCertificates;
   private boolean widening;
   private long steppedMs;
 
@@ -66,7 +70,7 @@ public final class Placement implements Placer {
     shelf = new Shelf(site.account(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
     tiler = new Tiler(this);
-    dealer = new RangeDealer(site, tiler);
+    dealer = new RangeDealer(site, tiler, shelf);
   }
 
   public Offering offering() {
@@ -142,6 +146,7 @@ public final class Placement implements Placer {
     if (place != null && !place.loans.isEmpty()) {
       Loan loan = place.loans.all().getFirst();
       long lentMicros = 1000 * (1 + site.nowMs() - loan.sinceMs());
+      stream.hintedAfter(lentMicros / 1000);
       tiler.ended(node, outcome, Math.clamp(loan.progress().getCpuMicros(), 0, lentMicros));
     }
   }
@@ -149,6 +154,7 @@ public final class Placement implements Placer {
   @Override
   public void certified(Node node, Certified outcome) {
     node.root().countCertificate();
+    newCertificates += node.isRoot() ? 0 : 1;
     if (node.isStored()) {
       new Deposits(site.env(), site.services().standing().members(), site.job(), node.id())
           .end(outcome);
@@ -170,6 +176,13 @@ public final class Placement implements Placer {
   /** Does again whatever under the root rests on proven liars alone, or names lost bytes. */
   public void doubt(Root root) {
     recovery.doubt(root);
+  }
+
+  /** Whether enough have come for a shortcut, since it last said so. A tick may bring thousands. */
+  public boolean takeManyCertificates() {
+    boolean areMany = newCertificates >= MANY_CERTIFICATES;
+    newCertificates = areMany ? 0 : newCertificates;
+    return areMany;
   }
 
   /** Whether the job has anything to run here. */
@@ -196,6 +209,16 @@ public final class Placement implements Placer {
       Place place = node.root() == root ? places.get(node) : null;
       if (place != null && !place.loans.isEmpty()) {
         place.loans.lending().bequeathTo(successor);
+      }
+    }
+  }
+
+  /** The root has its outcome, and waits only for the certificates of its loans. */
+  public void hurryCertificates(Root root) {
+    for (Node node : root.nodes()) {
+      Place place = places.get(node);
+      if (place != null) {
+        place.loans.hurry();
       }
     }
   }

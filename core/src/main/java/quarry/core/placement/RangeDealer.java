@@ -1,8 +1,11 @@
 package quarry.core.placement;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.graph.Node;
+import quarry.core.kernel.Clock;
 import quarry.core.tiles.Tiling;
 import quarry.model.Cuts;
 
@@ -16,15 +19,43 @@ final class RangeDealer {
    */
   private static final long DEAL_MS = 100;
 
+  /** The most that single tasks wait for the tiles of their join. */
+  private static final long TILES_MS = 10;
+
   private final Site site;
+  private final Shelf shelf;
+  private final Set<Place> beingTiled = new HashSet<>(0);
+  private Clock.Timer timer = () -> {};
   private final Tiler tiler;
   private int idlePeers;
   private long countedMs;
 
-  RangeDealer(Site site, Tiler tiler) {
+  RangeDealer(Site site, Tiler tiler, Shelf shelf) {
+    this.shelf = shelf;
     this.tiler = tiler;
     this.site = site;
     countedMs = site.nowMs();
+  }
+
+  /** Tiles are lent before single tasks, or a peer would get one of each, and the round wait. */
+  void awaitTilesOf(Place range) {
+    if (beingTiled.isEmpty()) {
+      shelf.setClosed(true);
+      timer = site.env().clock().after(TILES_MS, this::open);
+    }
+    beingTiled.add(range);
+  }
+
+  void stepped(Place place) {
+    if (beingTiled.remove(place) && beingTiled.isEmpty()) {
+      timer.cancel();
+      open();
+    }
+  }
+
+  private void open() {
+    beingTiled.clear();
+    shelf.setClosed(false);
   }
 
   /** A cut at which the node's step only splits it, or null if it is best lent or run whole. */

@@ -16,7 +16,7 @@ import quarry.wire.StealingMessage.Pledge;
  * number changes: were two to push tasks at one core, one task would wait or travel back.
  */
 final class Pledges {
-  /** The least time between two rises, so that pledged cores cannot flood their patron. */
+  /** The least time between two unused rises, so that pledged cores cannot flood their patron. */
   private static final long RISE_GAP_MS = 100;
 
   private static final long PATRON_MS = 10_000;
@@ -53,6 +53,10 @@ final class Pledges {
   private long risenMs = Long.MIN_VALUE;
   private long preparedMs = Long.MIN_VALUE;
   private int pledged;
+
+  /** Whether the patron has pushed a loan since the last rise that took a message. */
+  private boolean isFed;
+
   private Room pledgedRoom = Room.of(0);
 
   Pledges(Env env, Workload workload, Thief thief) {
@@ -108,10 +112,11 @@ final class Pledges {
       return;
     }
     int cores = cores();
-    if (cores > pledged && nowMs < risenMs + RISE_GAP_MS) {
+    if (cores > pledged && !isFed && nowMs < risenMs + RISE_GAP_MS) {
       alarm.ringBy(risenMs + RISE_GAP_MS);
     } else if (cores != pledged || (cores > 0 && !thief.room().equals(pledgedRoom))) {
       risenMs = cores > pledged ? nowMs : risenMs;
+      isFed &= cores <= pledged;
       pledgedRoom = thief.room();
       send(patron, pledgedRoom, Pledge.newBuilder().setCores(cores - pledged));
       setPledged(cores);
@@ -145,6 +150,7 @@ final class Pledges {
     }
     patronUntilMs = env.clock().nowMs() + PATRON_MS;
     setPledged(Math.max(0, pledged - 1));
+    isFed = true;
     return cores() > 0;
   }
 

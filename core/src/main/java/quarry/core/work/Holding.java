@@ -97,6 +97,7 @@ final class Holding {
       depositor.setOrigin(terms.getLenderTaskId(), List.of());
     }
     released &= !isNew;
+    root.setUnhurried(terms.getUnhurried());
     share.site.account().attained(terms.getAttainedMicros());
     reviewRest();
     if (terms.getCertify()) {
@@ -294,6 +295,9 @@ final class Holding {
         && own.fact().getOutcome().getPayloadsCount() > 0) {
       // Its last parts, from which a large value is made again if its bytes are lost.
       depositor.update();
+    }
+    if (node().outcome() != null) {
+      share.placement.hurryCertificates(root);
     }
     delivery.review();
     LoanMessage.Result.Builder result = result();

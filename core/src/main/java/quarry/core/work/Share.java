@@ -82,6 +82,9 @@ final class Share {
     }
     placement.settle();
     wants.settle();
+    if (placement.takeManyCertificates()) {
+      holdings.values().forEach(holding -> batcher.review(holding.root.nodes()));
+    }
     // A full grid leaves dozens of jobs here, and most events concern none of them.
     if (batcher.hasQueued()) {
       batcher.flush(placement.isBusy(), placement.isWaitedOn());

@@ -14,8 +14,11 @@ import quarry.model.PayloadHash;
  * compiler, which peers do without, and is ten times slower.
  */
 public final class NativeSha256 {
-  /** Loading takes as long as hashing a few times this much, which most peers never do. */
-  private static final long LOAD_AFTER_BYTES = 8 << 20;
+  /** Loading takes about as long as hashing this much. */
+  private static final long LOAD_AFTER_BYTES = 4 << 20;
+
+  /** An idle peer makes only shorter hashes, and is spared the library's memory. */
+  private static final int LEAST_COUNTED_BYTES = 1 << 10;
 
   private final AtomicLong hashedBytes = new AtomicLong();
   private volatile @Nullable Provider provider;
@@ -31,8 +34,9 @@ public final class NativeSha256 {
   }
 
   private MessageDigest digestFor(int bytes) {
-    long before = hashedBytes.getAndAdd(bytes);
-    if (before < LOAD_AFTER_BYTES && before + bytes >= LOAD_AFTER_BYTES) {
+    int counted = bytes < LEAST_COUNTED_BYTES ? 0 : bytes;
+    long before = hashedBytes.getAndAdd(counted);
+    if (before < LOAD_AFTER_BYTES && before + counted >= LOAD_AFTER_BYTES) {
       Thread.ofPlatform()
           .daemon()
           .name("quarry-sha")

@@ -29,6 +29,7 @@ final class GraphsTest {
   private int loans;
   private int asks;
   private int checks;
+  private int givenBack;
 
   @ParameterizedTest
   @CsvSource({"COLUMNS, 0", "COLUMNS, 1", "STENCIL, 0", "STENCIL, 1", "SCATTERED, 1"})
@@ -50,6 +51,23 @@ final class GraphsTest {
     finish(submit(Graphs.rows(Shape.STENCIL, 16, 200, 5), 1));
     assertThat(asks).isLessThan(loans / 4);
     assertThat(checks).isLessThan(loans / 3);
+  }
+
+  @Test
+  void auditsGiveWayToLoans() {
+    Order order = finish(submit(Graphs.rows(Shape.STENCIL, 16, 200, 8), 0));
+
+    assertThat(grid.world().log().count("audits_begun")).isGreaterThan(loans / 5);
+    assertThat(givenBack).isLessThan(loans / 100);
+    assertThat(order.tookMs()).isLessThan(3 * order.answer().criticalPathUs() / 1000);
+  }
+
+  @Test
+  void quickRoundsTakeLittleMoreThanTwoMessagesForALoan() {
+    finish(submit(Graphs.rows(Shape.WIDE_ROUNDS, 32, 150, 4), 1));
+
+    assertThat(asks).isLessThan(loans / 4);
+    assertThat(checks).isLessThan(loans / 4);
   }
 
   @Test
@@ -106,6 +124,7 @@ final class GraphsTest {
         .network()
         .filter((_, _, message) -> {
           loans += message.getWork().getLoan().hasLend() ? 1 : 0;
+          givenBack += message.getWork().getLoan().hasGiveBack() ? 1 : 0;
           asks += message.getStealing().hasAsk() ? 1 : 0;
           checks += message.getWork().getCheck().hasRequest() ? 1 : 0;
           return true;
