@@ -13,3 +13,5 @@
 **Cost.** Searches of 7 to 28 minutes on 16 simulated peers spend up to 9% on checks, where they spent 1 to 2%. Games spend 6 to 10%, where they spent 6 to 7%. Shorter ones are as before.
 
 **What failed.** The backstop at first doubted all hints after two minutes with no certificate. An honest search has none for far longer, so checks rose to 90% and its time doubled. And a search that has gone wrong still gets a certificate now and then, which put the backstop off.
+
+**A second hole.** Once doubted, the task was ready again. But a lender with over 64 ready tasks leaves lost ones to thieves, and in a full grid none came. It now reads such a task's homes itself, and runs its subtree first.

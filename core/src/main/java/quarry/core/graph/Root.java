@@ -1,6 +1,8 @@
 package quarry.core.graph;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import quarry.wire.Progress;
 import quarry.wire.ProgressOrBuilder;
 
@@ -17,6 +19,7 @@ public final class Root {
   long progressedMs;
   private long certificates;
   private long round;
+  private final Set<Node> doubted = new HashSet<>(0);
   private long servedMs = Long.MIN_VALUE;
   private long depositedMs = Long.MIN_VALUE;
   Path longest = Path.NONE;
@@ -76,6 +79,20 @@ public final class Root {
 
   public void setRound(long round) {
     this.round = round;
+  }
+
+  /** If its hinter is gone, the node is done again, before what its search has begun since. */
+  public void setDoubted(Node hinted) {
+    doubted.removeIf(Node::isDropped);
+    doubted.add(hinted);
+  }
+
+  public boolean isUnderDoubted(Node task) {
+    Node above = doubted.isEmpty() ? null : task;
+    while (above != null && !doubted.contains(above)) {
+      above = above.isRoot() ? null : above.parent();
+    }
+    return above != null;
   }
 
   /** When a step of it last started here, or else when it came. */

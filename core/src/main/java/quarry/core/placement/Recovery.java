@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -43,7 +44,7 @@ final class Recovery {
 
   private final Placement placement;
   private final Site site;
-  private final Set<Place> unread = new LinkedHashSet<>();
+  private final SequencedSet<Place> unread = new LinkedHashSet<>();
   private final Map<Place, Long> lostMicros = new HashMap<>();
 
   /** Those that were taken back, and left to their holder since it had just finished. */
@@ -71,7 +72,16 @@ final class Recovery {
   }
 
   void readSoon(Place place) {
-    unread.add(place);
+    if (isDoubted(place)) {
+      unread.addFirst(place);
+    } else {
+      unread.add(place);
+    }
+  }
+
+  /** It may hold a search's solution, and is not to wait for a thief. */
+  private static boolean isDoubted(Place place) {
+    return place.node.root().isUnderDoubted(place.node);
   }
 
   void forget(Place place) {
@@ -84,7 +94,7 @@ final class Recovery {
   void settle() {
     while (!unread.isEmpty()
         && readings < MAX_READINGS
-        && placement.shelf.ready() - unread.size() < MAX_READY) {
+        && (placement.shelf.ready() - unread.size() < MAX_READY || isDoubted(unread.getFirst()))) {
       Place place = unread.iterator().next();
       unread.remove(place);
       if (place.state == Place.State.READY && !place.unread.isEmpty()) {

@@ -27,7 +27,8 @@ final class Rota {
 
   /** The order of a turn that is not urgent. */
   static long orderOf(Place place) {
-    return -(place.node.root().round() << Integer.SIZE) - place.queuedAs.task().getDepth();
+    long round = place.node.root().round() + (place.node.root().isUnderDoubted(place.node) ? 1 : 0);
+    return -(round << Integer.SIZE) - place.queuedAs.task().getDepth();
   }
 
   boolean owes(Place place) {

@@ -82,6 +82,9 @@ public final class Standstill {
           && node.evidence() instanceof Evidence.Hinted
           && place.loans.isParked()
           && place.loans.lending().placedMs() <= doubtedUntilMs) {
+        if (node.isDecisive()) {
+          root.setDoubted(node);
+        }
         placement.graph.want(node);
       }
     }
