@@ -332,7 +332,7 @@ class OutbreakTest {
   @Test
   void aLargeItemThatIsServedToOneVoterAloneGetsNothingDoneAgain() {
     infect(pair.getFirst(), 2000);
-    runUntilDone(submit(2000), 0.5);
+    runUntilDone(submit(2000), 0.2);
     advice = ByteString.copyFrom(new byte[2 * Bulletins.MAX_NEWS_BYTES]);
     List<Machine> servers = new ArrayList<>();
     grid.world()
@@ -624,8 +624,19 @@ class OutbreakTest {
             !message.getWork().hasCheck()
                 || !(isFaulty.test(from) && isFaulty.test(to))
                 || grid.world().log().count("lies_proven") > 0);
+    // A panel with several of them splits, and fails the job before there is anything to undo.
+    grid.world()
+        .network()
+        .filter((_, to, message) ->
+            !(isFaulty.test(to) && asksAboutAFaultyTask(message.getWork().getCheck()))
+                || grid.world().log().count("lies_proven") > 0);
     keepFaultyRunsFromBeingWithdrawn();
     meetOne(others);
+  }
+
+  private boolean asksAboutAFaultyTask(CheckMessage check) {
+    return check.getRequest().getEntriesList().stream()
+        .anyMatch(it -> faultyTasks.contains(it.getItem().getTask().getBody()));
   }
 
   /** Or a backup could overtake the faulty run while its check is still queued. */
@@ -635,8 +646,7 @@ class OutbreakTest {
         .network()
         .filter((_, _, message) -> {
           CheckMessage check = message.getWork().getCheck();
-          if (check.getRequest().getEntriesList().stream()
-              .anyMatch(it -> faultyTasks.contains(it.getItem().getTask().getBody()))) {
+          if (asksAboutAFaultyTask(check)) {
             inquiries.add(check.getInquiry());
           }
           return !check.hasWithdraw()
