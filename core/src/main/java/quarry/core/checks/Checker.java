@@ -516,15 +516,35 @@ public final class Checker {
         longAnswers.put(nameOf(evaluation), new Answer(fact, evaluation.cpuMicros));
       }
       found.put(evaluation, Optional.ofNullable(fact));
-      if (found.size() == evaluations.size()) {
+      boolean isInDebt = settleUp(evaluation, fact);
+      // The rest would wait out the debt, and with them the panel that a dissent may call.
+      if (found.size() == evaluations.size() || (isInDebt && !isAudit() && isOpen())) {
         vote(evaluations.stream().map(each -> found.getOrDefault(each, Optional.empty())).toList());
         close();
       } else if (hasUsedLeftovers) {
         held.keySet().stream().findFirst().ifPresent(Evaluation::queue);
       }
+      if (isInDebt) {
+        ration(owner);
+      }
       if (!followers.isEmpty() && isOpen()) {
         startFollower();
       }
+    }
+
+    /**
+     * Says whether the item has put its host in debt. A worker's trouble, or data that did not
+     * come, may be no fault of the host's.
+     */
+    private boolean settleUp(Evaluation evaluation, @Nullable Fact fact) {
+      Hash claimed = claims.get(evaluations.indexOf(evaluation)).mask();
+      if (fact != null && claimed.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
+        rations.confirmed(from, evaluation.cpuMicros);
+        return false;
+      }
+      return evaluation.lacks == null
+          && evaluation.trouble.isEmpty()
+          && rations.refuted(from, evaluation.cpuMicros);
     }
 
     /** Takes a step that has not started out of the queue, until its owner has time again. */

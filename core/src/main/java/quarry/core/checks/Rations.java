@@ -2,8 +2,10 @@ package quarry.core.checks;
 
 import quarry.core.cache.Lru;
 import quarry.core.cores.Slots;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Credit;
 import quarry.core.members.Members;
 
 /**
@@ -24,9 +26,13 @@ final class Rations {
   /** One long step may run a debt up, but no further than this. */
   private static final long MAX_DEBT_MS = 400_000;
 
+  /** A debtor's checks wait so many times as long as its loans would. */
+  private static final int DEBTORS_FACTOR = 30;
+
   private final Clock clock;
   private final Members members;
   private final Slots slots;
+  private final Credit credit;
 
   /** When each owner's recent checks will have come down to its part. */
   private final Lru<OwnerId, Long> paidOffMs = new Lru<>(64);
@@ -35,6 +41,7 @@ final class Rations {
     this.clock = clock;
     this.members = members;
     this.slots = slots;
+    credit = new Credit(clock);
   }
 
   void charge(OwnerId owner, long micros) {
@@ -50,6 +57,21 @@ final class Rations {
             / Math.max(1, slots.count());
     long untilMs = Math.max(nowMs, paidOffMs.getOrDefault(owner, nowMs)) + costMs;
     paidOffMs.put(owner, Math.min(untilMs, nowMs + MAX_DEBT_MS));
+  }
+
+  void confirmed(Identity host, long micros) {
+    credit.finished(host, micros / 1000);
+  }
+
+  /** The item ran, and did not lead to its host's answer. Says whether that one is in debt. */
+  boolean refuted(Identity host, long micros) {
+    credit.wasted(host, micros / 1000);
+    long waitMs = DEBTORS_FACTOR * credit.waitMs(host.peer());
+    if (waitMs > 0) {
+      paidOffMs.merge(
+          host.owner(), clock.nowMs() + Math.min(BURST_MS + waitMs, MAX_DEBT_MS), Math::max);
+    }
+    return waitMs > 0;
   }
 
   /**

@@ -8,6 +8,7 @@ import quarry.core.facts.Evidence;
 import quarry.core.graph.Node;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.kernel.Credit;
 import quarry.core.kernel.Timings;
 import quarry.model.Weight;
 import quarry.wire.LoanMessage;
@@ -115,7 +116,7 @@ final class Borrowed {
   private void charge(Loan loan, long sinceRenewalMs) {
     if (!loan.isCharged) {
       loan.isCharged = true;
-      credit.dropped(loan.lender, loan.workedMs + sinceRenewalMs);
+      credit.wasted(loan.lender, loan.workedMs + sinceRenewalMs);
     }
   }
 }

@@ -14,6 +14,7 @@ import quarry.core.cores.Library;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Credit;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.placement.Site;

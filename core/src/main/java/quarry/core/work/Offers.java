@@ -97,7 +97,7 @@ final class Offers implements Workload {
 
   @Override
   public long idleFirstMs(PeerId lender) {
-    return holdings.credit.idleFirstMs(lender);
+    return holdings.credit.waitMs(lender);
   }
 
   @Override

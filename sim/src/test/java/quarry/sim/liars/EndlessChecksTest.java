@@ -299,7 +299,7 @@ class EndlessChecksTest {
     return CheckMessage.newBuilder().setRequest(request(job, env, claimsLittle, items));
   }
 
-  private static CheckMessage.Request request(Job job, Env liar, boolean claimsLittle, int items) {
+  static CheckMessage.Request request(Job job, Env liar, boolean claimsLittle, int items) {
     CheckItem item =
         CheckItem.newBuilder()
             .setTask(job.body().getRoot())

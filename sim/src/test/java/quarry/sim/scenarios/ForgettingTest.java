@@ -31,7 +31,7 @@ class ForgettingTest {
           "stealing.",
           "checks.Checker$Answer",
           "checks.Deck",
-          "work.Credit",
+          "kernel.Credit",
           "transfer.Transfers.standings",
           "transfer.Standing",
           "transfer.Window",

@@ -1,25 +1,24 @@
-package quarry.core.work;
+package quarry.core.kernel;
 
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Clock;
 
 /**
- * How each member's loans have ended at this peer. Nothing shows that a job needs a task, but a
- * member whose loans are dropped unfinished more than they are finished runs into debt, and then
- * gets only cores that have been idle for ever longer. It rests on what this peer has timed itself,
- * so nobody can be slandered. See journal/credit.md.
+ * What has come of one kind of work that members ask of this peer. Nothing shows beforehand that a
+ * job needs it, but a member who wastes more time than it uses well runs into debt, and must then
+ * wait for ever longer. It rests on what this peer has timed itself, so nobody can be slandered.
+ * See journal/credit.md.
  */
-final class Credit {
-  /** Each such debt doubles the idle time. */
+public final class Credit {
+  /** Each such debt doubles the wait. */
   private static final long DOUBLING_MS = 8_000;
 
-  /** Of one loan, so that a cancel or a split is no long ban. */
+  /** Of one loan or check, so that a cancel or a split is no long ban. */
   private static final long MAX_CHARGE_MS = 12_000;
 
-  /** Finished loans pay in advance for at most so much. */
+  /** Finished work pays in advance for at most so much. */
   private static final long MAX_CREDIT_MS = 30_000;
 
   private static final long MAX_DEBT_MS = 7 * DOUBLING_MS;
@@ -28,7 +27,7 @@ final class Credit {
   private static final int TIME_PER_FORGIVEN = 100;
 
   /** Within the two seconds in which an idle core finds work. */
-  private static final long FIRST_IDLE_MS = 1_000;
+  private static final long FIRST_WAIT_MS = 1_000;
 
   private static final int REMEMBERED = 1024;
 
@@ -36,48 +35,48 @@ final class Credit {
 
   private final Clock clock;
 
-  // Apart, so that many honest lenders push out no debtor.
+  // Apart, so that many honest members push out no debtor.
   private final Lru<OwnerId, Debt> debts = new Lru<>(REMEMBERED);
   private final Lru<OwnerId, Long> creditsMs = new Lru<>(REMEMBERED / 8);
 
   /** A thief knows lenders only by their machines. */
   private final Lru<PeerId, OwnerId> debtorsMachines = new Lru<>(REMEMBERED);
 
-  Credit(Clock clock) {
+  public Credit(Clock clock) {
     this.clock = clock;
   }
 
-  void finished(Identity lender, long workedMs) {
-    add(lender, -workedMs);
+  public void finished(Identity asker, long workedMs) {
+    add(asker, -workedMs);
   }
 
-  void dropped(Identity lender, long workedMs) {
-    add(lender, Math.min(workedMs, MAX_CHARGE_MS));
+  public void wasted(Identity asker, long workedMs) {
+    add(asker, Math.min(workedMs, MAX_CHARGE_MS));
   }
 
-  /** For how long a core must have been idle before it borrows from the peer. */
-  long idleFirstMs(PeerId lender) {
-    OwnerId owner = debtorsMachines.get(lender);
+  /** 0 unless the peer's owner is in debt. */
+  public long waitMs(PeerId asker) {
+    OwnerId owner = debtorsMachines.get(asker);
     long doublings = owner == null ? 0 : debtMs(owner) / DOUBLING_MS;
-    return doublings <= 0 ? 0 : FIRST_IDLE_MS << (doublings - 1);
+    return doublings <= 0 ? 0 : FIRST_WAIT_MS << (doublings - 1);
   }
 
-  /** Whether a loan has come from a debtor's machine that the thief did not know to be one. */
-  boolean unmasks(Identity lender) {
-    return debtMs(lender.owner()) >= DOUBLING_MS
-        && debtorsMachines.put(lender.peer(), lender.owner()) == null;
+  /** Whether this is a debtor's machine that was not known to be one. */
+  public boolean unmasks(Identity asker) {
+    return debtMs(asker.owner()) >= DOUBLING_MS
+        && debtorsMachines.put(asker.peer(), asker.owner()) == null;
   }
 
-  private void add(Identity lender, long ms) {
+  private void add(Identity asker, long ms) {
     if (ms == 0) {
       return;
     }
-    OwnerId owner = lender.owner();
+    OwnerId owner = asker.owner();
     long debtMs = Math.clamp(debtMs(owner) + ms, -MAX_CREDIT_MS, MAX_DEBT_MS);
     if (debtMs > 0) {
       creditsMs.remove(owner);
       debts.put(owner, new Debt(debtMs, clock.nowMs()));
-      debtorsMachines.put(lender.peer(), owner);
+      debtorsMachines.put(asker.peer(), owner);
     } else {
       debts.remove(owner);
       creditsMs.put(owner, -debtMs);
