@@ -22,6 +22,7 @@ import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.Ticket;
 import quarry.peer.keys.Presence;
+import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 
 /** {@code quarry submit}. */
@@ -125,9 +126,9 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
     boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
-    Draft draft =
-        options.draft(
-            isGiven ? source.prepare(settings.inputs(source, client), output) : null, client);
+    JobPackage job = isGiven ? source.prepare(settings.inputs(source, client), output) : null;
+    client.deduct(Startup.elapsed());
+    Draft draft = options.draft(job, client);
     long bytes = draft.body().getCode().getSize() + draft.body().getInputTree().getBytes();
     if (bytes >= NOTICEABLE_BYTES) {
       output.note("Sending " + bytes / 1_000_000 + " MB to the job's keepers.");

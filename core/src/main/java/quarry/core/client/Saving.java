@@ -24,6 +24,9 @@ final class Saving extends Errand<Submitted> {
 
   private static final long POLL_MS = PATIENCE_MS / 4;
 
+  /** While the client holds data back, so that a quick upload hardly notices. */
+  private static final long HOLDING_BACK_POLL_MS = 50;
+
   private final Trust trust;
   private final Dates dates;
   private final Chain signed;
@@ -59,6 +62,9 @@ final class Saving extends Errand<Submitted> {
   private boolean held;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
+
+  /** If the next stalls too, it is the keepers that are slow. */
+  private boolean hasLeftStalledGateway;
 
   Saving(
       Rotation rotation,
@@ -161,6 +167,7 @@ final class Saving extends Errand<Submitted> {
     private boolean wasPlacing;
     private long carried;
     private long askedMs;
+    private long pollMs = POLL_MS;
     private boolean hasAnswered;
     private boolean wasCopying;
     private boolean hasAskedNext;
@@ -232,6 +239,9 @@ final class Saving extends Errand<Submitted> {
       boolean isHeldUp = missing.getChunkHashesCount() == 0;
       if (missing.hasPlacedInputBytes() && isCurrent()) {
         notePlaced(missing.getPlacedInputBytes());
+        if (leavesIfStalled()) {
+          return;
+        }
       }
       if (carried > 0 && isCurrent() && !isHeldUp) {
         uplink.carried(carried, clock.nowMs() - askedMs);
@@ -244,6 +254,14 @@ final class Saving extends Errand<Submitted> {
           askNext();
         }
       }
+      boolean holdsBack = !isHeldUp && placing.isFarAhead() && mayLeave();
+      pollMs = holdsBack ? HOLDING_BACK_POLL_MS : POLL_MS;
+      if (holdsBack) {
+        clock.after(
+            Math.max(0, askedMs + pollMs - clock.nowMs()),
+            () -> send(ClientRequest.Save.newBuilder()));
+        return;
+      }
       ClientRequest.Save.Builder next = upload.next(missing, uplink.portionBytes());
       if (next.hasPiece() || next.getChunksCount() + next.getInputChunksCount() > 0) {
         send(next);
@@ -253,6 +271,22 @@ final class Saving extends Errand<Submitted> {
         }
         clock.after(Math.max(0, askedMs + POLL_MS - clock.nowMs()), () -> send(next));
       }
+    }
+
+    private boolean mayLeave() {
+      return !hasLeftStalledGateway && rotation.count() > 1 && (nextAnswers || !hasAskedNext);
+    }
+
+    private boolean leavesIfStalled() {
+      if (mayLeave() && placing.msUntilStalled() < PATIENCE_MS) {
+        askNext();
+      }
+      boolean leaves = mayLeave() && nextAnswers && placing.isStalled();
+      if (leaves) {
+        hasLeftStalledGateway = true;
+        moveOn(turn, "a peer does not pass the job's inputs on");
+      }
+      return leaves;
     }
 
     /** A file that has changed or gone will not come back, so the wait for it counts. */
@@ -266,7 +300,10 @@ final class Saving extends Errand<Submitted> {
 
     /** The wait for keepers that are taking inputs is not counted, as that for their copying. */
     private void notePlaced(long claimedBytes) {
-      long waitedMs = carried > 0 ? 0 : Math.max(POLL_MS, clock.nowMs() - askedMs);
+      long waitedMs = carried > 0 ? 0 : Math.max(pollMs, clock.nowMs() - askedMs);
+      if (carried > 0) {
+        placing.sent(carried, clock.nowMs() - askedMs);
+      }
       long excusedMs = Math.min(copyingMsLeft, waitedMs);
       copyingMsLeft -= excusedMs;
       overtimeMs += excusedMs;
@@ -327,7 +364,10 @@ final class Saving extends Errand<Submitted> {
       overtimeMs += copiedMs;
       wasCopying = true;
       resetDeadline(0);
-      clock.after(POLL_MS, () -> send(ClientRequest.Save.newBuilder()));
+      placing.copying(copiedMs);
+      if (!leavesIfStalled()) {
+        clock.after(POLL_MS, () -> send(ClientRequest.Save.newBuilder()));
+      }
     }
   }
 }

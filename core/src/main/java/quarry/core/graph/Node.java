@@ -244,6 +244,15 @@ public final class Node {
         : parents.getFirst().from.graph().getVertices(parents.getFirst().vertex).getWidth();
   }
 
+  /** Names its place in its join, which is the same in each round of an iterative job. */
+  public long position() {
+    if (isRoot() || parents.isEmpty()) {
+      return 0;
+    }
+    Edge edge = parents.getFirst();
+    return 1 + edge.vertex + (edge.parent().width() > 0 ? 1021 * edge.parent().position() : 0);
+  }
+
   /** Of a range: how many tasks the graph stands for that its outermost range here is in. */
   public long joinWidth() {
     Branches from = parents.getFirst().from;

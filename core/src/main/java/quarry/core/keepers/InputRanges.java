@@ -1,6 +1,7 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -44,6 +45,24 @@ final class InputRanges {
 
   private static final int MAX_SERVED = 400;
 
+  /**
+   * What a chunk's ranges have wasted, in messages and in blocks that came before. Once that is its
+   * size, the chunk is fetched, and so stays on the disk. One pass over it never comes to that.
+   */
+  private static final class Rent {
+    private final BitSet blocks = new BitSet();
+    private long wastedBytes;
+
+    boolean paysFor(InputRange range) {
+      int from = range.getOffset() / BlockTree.BLOCK_BYTES;
+      int to = Math.ceilDiv(range.getOffset() + range.getSize(), BlockTree.BLOCK_BYTES);
+      wastedBytes +=
+          OVERHEAD_BYTES + (long) BlockTree.BLOCK_BYTES * blocks.get(from, to).cardinality();
+      blocks.set(from, to);
+      return wastedBytes > range.getChunk().getSize();
+    }
+  }
+
   private final Context context;
   private final Lru<Payload, BlockTree> trees = new Lru<>(MAX_TREES);
   private final Map<Long, Request> requests = new HashMap<>();
@@ -54,7 +73,7 @@ final class InputRanges {
   /** Those that have lately been silent or lied are asked last. */
   private final Lru<PeerId, Long> doubtedUntilMs = new Lru<>(MAX_REMEMBERED);
 
-  private final Lru<Payload, Long> rentBytes = new Lru<>(MAX_REMEMBERED);
+  private final Lru<Payload, Rent> rents = new Lru<>(MAX_REMEMBERED);
   private final Map<OwnerId, Integer> servedByOwner = new HashMap<>();
   private int served;
   private long servedSecond;
@@ -66,10 +85,7 @@ final class InputRanges {
 
   /** The callback gets the bytes, or none. It runs once, later, unless the hold is released. */
   Payloads.Hold fetch(Hash job, InputRange range, List<PeerId> sources, Consumer<ByteString> done) {
-    // Once its ranges have cost as much as a chunk, that is fetched, and so stays on the disk.
-    boolean isPaidFor =
-        rentBytes.merge(range.getChunk(), range.getSize() + OVERHEAD_BYTES, Long::sum)
-            > range.getChunk().getSize();
+    boolean isPaidFor = rents.computeIfAbsent(range.getChunk(), _ -> new Rent()).paysFor(range);
     PeerId last = lastSource.get(job);
     Iterator<PeerId> inOrder =
         sources.stream()

@@ -106,6 +106,20 @@ final class InputShare {
     fallback = List.of(gateway);
   }
 
+  /** For a segment that is on its way from a gateway which the client has left. */
+  void addSources(int segment, List<PeerId> sources) {
+    InputIndex known = index;
+    if (known != null && coming.get(segment)) {
+      parse(
+          known.pageOf(segment),
+          page -> known.chunksIn(segment, page),
+          _ -> {},
+          chunks -> context.payloads().addSources(chunks, sources));
+    } else if (known == null) {
+      List.copyOf(fetches.values()).forEach(some -> context.payloads().addSources(some, sources));
+    }
+  }
+
   boolean isIdle() {
     return demands.isEmpty();
   }

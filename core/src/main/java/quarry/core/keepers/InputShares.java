@@ -8,9 +8,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,7 +61,7 @@ final class InputShares {
     final long bytes;
 
     /** The segments of offers that are yet to be answered, and whom to answer. */
-    final Map<Integer, PeerId> offers = new HashMap<>();
+    final Map<Integer, Set<PeerId>> offers = new HashMap<>();
 
     final Map<Integer, Long> awaySinceMs = new HashMap<>();
     long leasedUntilMs = Long.MIN_VALUE;
@@ -239,7 +241,10 @@ final class InputShares {
       kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
     }
     kept.share.fallBackOn(gateway);
-    if (kept.offers.put(segment, gateway) == null) {
+    Set<PeerId> offerers = kept.offers.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
+    if (offerers.size() == MAX_OFFERED_SOURCES || !offerers.add(gateway)) {
+      return;
+    } else if (offerers.size() == 1) {
       SegmentMessage named = offer.toBuilder().clearOffer().build();
       InputShare.Selection own = sharesOf(chain, ownSeat(chain), new BitSet());
       kept.share.demand(
@@ -247,6 +252,8 @@ final class InputShares {
           context.sources(gateway, sources),
           (_, _) -> sources,
           result -> offerEnded(kept, named, result));
+    } else {
+      kept.share.addSources(segment, sources);
     }
   }
 
@@ -277,14 +284,15 @@ final class InputShares {
     if (result == Blobs.Result.STORED) {
       kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
     }
-    answer(
-        requireNonNull(kept.offers.remove(offer.getSegment())),
-        offer,
+    SegmentMessage.Answer answer =
         switch (result) {
           case STORED -> SegmentMessage.Answer.KEPT;
           case UNAVAILABLE -> SegmentMessage.Answer.UNAVAILABLE;
           case DISK_FULL -> SegmentMessage.Answer.REFUSED;
-        });
+        };
+    // One that the client has left may still be offering too.
+    requireNonNull(kept.offers.remove(offer.getSegment()))
+        .forEach(gateway -> answer(gateway, offer, answer));
   }
 
   private void answer(PeerId gateway, SegmentMessage offer, SegmentMessage.Answer answer) {

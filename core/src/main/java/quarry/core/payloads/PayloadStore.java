@@ -112,6 +112,18 @@ public final class PayloadStore implements Payloads {
   }
 
   @Override
+  public long bytesAt(PeerId peer, List<Payload> payloads) {
+    long bytes = 0;
+    for (Payload payload : payloads) {
+      Entry entry = cache.find(payload);
+      if (entry != null && (isSelf(peer) ? entry.here : entry.holders.contains(peer))) {
+        bytes += payload.getSize();
+      }
+    }
+    return bytes;
+  }
+
+  @Override
   public Hold fetch(Job job, List<Payload> payloads, Consumer<Fetched> done) {
     return fetch(job.id(), payloads, List.of(), done);
   }

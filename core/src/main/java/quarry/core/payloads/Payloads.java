@@ -35,6 +35,9 @@ public interface Payloads {
   /** How many bytes of these are not here. */
   long missingBytes(List<Payload> payloads);
 
+  /** How many bytes of these that peer is said to hold, or this one does. */
+  long bytesAt(PeerId peer, List<Payload> payloads);
+
   /** Gets those that are not here. The callback runs once, later, unless the hold is released. */
   Hold fetch(Job job, List<Payload> payloads, Consumer<Fetched> done);
 

@@ -70,7 +70,7 @@ final class Place implements Turn.Errand {
   boolean overtakes;
 
   private final Placement placement;
-  private final Site site;
+  final Site site;
   private Clock.@Nullable Timer timer;
 
   /** Of a range that is to be split here: the cut that does no more. */
@@ -78,6 +78,9 @@ final class Place implements Turn.Errand {
 
   /** Once it has failed here, it is only on offer until then. */
   private long othersFirstUntilMs = NEVER;
+
+  /** It stays with its inputs until then. Set when it is first ready. */
+  private long keptUntilMs = NEVER;
 
   Place(Placement placement, Node node, long serial) {
     this.placement = placement;
@@ -128,6 +131,9 @@ final class Place implements Turn.Errand {
     if (split != null && Tiling.in(split) != null) {
       placement.dealer.awaitTilesOf(this);
     }
+    if (keptUntilMs == NEVER) {
+      keptUntilMs = site.nowMs() + Locality.keptMs(this);
+    }
     boolean movable = isMovable();
     if (movable) {
       placement.shelf.addReady(this, node.isSpeculative());
@@ -137,8 +143,8 @@ final class Place implements Turn.Errand {
     } else if (movable && site.nowMs() < othersFirstUntilMs) {
       timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
     } else if (!movable || !node.isSpeculative() || placement.trials.has(this)) {
-      if (keptInTileMs() > 0) {
-        timer = site.env().clock().after(keptInTileMs(), this::makeReady);
+      if (keptMs() > 0) {
+        timer = site.env().clock().after(keptMs(), this::makeReady);
       }
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
@@ -169,10 +175,14 @@ final class Place implements Turn.Errand {
     return retries.any()
         || !unread.isEmpty()
         || (!node.isTail()
-            && keptInTileMs() <= 0
+            && keptMs() <= 0
             && (node.kind() == Vertex.Kind.SPAWN
                 || node.task().getTile()
                 || site.times().hasHeavyJoins()));
+  }
+
+  private long keptMs() {
+    return Math.max(keptInTileMs(), keptUntilMs == NEVER ? 0 : keptUntilMs - site.nowMs());
   }
 
   /** For how much longer it stays with the other tasks of its tile. */

@@ -34,6 +34,8 @@ final class Shelf implements Offering {
 
   private static final int MAX_TILE_HOLDERS = 256;
 
+  private final Locality locality = new Locality();
+
   private final Account account;
   private final Search search;
   private final BooleanSupplier isBusy;
@@ -151,12 +153,15 @@ final class Shelf implements Offering {
     return last != null && last.isWholeAt(peer);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private boolean lendFrom(Set<Place> places, Identity thief) {
-    for (Place place : places) {
+    Place near = places == ready ? locality.bestFor(thief.peer(), places) : null;
+    for (Place place : near == null ? places : Set.of(near)) {
       boolean isTile = place.node.task().getTile();
       if (isTile && hasTile(thief.peer())) {
         return false;
       } else if (place.mayLend(thief.peer())) {
+        locality.lent(place, thief.peer());
         place.lend(thief.peer());
         if (isTile) {
           tiles.put(thief.peer(), place);

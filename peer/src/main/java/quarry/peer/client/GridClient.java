@@ -180,13 +180,30 @@ public final class GridClient implements AutoCloseable {
    * @param same the same code, inputs and arguments; if null, they are fetched from its keepers
    */
   public Draft resumption(Hash ancestor, @Nullable Draft same) throws IOException {
-    JobStatus status = status(ancestor);
+    return resumption(ancestor.hex(), same);
+  }
+
+  /** Takes any text that {@link #resolve} does. All its questions share a submission's limit. */
+  Draft resumption(String ancestor, @Nullable Draft same) throws IOException {
+    long limitMs = loop.<Long>await(done -> done.accept(client.saveLimitMs()));
+    Deadline forFinding = new Deadline(loop, connections, loop.nowMs() + limitMs);
+    String late = "the keepers of the job to resume have not answered in time";
+    Consumer<Consumer<Answer<Hash>>> resolve = done -> client.resolve(ancestor, done);
+    Hash id = answer(forFinding.limit(new Answer.Unknown<>(late), resolve));
+    Consumer<Consumer<Answer<JobStatus>>> find = done -> client.status(id, done);
+    JobStatus status = answer(forFinding.limit(new Answer.Unknown<>(late), find));
     Submission.Body body = Resumption.of(status, self);
     if (same != null) {
       Resumption.requireSame(body, same.body());
       return new Draft(body, same.chunks(), same.inputs());
     }
-    return new Draft(body, files(status.chain()), inputsToSend(status.chain().job()));
+    requireFiles(status.chain());
+    Job job = status.chain().job();
+    Deadline deadline = forFinding.later(Client.roundTripMs(job));
+    return new Draft(
+        body,
+        chunks(job, fetch -> deadline.limit(new Answer.Unknown<>(late), fetch)),
+        inputsToSend(job));
   }
 
   /** Makes a finished job's value an input of a new one. Its large parts stay on the grid. */
@@ -224,10 +241,14 @@ public final class GridClient implements AutoCloseable {
 
   /** The chunks of a job's code, from its keepers. */
   public Map<Hash, ByteString> files(Chain chain) throws IOException {
+    requireFiles(chain);
+    return chunks(chain.job(), fetch -> fetch);
+  }
+
+  private static void requireFiles(Chain chain) throws IOException {
     Resumption.require(
         chain.keepsBlobs(),
         "the keepers no longer have that job's files; give its code, inputs and arguments again");
-    return chunks(chain.job(), fetch -> fetch);
   }
 
   /** What a running or ended job has cost. */

@@ -44,7 +44,7 @@ public record JobOptions(
     int f = Objects.requireNonNullElse(collusion, Draft.DEFAULT_COLLUSION);
     Draft draft = job == null ? null : Draft.of(job, "", f);
     if (resume != null) {
-      draft = client.resumption(client.resolve(resume), draft);
+      draft = client.resumption(resume, draft);
     }
     return appliedTo(Objects.requireNonNull(draft, "there is no job"));
   }

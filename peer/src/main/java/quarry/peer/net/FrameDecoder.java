@@ -18,6 +18,9 @@ final class FrameDecoder {
   /** Room for a chunk of a payload and its wrapping. A longer frame's room grows as it comes. */
   private static final int FIRST_ROOM_BYTES = PayloadHash.CHUNK_BYTES + Packets.MAX_BODY_BYTES;
 
+  /** Room for one request of an upload. */
+  private static final int MAX_SCRATCH_BYTES = PayloadHash.MAX_UNSPLIT_BYTES + FIRST_ROOM_BYTES;
+
   private static final ThreadLocal<byte[]> SCRATCH =
       ThreadLocal.withInitial(() -> new byte[FIRST_ROOM_BYTES]);
 
@@ -138,8 +141,10 @@ final class FrameDecoder {
   /** Protobuf parses only arrays, and copies out what it keeps. So one array serves for all. */
   private static ByteString inHeap(ByteBuf frame) {
     int size = frame.readableBytes();
-    if (frame.hasArray() || size > FIRST_ROOM_BYTES) {
+    if (frame.hasArray() || size > MAX_SCRATCH_BYTES) {
       return UnsafeByteOperations.unsafeWrap(frame.nioBuffer());
+    } else if (size > SCRATCH.get().length) {
+      SCRATCH.set(new byte[MAX_SCRATCH_BYTES]);
     }
     frame.getBytes(0, SCRATCH.get(), 0, size);
     return UnsafeByteOperations.unsafeWrap(SCRATCH.get(), 0, size);

@@ -26,6 +26,11 @@ public final class HeapTrimmer {
   /** A large live heap is slow to collect, so it is collected less often. */
   private static final int REST_PER_PAUSE = 200;
 
+  /** A small heap that has doubled, as when bulk passes through it, rests so many times less. */
+  private static final int HASTE = 10;
+
+  private static final long SMALL_BYTES = 64 << 20;
+
   private final LongSupplier clockNanos;
   private long trimmedBytes = Runtime.getRuntime().totalMemory();
   private long trimmedAtNanos;
@@ -48,7 +53,11 @@ public final class HeapTrimmer {
     long nowNanos = clockNanos.getAsLong();
     long gapNanos = nowNanos - trimmedAtNanos;
     double allowed = 1 + GROWTH * (1 - (double) gapNanos / LONGEST_GAP_NANOS);
-    if (gapNanos >= restNanos && Runtime.getRuntime().totalMemory() >= allowed * trimmedBytes) {
+    long dueNanos =
+        Runtime.getRuntime().totalMemory() >= 2 * trimmedBytes && trimmedBytes <= SMALL_BYTES
+            ? restNanos / HASTE
+            : restNanos;
+    if (gapNanos >= dueNanos && Runtime.getRuntime().totalMemory() >= allowed * trimmedBytes) {
       System.gc();
       trimmedBytes = Runtime.getRuntime().totalMemory();
       trimmedAtNanos = clockNanos.getAsLong();

@@ -1,11 +1,18 @@
 package quarry.sim.liars;
 
 import com.google.protobuf.ByteString;
+import quarry.model.Hash;
 import quarry.model.inputs.InputIndex;
 import quarry.wire.Message;
+import quarry.wire.TransferMessage;
 
 /** A liar as the source of payloads. */
 final class FalseBytes {
+  // Bits of a plot's quirk.
+  private static final int GREEDY = 1;
+  private static final int BOASTING = 2;
+  private static final int MISDIRECTING = 4;
+
   private FalseBytes() {}
 
   static Message change(Liar liar, Message truth) {
@@ -25,6 +32,41 @@ final class FalseBytes {
     } else if (!range.isEmpty() && liar.tells(Lie.WITHHELD_BYTES)) {
       return Liar.silence();
     }
+    return inCrowd(liar, asSource(liar, truth));
+  }
+
+  /** Whoever lies about bytes also tells some of the lies that mislead a swarm. */
+  private static Message inCrowd(Liar liar, Message message) {
+    if (!message.hasPayloads()
+        || !(liar.tells(Lie.WITHHELD_BYTES) || liar.tells(Lie.FALSE_BYTES))) {
+      return message;
+    }
+    long manners = Math.floorDiv(liar.plot.quirk(), 3);
+    Message.Builder told = message.toBuilder();
+    TransferMessage.Builder transfer = told.getPayloadsBuilder();
+    if ((manners & GREEDY) != 0) {
+      transfer.clearReceipt();
+      if (transfer.hasWant()) {
+        transfer.getWantBuilder().setInsists(true).setImports(true);
+      }
+    }
+    if (transfer.hasAnswer() && (manners & BOASTING) != 0) {
+      // With a false cursor, the asker is told again and again of parts that it is refused.
+      TransferMessage.News.Builder news = transfer.getAnswerBuilder().getNewsBuilder();
+      news.setImports(true).setStored(liar.env.random().nextInt());
+    }
+    if (transfer.hasAnswer() && (manners & MISDIRECTING) != 0) {
+      transfer
+          .getAnswerBuilder()
+          .setAppointsImporter(true)
+          .clearOthers()
+          .addOthers(liar.env.self().peer().bytes())
+          .addOthers(new Hash(liar.env.random().nextLong(), 0, 0, 0).bytes());
+    }
+    return transfer.build().getSerializedSize() == 0 ? Liar.silence() : told.build();
+  }
+
+  private static Message asSource(Liar liar, Message truth) {
     ByteString data = truth.getPayloads().getAnswer().getData();
     boolean withholds = liar.tells(Lie.WITHHELD_BYTES);
     if (withholds && truth.getWork().getLoan().getResult().getStockCount() > 0) {

@@ -170,9 +170,17 @@ class InputSharesTest {
   }
 
   @Test
-  @ExpectedToFail("a client cannot tell such a gateway from one with a slow link for 45 s")
   void aGatewayThatPassesNothingOnCostsAnUploadOnlySeconds() {
     assertThat(uploadMs(24, 0) - uploadMs(24, NOBODY)).isLessThan(10_000);
+    assertThat(sentBytes).as("of both uploads").isLessThan(240 * MB);
+  }
+
+  @Test
+  @ExpectedToFail("it is left after 8 s, and keepers still wait for it a little: 11 and 13 s")
+  void itDoesOnOtherSeedsToo() {
+    for (long seed : List.of(25, 26)) {
+      assertThat(uploadMs(seed, 0) - uploadMs(seed, NOBODY)).isLessThan(10_000);
+    }
   }
 
   /** Station 0 is the first gateway, and the one of the given number serves no payloads. */

@@ -2,16 +2,22 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.cores.InputFetcher;
+import quarry.core.identity.PeerId;
 import quarry.model.PayloadHash;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Engine;
 
@@ -34,6 +40,43 @@ class InputsOnDemandTest {
     assertThat(readBytes).isGreaterThanOrEqualTo(2L * leaves * (8_000_000 / leaves));
     assertThat(total(grid, Engine.INPUT_BYTES_FETCHED) + total(grid, InputFetcher.RANGE_BYTES))
         .isBetween(1L, readBytes * 6 / 5);
+  }
+
+  @Test
+  void aJobWithInputsGivesEachPeerTheSameTasksRoundAfterRound() {
+    double without = peersPerPosition(new JobFiles(50_000, 0));
+    double with = peersPerPosition(FILES);
+    System.out.println("DBG " + without + " " + with);
+    assertThat(with).isLessThan(without * 2 / 3);
+  }
+
+  private static double peersPerPosition(JobFiles files) {
+    Grid grid = Grid.fast(3, Fleet.uniform(16)).start();
+    Map<Integer, Set<PeerId>> borrowers = new HashMap<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          Node lent = Node.of(message.getWork().getLoan().getLend().getTask());
+          if (lent != null) {
+            System.out.println(
+                "DBX "
+                    + grid.world().nowMs() % 100000
+                    + ":"
+                    + lent.op().name().charAt(0)
+                    + (int) lent.a()
+                    + ":"
+                    + grid.hosts().indexOf(grid.hostOf(from))
+                    + ">"
+                    + grid.hosts().indexOf(grid.hostOf(to)));
+            borrowers.computeIfAbsent((int) lent.a(), _ -> new HashSet<>()).add(to.id());
+          }
+          return true;
+        });
+    JobSpec rounds = JobSpec.of(Shape.WIDE_ROUNDS, 20 * 32, 300).withDepth(20);
+    grid.newResearcher(0).shipping(files).submit(rounds, 1);
+    assertThat(grid.finish(3_600_000)).isTrue();
+    assertThat(grid.report("inputs").violations()).isEmpty();
+    return borrowers.values().stream().mapToInt(Set::size).average().orElseThrow();
   }
 
   @Test
