@@ -17,7 +17,6 @@ final class Decks {
   private static final int MAX_RUNTIMES = 8;
 
   private static final int MAX_CREWS = 16;
-  private static final long LARGE_INPUT_BYTES = 8 << 20;
 
   private record Key(OwnerId researcher, String runtime, boolean hasLargeInputs) {}
 
@@ -48,7 +47,7 @@ final class Decks {
   /** That of the job's crew. */
   Deck of(Job job) {
     Crew crew = crews.apply(job);
-    boolean hasLargeInputs = job.inputBytes() > LARGE_INPUT_BYTES && job.collusion() == 1;
+    boolean hasLargeInputs = job.hasLargeInputs() && job.collusion() == 1;
     return crew.isWholeGrid() && !hasLargeInputs
         ? of(job.runtime())
         : byCrew

@@ -155,6 +155,11 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
     return body().getInputTree().getBytes();
   }
 
+  /** Whether it pays to run its tasks where their inputs are. */
+  public boolean hasLargeInputs() {
+    return inputBytes() > InputIndex.SEGMENT_BYTES;
+  }
+
   /** The code, then any inputs of an earlier release's job. */
   public List<Blob> blobs() {
     List<Blob> blobs = new ArrayList<>(body().getInputsList());

@@ -15,7 +15,7 @@ import quarry.wire.Vertex;
  */
 final class Locality {
   /** A thief gets one of so many tasks, so that it still gets about the largest. */
-  private static final int MAX_CHOICES = 64;
+  static final int MAX_CHOICES = 128;
 
   private static final int MAX_REMEMBERED = 1024;
   private static final long MOVED_BYTES_PER_MS = 50_000;
@@ -62,7 +62,7 @@ final class Locality {
   }
 
   void lent(Place place, PeerId thief) {
-    if (place.site.job().inputBytes() > Network.BULK_BYTES) {
+    if (place.site.job().hasLargeInputs()) {
       readings.put(new Reading(place.node.position(), thief), ++loans);
     }
   }

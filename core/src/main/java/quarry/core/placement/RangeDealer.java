@@ -69,7 +69,12 @@ final class RangeDealer {
       countedMs = site.nowMs();
     }
     long share = Math.ceilDiv(node.joinWidth(), idlePeers + 1);
-    if (idlePeers == 0
+    if (site.job().hasLargeInputs()
+        && node.joinWidth() <= Locality.MAX_CHOICES
+        && site.times().longestMs() >= Cuts.GRAIN_MS) {
+      // Only a lender that has all the tasks can give each thief the one whose inputs it has.
+      return Cuts.after(1);
+    } else if (idlePeers == 0
         || (node.width() <= 2 * share && share > site.services().scheduler().slots().count())) {
       return null;
     }

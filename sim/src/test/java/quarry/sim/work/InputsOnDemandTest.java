@@ -46,7 +46,6 @@ class InputsOnDemandTest {
   void aJobWithInputsGivesEachPeerTheSameTasksRoundAfterRound() {
     double without = peersPerPosition(new JobFiles(50_000, 0));
     double with = peersPerPosition(FILES);
-    System.out.println("DBG " + without + " " + with);
     assertThat(with).isLessThan(without * 2 / 3);
   }
 
@@ -55,19 +54,9 @@ class InputsOnDemandTest {
     Map<Integer, Set<PeerId>> borrowers = new HashMap<>();
     grid.world()
         .network()
-        .filter((from, to, message) -> {
+        .filter((_, to, message) -> {
           Node lent = Node.of(message.getWork().getLoan().getLend().getTask());
           if (lent != null) {
-            System.out.println(
-                "DBX "
-                    + grid.world().nowMs() % 100000
-                    + ":"
-                    + lent.op().name().charAt(0)
-                    + (int) lent.a()
-                    + ":"
-                    + grid.hosts().indexOf(grid.hostOf(from))
-                    + ">"
-                    + grid.hosts().indexOf(grid.hostOf(to)));
             borrowers.computeIfAbsent((int) lent.a(), _ -> new HashSet<>()).add(to.id());
           }
           return true;
