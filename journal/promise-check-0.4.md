@@ -37,12 +37,12 @@ Workers have the lowest priority, so a slow job is weak evidence. A wrong value 
 | b49dc366 | `--seed 208101449 --peers 10 --liars 1 --stretch 2 --no-load strike` | 20 | 360 | None |
 | b49dc366 | `--seed 64841788 split farewell` | 154 | 2,249 | None. A diagnosis of the default line's failure, alone on its cores |
 
-### A resumption can answer late (open)
+### A resumption could answer late
 
 In the run with seed 308777028, `submit --resume` began just after every peer was killed, and said after 16.2 s that nothing was saved. That reply was right, and late.
 Starting was slow then: a reading by the command that succeeded took 6.7 s. But the promise allows only 3 s after a slow start, and the code shows a cause that needs no load.
 `GridClient.resumption` looks up the old job with a time limit of its own, and fetches its files with no overall limit. Only then does the command deduct what the user has waited, and the save still gets 3 s.
-`--retry` has one deadline for all of that, and `--resume` needs the same. Release 0.3.0 has the same order. It was found after the code was frozen, so it is not fixed and has no test. I did not reproduce it on quiet cores.
+`--retry` has one deadline for all of that, and `--resume` needs the same. Release 0.3.0 has the same order. It was found after the code was frozen, so it is not fixed and has no test. I did not reproduce it on quiet cores. [It has since got one deadline](stalled-gateways.md).
 
 The same run looked like a stall: no job ended for three minutes across two blackouts. I had started a second loaded line on its cores, which was my mistake.
 The kernel showed that the busiest step threads had run for under 1.2 s and waited 4 to 31 s for a core. I gave that run's workers the normal priority, and 21 jobs ended in the next 48 s, and then all the rest.
@@ -157,7 +157,7 @@ Naming the gateway from the start would be simpler, but its link would then carr
 | One keeper withholds (three seeds) | 42, 61 and 64 s | 4, 3 and 2 s |
 | The gateway withholds (one seed) | 119 s | 77 s |
 
-The second is open. The client gives a gateway 45 s, as it may have a slow link, and then sends everything again. I had guessed that the fix would bring it under a minute, and a test of that failed.
+The second was [mended later](stalled-gateways.md). The client gives a gateway 45 s, as it may have a slow link, and then sends everything again. I had guessed that the fix would bring it under a minute, and a test of that failed.
 I kept only the stricter test, of 10 s, which is marked as expected to fail. Two of the late answers, of 19 and 32 s, went through the liar with 3 and 9 MiB. The second came during a cut, and was not traced.
 
 The tester wrote both fixes, so nobody independent has read them. The line with a liar was not run again on real peers, and would still fail whenever the liar is the gateway of a large upload and serves no true bytes.
