@@ -18,6 +18,7 @@ A machine's credential has the member's signature on the machine's key alone, so
 A peer's identity is in its signer, its greeter and every link. It restarts inside its process and does not swap those, so restarts are spread as a release's are.
 An expired machine may dial for one purpose, which gets it its own certificate and no link.
 
+Renewing 30,009 members took 11 s on two cores (one run), and the nine real peers of that grid took theirs.
 In `PublicationsTest`, 120 of 320 peers sleep through the publication, and the seed and 19 others are destroyed. All 300 then get theirs, and none serves over a fifteenth of the bytes.
 
 ## Departments

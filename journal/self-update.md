@@ -50,3 +50,6 @@ member convicted. The note now has each file's size and time, which are checked 
 
 `scripts/test-update` makes two further releases from the built one, by compiling changed sources into its jar. One has the next protocol and another runtime, and one also fails at its start.
 That takes seconds, where a whole build took about 90 s. Their messages and engines are the same apart from the numbers, so it tests the change-over and not a real change of format.
+
+Nine real peers were also updated twice under a job, from an archive named as portable. With all turns inside 90 s, four were away at once, and those four could not hand their seats over. The answer was right.
+Turns are not coordinated, so a small grid needs a long spread too. Reading the launcher afterwards found that a second `quarry peer` during a trial deleted the release under the running one.

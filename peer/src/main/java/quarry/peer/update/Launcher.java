@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import quarry.peer.DataFolder;
+import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Version;
 import quarry.peer.volunteer.Controls;
 
@@ -66,7 +67,9 @@ public final class Launcher {
       Version version = next.get();
       try {
         int status = run(version);
-        if (stopping || status == 0 || (status != UPDATED && releases.isProven(version))) {
+        // A release is not to blame if another peer has the profile.
+        boolean stays = releases.isProven(version) || FolderLock.isHeld(releases.profile());
+        if (stopping || status == 0 || (status != UPDATED && stays)) {
           return OptionalInt.of(status);
         } else if (status != UPDATED || releases.next().equals(next)) {
           throw new IOException(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.keys.Version;
@@ -66,6 +67,15 @@ class UpdateTest {
     unpack(LATER, LATER, peer);
     assertThat(launch()).hasValue(7);
     assertThat(releases().failure().orElseThrow().reason()).contains("90.10.0", reason);
+    assertThat(releases().next()).contains(NEXT);
+  }
+
+  @Test
+  void aSecondStartDoesNotGiveUpTheReleaseThatIsOnTrial() throws Exception {
+    unpack(NEXT, NEXT, "exit 2");
+    try (var _ = FolderLock.acquire(releases().profile())) {
+      assertThat(launch()).hasValue(2);
+    }
     assertThat(releases().next()).contains(NEXT);
   }
 
