@@ -56,6 +56,7 @@ public final class DataFolder {
           WebServer.LOCK_FILE_NAME,
           Access.URL_FILE_NAME,
           Access.TOKEN_FILE_NAME,
+          Access.METRICS_TOKEN_FILE_NAME,
           KnownPeers.FILE_NAME);
 
   private DataFolder() {}

@@ -91,9 +91,23 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     peer = host.loop().call(() -> new Peer(wrapped, new Rosters()));
     members = peer.membership().members();
     contacts = new FirstContacts(host, network, profile, peer.membership()::introduce);
-    address = network.bind(options.listen());
+    address = bind(network, options);
     reachability = reachableAt(address, options.advertise());
     presence = currentPresence();
+  }
+
+  /** Nobody relies on a volunteer's port, which another user's peer may have taken. */
+  private static Address bind(TlsNetwork network, DaemonOptions options) throws IOException {
+    try {
+      return network.bind(options.listen());
+    } catch (IOException e) {
+      if (options.alwaysWilling()
+          || options.advertise() != null
+          || !options.listen().equals(DaemonOptions.defaults().listen())) {
+        throw e;
+      }
+      return network.bind(new Address(options.listen().host(), 0));
+    }
   }
 
   private Member.Presence currentPresence() {

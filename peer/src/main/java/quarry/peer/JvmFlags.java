@@ -53,6 +53,8 @@ public final class JvmFlags {
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
+        // The default runs a helper of the JDK's, which refuses once the JDK is updated in place.
+        "-Djdk.lang.Process.launchMechanism=FORK",
         "-Dio.netty.jfr.enabled=false",
         // Otherwise Netty looks for a network card, and complains if the machine is offline.
         "-Dio.netty.machineId=00:00:00:00:00:00",

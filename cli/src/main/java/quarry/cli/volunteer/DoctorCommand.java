@@ -23,9 +23,11 @@ import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.ProfileOption;
 import quarry.cli.Table;
+import quarry.model.Malformed;
 import quarry.peer.DataFolder;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.SetAside;
+import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
@@ -83,7 +85,7 @@ public final class DoctorCommand implements Callable<Integer> {
         "This is " + profile.identity() + " of " + profile.charter().getBody().getName() + ".");
     checkFolder(profile.folder());
     checkConfinement(Volunteer.lastStatus(profile.folder()).getConfinement());
-    checkContacts(profile, checkPeer(profile.folder()));
+    checkContacts(profile, checkPeer(profile));
   }
 
   private void checkFolder(Path folder) throws IOException {
@@ -96,6 +98,13 @@ public final class DoctorCommand implements Callable<Integer> {
     }
     Drive.shortage(folder)
         .ifPresent(full -> add(Level.PROBLEM, "It cannot work, because " + full + "."));
+    String fileSystem = Files.getFileStore(folder).type();
+    if (fileSystem.matches("nfs\\d?|cifs|smb\\w*|afs|afpfs|9p|fuse\\.sshfs")
+        || folder.toRealPath().toString().startsWith("\\\\")) {
+      add(
+          Level.PROBLEM,
+          "The profile is on a network drive, where its database can be damaged. Keep it on a local disk, with --profile or QUARRY_PROFILE.");
+    }
     long freeMb = Files.getFileStore(folder).getUsableSpace() >> 20;
     if (freeMb < LOW_DISK_MB && Drive.shortage(folder).isEmpty()) {
       add(
@@ -120,7 +129,8 @@ public final class DoctorCommand implements Callable<Integer> {
   }
 
   /** Says whether a running peer has company. */
-  private boolean checkPeer(Path folder) throws IOException {
+  private boolean checkPeer(Profile profile) throws IOException {
+    Path folder = profile.folder();
     if (!FolderLock.isHeld(folder)) {
       boolean failed = Service.isInstalled(folder) || DataFolder.startFailure(folder).isPresent();
       add(failed ? Level.PROBLEM : Level.NOTE, VolunteerCommand.whyNotRunning(folder));
@@ -128,11 +138,27 @@ public final class DoctorCommand implements Callable<Integer> {
     }
     VolunteerStatus status = Volunteer.lastStatus(folder);
     add(Level.OK, "The peer runs: " + VolunteerCommand.describe(status.getConnection()) + ".");
+    checkOwnAddress(profile, status.getConnection().getAddress());
     if (!status.getPausedBecause().isEmpty()) {
       add(Level.NOTE, "It takes no work, because " + status.getPausedBecause() + ".");
     }
     status.getWarningsList().forEach(warning -> add(Level.PROBLEM, warning));
     return status.getConnection().getPeersAlive() > 1;
+  }
+
+  /** A router may let others in and not this machine itself, so silence is only a note. */
+  private void checkOwnAddress(Profile profile, String address) {
+    if (address.isEmpty()) {
+      return;
+    }
+    Contact self = new Contact(Address.parse(address), profile.identity().peer());
+    try {
+      ClientConnection.open(profile, self, DIAL_TIME).close();
+    } catch (IOException e) {
+      add(
+          e instanceof SocketTimeoutException ? Level.NOTE : Level.PROBLEM,
+          "It tells others to dial " + address + ", which " + explain(e) + " Check --advertise.");
+    }
   }
 
   private void checkContacts(Profile profile, boolean inGrid) throws IOException {
@@ -186,7 +212,7 @@ public final class DoctorCommand implements Callable<Integer> {
           "has no route from here. " + LOCAL_NETWORK;
       case ConnectException _ ->
           "takes no connection. No peer runs there, or a firewall refuses it.";
-      case SSLException _ ->
+      case IOException e when e instanceof SSLException || e.getCause() instanceof Malformed ->
           "is not a Quarry peer. A Wi-Fi sign-in page or a proxy may be in the way.";
       default -> "cannot be reached: " + failure.getMessage();
     };

@@ -99,6 +99,7 @@ enum ServiceManager {
     ExecStartPost=-/bin/sh -c "echo 10 >/proc/${MAINPID}/autogroup"
     CPUWeight=10
     SyslogIdentifier=quarry
+    OOMPolicy=continue
     Restart=on-failure
     RestartSec=30
     SuccessExitStatus=143

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import quarry.lab.fleet.Layout;
 import quarry.peer.keys.Address;
 import quarry.peer.net.LocalNetwork;
@@ -63,14 +62,14 @@ public final class ShapedNetwork implements LocalNetwork {
   }
 
   @Override
-  public @Nullable InetSocketAddress route(Address address) {
+  public List<InetSocketAddress> route(Address address) {
     boolean isInside = address.host().startsWith(INSIDE);
     String host = address.host().substring(isInside ? INSIDE.length() : 0);
     InetSocketAddress socket = new Address(host, address.port()).resolve();
     Seat other = seats.get(socket);
     return other != null && (isInside ? other.campus() == own.campus() : !other.behindNat())
-        ? socket
-        : null;
+        ? List.of(socket)
+        : List.of();
   }
 
   @Override

@@ -1,21 +1,25 @@
 package quarry.peer.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import quarry.model.Hasher;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
 /**
- * Where a profile's HTTP API is, and its token: two files that only their user can read. The token
- * is new at each start, so it is worthless to whoever takes the port of a peer that has stopped.
+ * Where a profile's HTTP API is, and its token: files that only their user can read. The token is
+ * new at each start, so it is worthless to whoever takes the port of a peer that has stopped.
  */
 public record Access(String url, String token) {
   public static final String URL_FILE_NAME = "http-url";
   public static final String TOKEN_FILE_NAME = "http-token";
 
+  public static final String METRICS_TOKEN_FILE_NAME = "metrics-token";
   private static final int TOKEN_BYTES = 24;
 
   static Access create(Address address) {
@@ -38,10 +42,18 @@ public record Access(String url, String token) {
     return url + "/#token=" + token;
   }
 
+  /** The token that opens only {@code /metrics}. The other cannot be worked out from it. */
+  static String forMetrics(String token) {
+    return HexFormat.of()
+        .formatHex(
+            Hasher.of("metrics token").add(token.getBytes(UTF_8)).hash().bytes().toByteArray());
+  }
+
   /** The address goes first, so that the new token is never sent to the old one. */
   void write(Path folder) throws IOException {
     PrivateFiles.write(folder.resolve(URL_FILE_NAME), url + "\n");
     PrivateFiles.write(folder.resolve(TOKEN_FILE_NAME), token + "\n");
+    PrivateFiles.write(folder.resolve(METRICS_TOKEN_FILE_NAME), forMetrics(token) + "\n");
   }
 
   @Override

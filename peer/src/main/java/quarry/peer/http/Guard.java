@@ -52,12 +52,17 @@ record Guard(String hostName, String token) {
     }
   }
 
-  void checkToken(Headers headers) {
+  private boolean opens(byte[] given, String path) {
+    return MessageDigest.isEqual(given, token.getBytes(UTF_8))
+        || (path.equals("/metrics")
+            && MessageDigest.isEqual(given, Access.forMetrics(token).getBytes(UTF_8)));
+  }
+
+  void checkToken(Headers headers, String path) {
     String given = headers.getFirst("Authorization");
     if (given == null
         || !given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
-        || !MessageDigest.isEqual(
-            given.substring(SCHEME.length()).strip().getBytes(UTF_8), token.getBytes(UTF_8))) {
+        || !opens(given.substring(SCHEME.length()).strip().getBytes(UTF_8), path)) {
       throw new Problem(
               Kind.UNAUTHORIZED,
               "send 'Authorization: Bearer TOKEN', with the token in the profile's file "

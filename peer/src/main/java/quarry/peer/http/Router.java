@@ -78,7 +78,7 @@ record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpH
       if (job != null && route.method().equals(method)) {
         Map<String, String> query = Map.of();
         if (route.needsToken()) {
-          guard.checkToken(exchange.getRequestHeaders());
+          guard.checkToken(exchange.getRequestHeaders(), route.path());
           query = Request.parseQuery(exchange.getRequestURI().getRawQuery(), route.parameters());
         }
         return route.handler().answer(new Request(exchange, job, query));

@@ -132,6 +132,7 @@ public final class WebServer implements AutoCloseable {
     // If these stay, as after a crash, they name a token that opens nothing.
     folder.resolve(Access.URL_FILE_NAME).toFile().delete();
     folder.resolve(Access.TOKEN_FILE_NAME).toFile().delete();
+    folder.resolve(Access.METRICS_TOKEN_FILE_NAME).toFile().delete();
     try {
       lock.close();
     } catch (IOException e) {

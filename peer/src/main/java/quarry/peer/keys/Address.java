@@ -1,8 +1,12 @@
 package quarry.peer.keys;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A host name or IP address, and a TCP port. */
 public record Address(String host, int port) {
@@ -31,6 +35,26 @@ public record Address(String host, int port) {
   /** Looks the name up, which may block. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  /**
+   * The addresses to dial in turn, which may block: the system's favourite, the first of the other
+   * family, and then two more. A name that is not known gives one that is unresolved.
+   */
+  public List<InetSocketAddress> resolveAll() {
+    try {
+      List<InetAddress> all = List.of(InetAddress.getAllByName(host));
+      Stream<InetAddress> otherFamily =
+          all.stream().filter(it -> it.getClass() != all.getFirst().getClass()).limit(1);
+      return Stream.of(all.stream().limit(1), otherFamily, all.stream())
+          .flatMap(some -> some)
+          .distinct()
+          .limit(4)
+          .map(it -> new InetSocketAddress(it, port))
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of(InetSocketAddress.createUnresolved(host, port));
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
@@ -90,9 +91,8 @@ public final class ClientConnection implements AutoCloseable {
    */
   public static ClientConnection open(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    Socket tcp = new Socket();
+    Socket tcp = connect(contact.address().resolveAll(), timeout);
     try {
-      connect(tcp, contact, timeout);
       ClientConnection connection =
           new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, false);
       tcp.setSoTimeout(0);
@@ -110,8 +110,7 @@ public final class ClientConnection implements AutoCloseable {
    */
   public static List<Charter> chartersAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    try (Socket tcp = new Socket()) {
-      connect(tcp, contact, timeout);
+    try (Socket tcp = connect(contact.address().resolveAll(), timeout)) {
       ClientConnection connection =
           new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, true);
       List<Charter> charters = new ArrayList<>(List.of(connection.read().getCharter()));
@@ -130,19 +129,31 @@ public final class ClientConnection implements AutoCloseable {
   /** What the peer says is this member's latest certificate. It is not verified. */
   public static MemberCertificate renewalAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    try (Socket tcp = new Socket()) {
-      connect(tcp, contact, timeout);
+    try (Socket tcp = connect(contact.address().resolveAll(), timeout)) {
       return new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.RENEWAL, true)
           .read()
           .getRenewal();
     }
   }
 
-  private static void connect(Socket tcp, Contact contact, Duration timeout) throws IOException {
+  /** Tries each address, for its share of the time. */
+  private static Socket connect(List<InetSocketAddress> addresses, Duration timeout)
+      throws IOException {
     int timeoutMs = Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE);
-    tcp.setTcpNoDelay(true);
-    tcp.setSoTimeout(timeoutMs);
-    tcp.connect(contact.address().resolve(), timeoutMs);
+    for (int i = 0; ; i++) {
+      Socket tcp = new Socket();
+      try {
+        tcp.setTcpNoDelay(true);
+        tcp.setSoTimeout(timeoutMs);
+        tcp.connect(addresses.get(i), Math.ceilDiv(timeoutMs, addresses.size()));
+        return tcp;
+      } catch (IOException e) {
+        tcp.close();
+        if (i == addresses.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   public Identity server() {

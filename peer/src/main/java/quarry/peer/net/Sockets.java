@@ -19,6 +19,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -111,8 +112,8 @@ final class Sockets {
     }
     Runnable resolve =
         () -> {
-          InetSocketAddress socket = network.route(address);
-          loop.execute(() -> connect(socket, connected, failed));
+          List<InetSocketAddress> sockets = network.route(address);
+          loop.execute(() -> connect(sockets, connected, failed));
         };
     if (NetUtil.isValidIpV4Address(address.host())) {
       resolve.run();
@@ -122,13 +123,14 @@ final class Sockets {
   }
 
   private void connect(
-      @Nullable InetSocketAddress socket, Consumer<Wire> connected, Consumer<IOException> failed) {
-    if (socket == null) {
+      List<InetSocketAddress> sockets, Consumer<Wire> connected, Consumer<IOException> failed) {
+    if (sockets.isEmpty()) {
       loop.after(
           LinkRules.CONNECT_TIMEOUT_MS,
           () -> failed.accept(new IOException("connection timed out")));
       return;
     }
+    InetSocketAddress socket = sockets.getFirst();
     if (socket.isUnresolved()) {
       failed.accept(new UnknownHostException("no address is known for " + socket.getHostString()));
       return;
@@ -137,7 +139,8 @@ final class Sockets {
         new Bootstrap()
             .group(loop.eventLoop())
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkRules.CONNECT_TIMEOUT_MS)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkRules.CONNECT_TIMEOUT_MS / sockets.size())
             .option(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(socket);
@@ -145,6 +148,8 @@ final class Sockets {
         loop.guard(() -> {
           if (attempt.isSuccess()) {
             connected.accept(wire(attempt.channel(), clientTls));
+          } else if (sockets.size() > 1) {
+            connect(sockets.subList(1, sockets.size()), connected, failed);
           } else {
             failed.accept(new IOException(attempt.cause().getMessage(), attempt.cause()));
           }

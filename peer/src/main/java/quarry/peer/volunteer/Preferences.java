@@ -20,6 +20,7 @@ public record Preferences(
     int diskMb,
     int trafficMbPerDay,
     boolean onBattery,
+    boolean onMetered,
     boolean whenBusy,
     boolean updates) {
   public static final String FILE_NAME = "limits.txt";
@@ -42,6 +43,7 @@ public record Preferences(
         DefaultCaps.TRAFFIC_MB_PER_DAY,
         false,
         false,
+        false,
         true);
   }
 
@@ -54,7 +56,14 @@ public record Preferences(
 
   private static Preferences dedicated(int machineCores) {
     return new Preferences(
-        machineCores, 2048, DefaultCaps.DEDICATED_DISK_MB, Integer.MAX_VALUE, true, true, true);
+        machineCores,
+        2048,
+        DefaultCaps.DEDICATED_DISK_MB,
+        Integer.MAX_VALUE,
+        true,
+        true,
+        true,
+        true);
   }
 
   /** These, as changed by the folder's file if it has one. */
@@ -103,6 +112,7 @@ public record Preferences(
     values.put("disk_mb", diskMb);
     values.put("traffic_mb_per_day", trafficMbPerDay == Integer.MAX_VALUE ? NONE : trafficMbPerDay);
     values.put("on_battery", onBattery);
+    values.put("on_metered", onMetered);
     values.put("when_busy", whenBusy);
     values.put("updates", updates);
     return values;
@@ -113,7 +123,8 @@ public record Preferences(
   }
 
   private Preferences withCores(int cores) {
-    return new Preferences(cores, memoryMb, diskMb, trafficMbPerDay, onBattery, whenBusy, updates);
+    return new Preferences(
+        cores, memoryMb, diskMb, trafficMbPerDay, onBattery, onMetered, whenBusy, updates);
   }
 
   private Preferences with(Map<String, String> settings) {
@@ -132,6 +143,7 @@ public record Preferences(
             ? Integer.MAX_VALUE
             : number(values, "traffic_mb_per_day", 1, Integer.MAX_VALUE),
         flag(values, "on_battery"),
+        flag(values, "on_metered"),
         flag(values, "when_busy"),
         flag(values, "updates"));
   }

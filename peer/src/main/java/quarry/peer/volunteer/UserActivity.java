@@ -1,34 +1,17 @@
 package quarry.peer.volunteer;
 
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Whether someone is using the keyboard or the mouse. Where the system cannot say, nobody is. */
-final class UserActivity implements BooleanSupplier {
+final class UserActivity {
   private static final Duration AWAY_AFTER = Duration.ofMinutes(3);
-  private static final long ASK_EVERY_SECONDS = 10;
   private static final Pattern IDLE_NANOS = Pattern.compile("\"HIDIdleTime\" = (\\d{1,18})");
 
-  private volatile boolean active;
-  private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
+  private UserActivity() {}
 
-  /** Gives the last answer at once: a pause must never wait for a slow system. */
-  @Override
-  public boolean getAsBoolean() {
-    if (asking.isDone()) {
-      asking =
-          CompletableFuture.runAsync(() -> active = ask())
-              .thenRunAsync(
-                  () -> {}, CompletableFuture.delayedExecutor(ASK_EVERY_SECONDS, TimeUnit.SECONDS));
-    }
-    return active;
-  }
-
-  private static boolean ask() {
+  static boolean now() {
     return switch (Platform.current()) {
       case WINDOWS ->
           Windows.sinceLastInput().filter(idle -> idle.compareTo(AWAY_AFTER) < 0).isPresent();

@@ -33,6 +33,9 @@ public final class Volunteer {
   /** So much traffic counts as work, or each crash would give a day's limit a fresh start. */
   private static final long SAVE_TRAFFIC_BYTES = 1 << 20;
 
+  /** On a metered network it may use this much, to hand its work over. */
+  private static final long METERED_BYTES = 2 << 20;
+
   private static final int FAILED_SAVES_TO_STOP = 3;
 
   /** What it can find out about the machine. */
@@ -41,13 +44,15 @@ public final class Volunteer {
       Supplier<Power> power,
       DoubleSupplier othersShare,
       BooleanSupplier inUse,
+      BooleanSupplier metered,
       Function<Path, Optional<String>> shortage) {
     public static Sensors real(DoubleSupplier workerCores) {
       return new Sensors(
           InstantSource.system(),
           Power::now,
           new OtherPrograms(workerCores),
-          new UserActivity(),
+          new Polled(UserActivity::now),
+          new Polled(MeteredNetwork::now),
           Drive::shortage);
     }
   }
@@ -73,6 +78,10 @@ public final class Volunteer {
   private Optional<String> breakdown = Optional.empty();
   private VolunteerStatus saved;
   private int failedSaves;
+
+  /** The traffic since the start, when the network was last seen to be free. */
+  private long unmeteredBytes;
+
   private volatile VolunteerStatus status;
 
   /** Throws if the limits file makes no sense. A dedicated machine counts as always awake. */
@@ -156,11 +165,14 @@ public final class Volunteer {
     long bytesToday = next.getTotals().getTrafficBytes();
     double othersShare = preferences.whenBusy() ? 0 : sensors.othersShare().getAsDouble();
     Optional<String> noRoom = sensors.shortage().apply(profile.folder()).or(this::cannotSave);
+    boolean metered = !preferences.onMetered() && sensors.metered().getAsBoolean();
+    unmeteredBytes = metered ? unmeteredBytes : bytes;
     Optional<String> objection =
         willingness
             .objection(
                 preferences,
                 new Willingness.Reading(controls.pausedUntil(now), power, othersShare, bytesToday))
+            .or(() -> Optional.of("its network is metered").filter(_ -> metered))
             .or(() -> noRoom)
             .or(() -> breakdown.map(reason -> "no worker starts here (" + reason + ")"));
     int slots = objection.isPresent() ? 0 : preferences.cores();
@@ -170,7 +182,7 @@ public final class Volunteer {
       next.setYieldsToUser(true);
     }
     status = next.setSlots(slots).setPausedBecause(objection.orElse("")).build();
-    boolean shortOfTraffic = Willingness.isNearTrafficLimit(preferences, bytesToday);
+    boolean shortOfTraffic = metered || Willingness.isNearTrafficLimit(preferences, bytesToday);
     boolean mostlyAwake =
         (dedicated || ledger.isMostlyAwake()) && noRoom.isEmpty() && !shortOfTraffic;
     long ceilingBytes = bytes - bytesToday + preferences.trafficBytesPerDay();
@@ -178,7 +190,7 @@ public final class Volunteer {
         slots,
         mostlyAwake,
         (long) preferences.diskMb() << 20,
-        ceilingBytes,
+        metered ? Math.min(ceilingBytes, unmeteredBytes + METERED_BYTES) : ceilingBytes,
         preferences.trafficBytesPerDay(),
         shortOfTraffic);
   }

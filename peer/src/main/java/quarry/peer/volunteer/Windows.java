@@ -43,6 +43,15 @@ public final class Windows {
     }
   }
 
+  /** The second word of NL_NETWORK_CONNECTIVITY_HINT is the cost: 2 if capped, 3 if by the byte. */
+  static boolean isMetered() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment hint = arena.allocate(12, 4);
+      return (int) call("iphlpapi", "GetNetworkConnectivityHint", JAVA_INT, hint) == 0
+          && hint.get(JAVA_INT, 4) >= 2;
+    }
+  }
+
   /** LASTINPUTINFO holds its own size, then a time in milliseconds that wraps at 32 bits. */
   static Optional<Duration> sinceLastInput() {
     try (Arena arena = Arena.ofConfined()) {

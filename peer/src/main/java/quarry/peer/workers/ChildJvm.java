@@ -3,10 +3,12 @@ package quarry.peer.workers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import quarry.peer.volunteer.Platform;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.TieBreaks;
 import quarry.runtime.worker.ClassPath;
@@ -80,7 +82,7 @@ public final class ChildJvm {
     String name = String.valueOf(agent.getFileName());
     ProcessBuilder builder = builder(Worker.class, options);
     builder.command().add(1, "-javaagent:" + name + (isBuild ? "" : "=" + name));
-    if (System.getProperty("os.name").equals("Linux")) {
+    if (Platform.current() == Platform.LINUX) {
       // The heap grows and shrinks with large arrays, and would take a fault for each 4 KB of them.
       builder.command().add(1, "-XX:+UseTransparentHugePages");
     }
@@ -93,7 +95,19 @@ public final class ChildJvm {
   public static Process start(ProcessBuilder builder) throws IOException {
     Process child = builder.start();
     Thread.ofPlatform().daemon().name("quarry-child-errors").start(() -> copyErrors(child));
+    if (Platform.current() == Platform.LINUX) {
+      offerToOomKiller(child);
+    }
     return child;
+  }
+
+  /** When memory runs out, the kernel should end this before any program of the volunteer's. */
+  private static void offerToOomKiller(Process child) {
+    try {
+      Files.writeString(Path.of("/proc/" + child.pid() + "/oom_score_adj"), "1000");
+    } catch (IOException hasEnded) {
+      // Its pipe reports that.
+    }
   }
 
   private static void copyErrors(Process child) {

@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -783,6 +784,26 @@ class ApiTest {
         () -> api.send("GET", "/metrics", "").body().contains("\nquarry_members_alive 3.0\n"));
     assertThat(api.send("GET", "/metrics", "").body())
         .contains("# TYPE quarry_net_bytes_sent_total counter");
+  }
+
+  @Test
+  void everyAlarmOfTheManualIsScrapedFromTheStartWithATokenThatOpensNothingElse()
+      throws IOException {
+    String bearer = "Bearer " + Access.forMetrics(server.access().token());
+    String manual =
+        Files.readString(Path.of(System.getProperty("quarry.root"), "docs/operating.md"));
+    List<String> alarms =
+        manual
+            .substring(manual.indexOf("## Alarms"), manual.indexOf("## Disks"))
+            .lines()
+            .filter(line -> line.startsWith("| `"))
+            .flatMap(line -> Pattern.compile("[a-z_]+").matcher(line.split("\\|", -1)[1]).results())
+            .map(name -> "# HELP quarry_" + name.group() + "_total ")
+            .toList();
+    assertThat(alarms).hasSizeGreaterThan(20);
+    assertThat(api.send("GET", "/metrics", "", "Authorization", bearer).body()).contains(alarms);
+    assertThat(api.send("POST", "/v1/machine/pause", "", "Authorization", bearer).statusCode())
+        .isEqualTo(401);
   }
 
   @Test

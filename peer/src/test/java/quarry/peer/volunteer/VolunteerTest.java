@@ -38,6 +38,7 @@ class VolunteerTest {
   private boolean inUse;
   private Optional<String> shortage = Optional.empty();
   private long bytes;
+  private boolean metered;
 
   @BeforeEach
   void join() throws IOException {
@@ -48,7 +49,7 @@ class VolunteerTest {
   private void restart() throws IOException {
     Volunteer.Sensors sensors =
         new Volunteer.Sensors(
-            () -> now, () -> power, () -> othersShare, () -> inUse, _ -> shortage);
+            () -> now, () -> power, () -> othersShare, () -> inUse, () -> metered, _ -> shortage);
     volunteer = new Volunteer(profile, Preferences.volunteer(8), false, sensors);
     bytes = 0;
   }
@@ -89,6 +90,35 @@ class VolunteerTest {
     power = Power.UNKNOWN;
     assertThat(after(1).slots()).isEqualTo(2);
     assertThat(volunteer.status().getPower()).isEqualTo("unknown");
+  }
+
+  @Test
+  void onAMeteredNetworkItHandsOverAndThenSendsNothing() throws IOException {
+    bytes = 50 << 20;
+    after(1);
+    metered = true;
+    assertThat(after(1).slots()).isZero();
+    bytes += 1 << 20;
+    assertThat(after(1).trafficCeilingBytes()).isEqualTo(52 << 20);
+    assertThat(savedReason()).contains("metered");
+    Preferences.change(profile.folder(), List.of("on_metered=yes"));
+    assertThat(after(1).slots()).isEqualTo(2);
+
+    assertThat(List.of("u 1\n", "u 3\n", "u 4\n", "Failed"))
+        .map(MeteredNetwork::fromNetworkManager)
+        .containsExactly(true, true, false, false);
+    assertThat(List.of("172.20.10.1", "172.20.10.12"))
+        .map(it -> MeteredNetwork.fromDhcp("server_identifier (ip): " + it))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void otherProgramsAreMeasuredOnTheWholeMachine() {
+    OtherPrograms others = new OtherPrograms(() -> 0);
+    assertThat(others.fromProcStat(List.of("cpu  9 0 0 1 0 0 0 0 0 0", "cpu0", "cpu1"), 0))
+        .isZero();
+    assertThat(others.fromProcStat(List.of("cpu  59 100 0 51 0 0 0 0 7 7", "cpu0", "cpu1"), 1))
+        .isEqualTo(0.25);
   }
 
   @Test
