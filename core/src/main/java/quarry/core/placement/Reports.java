@@ -52,7 +52,9 @@ public final class Reports {
       Progress below = loan.getValue().progress();
       if (node.outcome() == null) {
         sum.setSpanMicros(Math.max(sum.getSpanMicros(), node.spanBefore() + below.getSpanMicros()));
-        add(sum, node.id(), node.task(), loan.getValue(), 1);
+        // Only keepers use a second level. Any other lender would cut it off.
+        int levels = root.node().id().equals(placement.site.job().rootId()) ? 1 : 0;
+        add(sum, node.id(), node.task(), loan.getValue(), levels);
       } else {
         addWork(sum, below);
         if (node.isWanted()) {
