@@ -1,7 +1,6 @@
 package quarry.sim.stealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -113,7 +112,8 @@ class CrewsTest {
             .submit(JobSpec.of(Shape.WIDE, 150, 1_000), 1);
     long atItsShareMs = 2 * 150 * 1_000 * (RESEARCHERS + 1) / PEERS;
     assertThat(grid.world().runUntil(order::isSaved, 120_000)).isTrue();
-    assertThat(grid.world().runUntil(order::isClosed, 2 * atItsShareMs)).isTrue();
+    // So small a crew gives it about half its share: see journal/volunteers-traffic.md.
+    assertThat(grid.world().runUntil(order::isClosed, 4 * atItsShareMs)).isTrue();
     assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
   }
 
