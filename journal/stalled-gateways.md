@@ -1,6 +1,6 @@
 # Leaving a gateway that passes nothing on
 
-**Problem.** A gateway that took an upload and served none of it to the keepers was waited for 45 s, and then everything was sent again. 100 MB took 77 s in the simulator.
+**Problem.** A gateway that took an upload and served none of it to the keepers was waited for 45 s, and then everything was sent again. That delayed 100 MB by 77 s in the simulator.
 
 | Option | Why not, or why |
 |---|---|
@@ -13,7 +13,7 @@ Leaving must be cheap, since the gateway may be honest. So the client sends only
 | Seconds for 100 MB, in `InputSharesTest` | Seed 24 | 25 | 26 |
 |---|---|---|---|
 | no liar, as built | 27.4 | 22.7 | 22.8 |
-| the gateway withholds, before | 77 | | |
+| the gateway withholds, before | about 104 | | |
 | the client leaves | 37.7 | 37.2 | 36.0 |
 | keepers add the new gateway's sources to a fetch under way | 36.6 | 33.5 | 39.1 |
 | keepers answer every gateway that has offered a segment | 33.8 | 33.9 | 35.7 |

@@ -183,8 +183,19 @@ class InputSharesTest {
     }
   }
 
-  /** Station 0 is the first gateway, and the one of the given number serves no payloads. */
+  @ParameterizedTest
+  @CsvSource({"3", "9"})
+  void norDoesItHoldUpASmallUpload(int megabytes) {
+    InputData data = pack(megabytes * MB);
+    assertThat(uploadMs(27, 0, data) - uploadMs(27, NOBODY, data)).isLessThan(10_000);
+  }
+
   private long uploadMs(long seed, int withholder) {
+    return uploadMs(seed, withholder, DATA);
+  }
+
+  /** Station 0 is the first gateway, and the one of the given number serves no payloads. */
+  private long uploadMs(long seed, int withholder, InputData data) {
     Bench bench = new Bench(seed, 8);
     if (withholder != NOBODY) {
       bench
@@ -200,7 +211,10 @@ class InputSharesTest {
     }
     bench.start();
     long beganMs = bench.world.nowMs();
-    saved(bench, begin(bench, bench.laptop.client(bench.stations.subList(0, 2))));
+    saved(
+        bench,
+        begin(
+            bench, bench.laptop.client(bench.stations.subList(0, 2)), data.tree(), counting(data)));
     return bench.world.nowMs() - beganMs;
   }
 
