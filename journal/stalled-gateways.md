@@ -21,6 +21,8 @@ Leaving must be cheap, since the gateway may be honest. So the client sends only
 The last row mended a bug of its own. A keeper answered only the last to offer a segment, so the gateway that was left could take the answers from the new one.
 The aim of under 10 s is met on one seed of three, and a test that is expected to fail has the others.
 
+An upload of 9 MiB still lost 16 s, since the new gateway named the old one as a source on its own word. It now names only holders of chunks that b + 1 peers claim.
+
 **What failed.** The first version allowed 5 s between any two segments, and a lead of two segments and twice what was placed. Honest gaps reach 5.5 s there, so an honest gateway was left and its upload took 39 s.
 After the first segment the limit is now 18 s. A liar that claims progress gets that too.
 

@@ -87,9 +87,7 @@ final class SegmentUpload {
     if (!(state instanceof Receiving)) {
       return Stream.empty();
     }
-    return IntStream.range(0, chunks.size())
-        .filter(i -> claims.values().stream().filter(has -> has.get(i)).count() <= shape.lying())
-        .mapToObj(chunks::get);
+    return IntStream.range(0, chunks.size()).filter(i -> !isClaimed(i)).mapToObj(chunks::get);
   }
 
   void receive(PeerId from, SegmentMessage message) {
@@ -159,6 +157,10 @@ final class SegmentUpload {
     }
   }
 
+  private boolean isClaimed(int chunk) {
+    return claims.values().stream().filter(has -> has.get(chunk)).count() > shape.lying();
+  }
+
   private boolean isHere() {
     return chunks.stream().allMatch(context.payloads()::isHere);
   }
@@ -218,7 +220,7 @@ final class SegmentUpload {
     List<PeerId> claimants = new ArrayList<>();
     claims.forEach((peer, claimed) -> {
       BitSet has = claimed.get(0, named.length);
-      if (has.stream().anyMatch(i -> named[i] <= shape.lying())) {
+      if (has.stream().anyMatch(i -> named[i] <= shape.lying() && isClaimed(i))) {
         has.stream().forEach(i -> named[i]++);
         claimants.add(peer);
       }
