@@ -12,6 +12,6 @@ With the convict they were over a tenth of the voters. So the keepers waited a q
 | Leave out those whom the list calls dead | A faulty pair that has left is just what the roll call is for |
 | Mark passes in the facts' lists of voters | Unsigned, and a machine that signs nothing after its pass is never marked |
 
-**Test.** `OutbreakTest.votersWhoPassAndThenLeaveHoldNothingUp`, which had alarms before.
+**Test.** `OutbreakTest.votersWhoPassAndThenLeaveHoldNothingUp`, which had alarms before. The cause was read from the code and the script. The real seed was not run again, and its simulated twin gains little.
 
 **Cost.** Sixteen messages from each peer that runs a specimen. A keeper that restarts or is new has missed them. Voters that left *before* the conviction still cost the wait and the redo.
