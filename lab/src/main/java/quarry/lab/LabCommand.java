@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,7 +61,11 @@ public final class LabCommand implements Extension {
     Setup setup = options.setup();
     options.refuseDrills();
     if (setup.fleet() != null) {
-      return show(FleetRun.play(setup.fleetScript(), output::note), output);
+      // The simulator uses the threads of the pool that it runs in.
+      try (ForkJoinPool pool = new ForkJoinPool()) {
+        return show(
+            pool.submit(() -> FleetRun.play(setup.fleetScript(), output::note)).join(), output);
+      }
     }
     Problem.requireRange("--machines", machines, 1, setup.peers());
     List<Integer> trips = roundTripsMs == null ? List.of() : roundTripsMs;
