@@ -48,6 +48,7 @@ import quarry.cli.job.VerifyCommand;
 import quarry.cli.volunteer.DoctorCommand;
 import quarry.cli.volunteer.LeaveCommand;
 import quarry.cli.volunteer.LimitsCommand;
+import quarry.cli.volunteer.OpenCommand;
 import quarry.cli.volunteer.PauseCommand;
 import quarry.cli.volunteer.ResumeCommand;
 import quarry.cli.volunteer.ServiceCommand;
@@ -151,6 +152,7 @@ public final class Quarry {
     commands.put("replay", ReplayCommand::new);
     commands.put("build", BuildCommand::new);
     commands.put("verify", VerifyCommand::new);
+    commands.put("open", OpenCommand::new);
     commands.put("join", JoinCommand::new);
     commands.put("peer", PeerCommand::new);
     commands.put("page", PageCommand::new);

@@ -15,8 +15,22 @@ public final class UserFolders {
     return named("XDG_CACHE_HOME", home(".cache")).resolve("quarry");
   }
 
+  /** Where a Linux desktop looks for the user's applications. */
+  public static Path data() {
+    return named("XDG_DATA_HOME", home(".local/share"));
+  }
+
+  /** Where Windows keeps the user's Start menu. */
+  public static Path roaming() {
+    return named("APPDATA", home("AppData/Roaming"));
+  }
+
+  public static Path home() {
+    return named("HOME", Path.of(System.getProperty("user.home")));
+  }
+
   private static Path home(String child) {
-    return named("HOME", Path.of(System.getProperty("user.home"))).resolve(child);
+    return home().resolve(child);
   }
 
   private static Path named(String variable, Path otherwise) {

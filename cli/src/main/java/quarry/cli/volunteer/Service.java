@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import quarry.cli.Errors;
 import quarry.cli.Patience;
 import quarry.cli.Quarry;
+import quarry.cli.UserFolders;
 import quarry.model.Hasher;
 import quarry.peer.DataFolder;
 import quarry.peer.JvmFlags;
@@ -79,7 +81,7 @@ final class Service {
 
   String definition(List<String> peerOptions) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", manager.javaName()).toString());
+    command.add(java());
     command.addAll(JvmFlags.forPeer());
     command.add("-XX:SharedArchiveFile=" + folder.resolve(ARCHIVE_NAME));
     command.add("-Djava.library.path=" + folder);
@@ -118,10 +120,49 @@ final class Service {
     }
   }
 
-  /** Has any peer of the profile hand over and stop. */
-  void remove() throws IOException, InterruptedException {
+  /** Whether it is installed with this very Java and this release. */
+  boolean runsThisProgram() throws IOException {
+    return isInstalled(profile)
+        && Presence.exists(file)
+        && PrivateFiles.read(file).equals(definition(peerOptions()))
+        && Files.mismatch(ClassPath.of(Quarry.class), folder.resolve(JAR_NAME)) < 0;
+  }
+
+  /** Keeps the service's files, from which this process may be running. */
+  void restart() throws IOException, InterruptedException {
+    stop();
+    start();
+  }
+
+  /** Returns what to tell the user. A server may have no place for a shortcut, and needs none. */
+  String addShortcut() throws InterruptedException {
     try {
-      run(manager.probeCommand());
+      Shortcut shortcut = shortcut();
+      String jar = folder.resolve(JAR_NAME).toString();
+      List<String> command = new ArrayList<>(List.of(java(), "--enable-native-access=ALL-UNNAMED"));
+      command.addAll(
+          List.of("-cp", jar, Quarry.class.getName(), "open", "--profile", profile.toString()));
+      shortcut.add(command);
+      return "To see its page again, open \"" + shortcut.title() + "\" among your applications.";
+    } catch (IOException e) {
+      return "No shortcut to its page could be made: " + Errors.reason(e) + ".";
+    }
+  }
+
+  private Shortcut shortcut() throws IOException {
+    Path usual = UserFolders.home().resolve(".config/quarry");
+    boolean isUsual = Files.exists(usual) && Files.isSameFile(usual, profile);
+    String title = "Quarry Commons" + (isUsual ? "" : " " + name.substring(NAME_PREFIX.length()));
+    return new Shortcut(manager, Shortcut.folderOf(manager), name, title);
+  }
+
+  private String java() {
+    return Path.of(System.getProperty("java.home"), "bin", manager.javaName()).toString();
+  }
+
+  private void stop() throws IOException, InterruptedException {
+    try {
+      run(new ProcessBuilder(manager.probeCommand()));
     } catch (IOException e) {
       throw new IOException(
           e.getMessage()
@@ -143,6 +184,12 @@ final class Service {
           .start()
           .waitFor();
     }
+  }
+
+  /** Has any peer of the profile hand over and stop. */
+  void remove() throws IOException, InterruptedException {
+    stop();
+    shortcut().remove();
     Files.deleteIfExists(file);
     if (Files.isDirectory(folder)) {
       // A copied profile also holds the definition of the original's service.
@@ -167,7 +214,7 @@ final class Service {
     DataFolder.clearStartFailure(profile);
     long earlierMs = Volunteer.lastStatus(profile).getUpdatedMs();
     for (List<String> command : manager.startCommands(file, name)) {
-      run(command);
+      run(new ProcessBuilder(command));
     }
     Patience.await(
         START_TIME,
@@ -182,11 +229,11 @@ final class Service {
     }
   }
 
-  private static void run(List<String> command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+  static void run(ProcessBuilder command) throws IOException, InterruptedException {
+    Process process = command.redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
     if (process.waitFor() != 0) {
-      throw new IOException("`" + String.join(" ", command) + "` failed: " + said);
+      throw new IOException("`" + String.join(" ", command.command()) + "` failed: " + said);
     }
   }
 }

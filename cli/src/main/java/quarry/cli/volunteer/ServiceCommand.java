@@ -48,11 +48,14 @@ public final class ServiceCommand implements Callable<Integer> {
       case INSTALL -> {
         PeerCommand.checkOptions(options);
         service.install(options);
+        String shortcut = service.addShortcut();
         output.answer(
             Map.of("installed", true, "name", service.name(), "file", service.file().toString()),
-            "The peer runs%s as the service %s, and starts at every login.\n`quarry volunteer` shows what it does."
+            "The peer runs%s as the service %s, and starts at every login.\n`quarry volunteer` shows what it does. %s"
                 .formatted(
-                    options.isEmpty() ? "" : " with " + String.join(" ", options), service.name()));
+                    options.isEmpty() ? "" : " with " + String.join(" ", options),
+                    service.name(),
+                    shortcut));
       }
       case REMOVE -> {
         if (!Service.isInstalled(folder)) {

@@ -61,15 +61,20 @@ public final class FolderLock implements AutoCloseable {
 
   /** Whether a peer is running there. */
   public static boolean isHeld(Path folder) {
+    return isHeld(folder, FILE_NAME);
+  }
+
+  /** Whether a process has the folder's lock of that name. */
+  public static boolean isHeld(Path folder, String name) {
     try {
-      if (!Presence.exists(folder.resolve(FILE_NAME))) {
+      if (!Presence.exists(folder.resolve(name))) {
         return false;
       }
       return DiskWait.get(
           DiskWait.PATIENT,
           folder,
           () -> {
-            try (FolderLock lock = tryAcquire(folder)) {
+            try (FolderLock lock = tryAcquire(folder, name)) {
               return lock == null;
             }
           });

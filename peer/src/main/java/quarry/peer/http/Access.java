@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.Optional;
 import quarry.model.Hasher;
+import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
@@ -29,12 +31,28 @@ public record Access(String url, String token) {
   }
 
   public static Access read(Path folder) throws IOException {
-    if (!Presence.exists(folder.resolve(URL_FILE_NAME))) {
-      throw new IOException("no peer serves HTTP for " + folder + "; `quarry peer` starts one");
+    return find(folder)
+        .orElseThrow(() ->
+            new IOException("no peer serves HTTP for " + folder + "; `quarry peer` starts one"));
+  }
+
+  /** Empty unless a server runs. The files outlast a crash, but its lock does not. */
+  public static Optional<Access> find(Path folder) throws IOException {
+    if (!Presence.exists(folder.resolve(TOKEN_FILE_NAME))
+        || !FolderLock.isHeld(folder, WebServer.LOCK_FILE_NAME)) {
+      return Optional.empty();
     }
-    return new Access(
-        PrivateFiles.read(folder.resolve(URL_FILE_NAME)).strip(),
-        PrivateFiles.read(folder.resolve(TOKEN_FILE_NAME)).strip());
+    return Optional.of(
+        new Access(
+            PrivateFiles.read(folder.resolve(URL_FILE_NAME)).strip(),
+            PrivateFiles.read(folder.resolve(TOKEN_FILE_NAME)).strip()));
+  }
+
+  /** Files that stay name a token that opens nothing. */
+  static void withdraw(Path folder) {
+    folder.resolve(TOKEN_FILE_NAME).toFile().delete();
+    folder.resolve(METRICS_TOKEN_FILE_NAME).toFile().delete();
+    folder.resolve(URL_FILE_NAME).toFile().delete();
   }
 
   /** A browser sends a fragment to no server, and the page takes it out of the address bar. */

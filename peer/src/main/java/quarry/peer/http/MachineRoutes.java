@@ -12,7 +12,7 @@ import quarry.peer.volunteer.Controls;
 import quarry.peer.volunteer.Ledger;
 import quarry.wire.VolunteerStatus;
 
-/** This machine's share of the work, its pause, and its metrics. */
+/** This machine's share of the work, its pause, its limits and its metrics. */
 record MachineRoutes(Daemon daemon, Profile member) {
   private static final long MAX_PAUSE_S = Duration.ofDays(365).toSeconds();
   private static final int MAX_RESEARCHERS_LISTED = 20;
@@ -22,6 +22,7 @@ record MachineRoutes(Daemon daemon, Profile member) {
         Route.get("/v1/machine", _ -> machine()),
         Route.post("/v1/machine/pause", this::pause, "seconds"),
         Route.post("/v1/machine/resume", _ -> resume()),
+        Route.post("/v1/machine/limits", this::changeLimits, "set"),
         Route.get("/metrics", _ -> Prometheus.scrape(daemon)));
   }
 
@@ -36,6 +37,15 @@ record MachineRoutes(Daemon daemon, Profile member) {
 
   private Reply resume() throws IOException {
     DiskWait.run(DiskWait.FOR_A_REPLY, controls().folder(), controls()::resume);
+    return machine();
+  }
+
+  private Reply changeLimits(Request request) throws IOException {
+    try {
+      daemon.volunteer().changeLimits(List.of(request.text("set").split(";", -1)));
+    } catch (IllegalArgumentException e) {
+      throw Problem.of(Problem.Kind.BAD_REQUEST, e);
+    }
     return machine();
   }
 
@@ -58,7 +68,13 @@ record MachineRoutes(Daemon daemon, Profile member) {
     object.put("paused", isPaused());
     object.put("idle_because", status.getPausedBecause());
     object.put("slots", status.getSlots());
-    object.put("running", status.getRunningSteps());
+    List<String> steps = daemon.volunteer().ledger().runningFor();
+    object.put("running", steps.size());
+    object.put("working_for", steps.stream().distinct().sorted().toList());
+    object.put("yields_to_user", status.getYieldsToUser());
+    object.put("peers_alive", status.getConnection().getPeersAlive());
+    object.put("may_submit", member.identity().maySubmit());
+    object.put("limits", daemon.volunteer().preferences().byName());
     object.put("tasks_done", status.getTotals().getTasks());
     object.put("cpu_s", status.getTotals().getCpuMicros() / 1e6);
     object.put("bytes_today", status.getTotals().getTrafficBytes());

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 
 /** The page's files and the API's description. They hold no secret, so they need no token. */
 final class Resources {
-  private static final String HOME = "index.html";
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -22,29 +21,36 @@ final class Resources {
   private Resources() {}
 
   static List<Route> routes() {
-    return Stream.of(
-            HOME,
-            "openapi.json",
-            "page.css",
-            "icon.svg",
-            "page.js",
-            "api.js",
-            "dom.js",
-            "screen.js",
-            "campuses.js",
-            "usage.js",
-            "jobs.js",
-            "list.js",
-            "job.js",
-            "partial.js",
-            "profile.js",
-            "value.js",
-            "tree.js",
-            "throughput.js",
-            "machine.js")
+    return routes(
+        "index.html",
+        "openapi.json",
+        "page.js",
+        "campuses.js",
+        "usage.js",
+        "jobs.js",
+        "list.js",
+        "job.js",
+        "partial.js",
+        "profile.js",
+        "value.js",
+        "tree.js",
+        "throughput.js",
+        "limits.js",
+        "taps.js",
+        "machine.js");
+  }
+
+  private static List<Route> routes(String home, String... own) {
+    return Stream.concat(
+            Stream.of(home, "page.css", "icon.svg", "api.js", "dom.js", "screen.js"),
+            Stream.of(own))
         .map(it ->
-            new Route("GET", it.equals(HOME) ? "/" : "/" + it, List.of(), false, _ -> read(it)))
+            new Route("GET", it.equals(home) ? "/" : "/" + it, List.of(), false, _ -> read(it)))
         .toList();
+  }
+
+  static List<Route> setUpRoutes() {
+    return routes("setup.html", "setup.js");
   }
 
   private static Reply read(String name) throws IOException {

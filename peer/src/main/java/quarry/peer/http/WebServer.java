@@ -83,12 +83,9 @@ public final class WebServer implements AutoCloseable {
       FolderLock lock)
       throws IOException {
     this.lock = lock;
-    try {
-      server = HttpServer.create(listen.resolve(), MAX_CONNECTIONS);
-    } catch (IOException e) {
-      throw new IOException("cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
-    }
     folder = member.folder();
+    Access.withdraw(folder);
+    server = bind(listen);
     InetSocketAddress bound = server.getAddress();
     String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
     access = Access.create(new Address(host, bound.getPort()));
@@ -101,7 +98,6 @@ public final class WebServer implements AutoCloseable {
     routes.addAll(Resources.routes());
     Guard guard = new Guard(listen.host(), access.token());
     server.createContext("/", new Router(guard, routes, daemon.metrics()));
-    server.setExecutor(Thread::startVirtualThread);
     server.start();
     try {
       access.write(folder);
@@ -110,6 +106,16 @@ public final class WebServer implements AutoCloseable {
       throw e;
     }
     watcher = Thread.startVirtualThread(grid::watchCampuses);
+  }
+
+  static HttpServer bind(Address listen) throws IOException {
+    try {
+      HttpServer server = HttpServer.create(listen.resolve(), MAX_CONNECTIONS);
+      server.setExecutor(Thread::startVirtualThread);
+      return server;
+    } catch (IOException e) {
+      throw new IOException("cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
+    }
   }
 
   public Access access() {
@@ -129,10 +135,7 @@ public final class WebServer implements AutoCloseable {
     server.stop(0);
     watcher.interrupt();
     jobs.close();
-    // If these stay, as after a crash, they name a token that opens nothing.
-    folder.resolve(Access.URL_FILE_NAME).toFile().delete();
-    folder.resolve(Access.TOKEN_FILE_NAME).toFile().delete();
-    folder.resolve(Access.METRICS_TOKEN_FILE_NAME).toFile().delete();
+    Access.withdraw(folder);
     try {
       lock.close();
     } catch (IOException e) {

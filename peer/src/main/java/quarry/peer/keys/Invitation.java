@@ -28,6 +28,12 @@ public final class Invitation {
     return new Invitation(FILE.read(file));
   }
 
+  /** From the bytes of its file, or of an e-mail that holds it. */
+  public static Invitation parse(byte[] bytes) throws IOException {
+    String source = "the invitation";
+    return new Invitation(FILE.parse(PrivateFiles.decode(bytes, source), source));
+  }
+
   public void write(Path file) throws IOException {
     FILE.write(file, content);
   }

@@ -33,7 +33,11 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
 
   /** Finds the message among greetings, quotation marks and whatever else a mail program adds. */
   public T read(Path file) throws IOException {
-    String text = PrivateFiles.read(file);
+    return parse(PrivateFiles.read(file), file.toString());
+  }
+
+  /** {@code source} names the text in a refusal. */
+  T parse(String text, String source) throws IOException {
     Matcher header =
         Pattern.compile("(?i)quarry\\W{1,20}" + kind + "\\W{1,20}(\\d{1,3})(?!\\w)").matcher(text);
     Set<ByteString> bodies = new HashSet<>();
@@ -57,12 +61,12 @@ public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) 
     }
     if (bodies.size() != 1) {
       String several = "holds more than one " + kind + "; keep only the latest";
-      throw new Unintelligible(file + " " + (bodies.isEmpty() ? problem : several));
+      throw new Unintelligible(source + " " + (bodies.isEmpty() ? problem : several));
     }
     try {
       return parser.parseFrom(bodies.iterator().next());
     } catch (InvalidProtocolBufferException e) {
-      throw new Unintelligible(file + " " + DAMAGED);
+      throw new Unintelligible(source + " " + DAMAGED);
     }
   }
 

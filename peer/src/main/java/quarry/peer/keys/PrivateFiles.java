@@ -114,9 +114,14 @@ public final class PrivateFiles {
     if (bytes.length > MAX_BYTES) {
       throw new Unintelligible(file + " is larger than 64 MB, so Quarry did not write it");
     }
+    return decode(bytes, file.toString());
+  }
+
+  /** {@code source} names the bytes in a refusal. */
+  static String decode(byte[] bytes, String source) throws IOException {
     String text = new String(bytes, ByteOrderMark.charsetOf(bytes));
     if (ByteOrderMark.isMisread(text)) {
-      throw new Unintelligible(file + " is damaged or is not UTF-8 text: save it as UTF-8");
+      throw new Unintelligible(source + " is damaged or is not UTF-8 text: save it as UTF-8");
     }
     return ByteOrderMark.strip(text);
   }

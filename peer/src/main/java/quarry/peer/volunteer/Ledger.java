@@ -2,9 +2,12 @@ package quarry.peer.volunteer;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
@@ -29,7 +32,7 @@ public final class Ledger {
   private long lastMs;
   private long lastBytes;
   private boolean mostlyAwake;
-  private int runningSteps;
+  private final Set<Entry> running = new HashSet<>();
   private volatile String lackedRuntime = "";
 
   /** Carries on from the last saved status. */
@@ -64,7 +67,8 @@ public final class Ledger {
 
       @Override
       public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-        Entry entry = new Entry();
+        Entry entry =
+            new Entry(job.submission().getSignature().getSigner().getMember().getBody().getName());
         entry.setRunning(true);
         Step step =
             workers.run(
@@ -72,9 +76,7 @@ public final class Ledger {
                 order,
                 report -> {
                   entry.setRunning(false);
-                  credit(
-                      job.submission().getSignature().getSigner().getMember().getBody().getName(),
-                      report);
+                  credit(entry.researcher, report);
                   done.accept(report);
                 });
         return new Step() {
@@ -150,17 +152,29 @@ public final class Ledger {
   }
 
   synchronized int runningSteps() {
-    return runningSteps;
+    return running.size();
+  }
+
+  /** The researcher of each step that runs now. */
+  public synchronized List<String> runningFor() {
+    return running.stream().map(entry -> entry.researcher).toList();
   }
 
   /** One step, which may be cancelled after it has finished. */
   private final class Entry {
-    private boolean running;
+    private final String researcher;
+
+    Entry(String researcher) {
+      this.researcher = researcher;
+    }
 
     void setRunning(boolean now) {
       synchronized (Ledger.this) {
-        runningSteps += Boolean.compare(now, running);
-        running = now;
+        if (now) {
+          running.add(this);
+        } else {
+          running.remove(this);
+        }
       }
     }
   }

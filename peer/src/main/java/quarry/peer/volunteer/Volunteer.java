@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -73,7 +74,7 @@ public final class Volunteer {
   private final Sensors sensors;
   private final Ledger ledger;
   private final Willingness willingness = new Willingness();
-  private Preferences preferences;
+  private volatile Preferences preferences;
   private String confinement;
   private Optional<String> breakdown = Optional.empty();
   private VolunteerStatus saved;
@@ -119,8 +120,15 @@ public final class Volunteer {
     return ledger;
   }
 
-  public synchronized Preferences preferences() {
+  public Preferences preferences() {
     return preferences;
+  }
+
+  /** As {@link Preferences#change}, and {@link #preferences} shows it at once. */
+  public synchronized void changeLimits(List<String> changes) throws IOException {
+    profile.requirePresent();
+    Preferences.change(profile.folder(), changes);
+    preferences = defaults.in(profile.folder());
   }
 
   /** Takes a worker's report. An empty one leaves that of the last run standing. */

@@ -4,8 +4,10 @@ import { call } from "./api.js";
 import { findPeers, showGrid } from "./campuses.js";
 import { byId } from "./dom.js";
 import { listPeriodMs, refreshList, refreshStatuses } from "./jobs.js";
-import { showMachine, togglePause } from "./machine.js";
+import { startLimits } from "./limits.js";
+import { maySubmit, showMachine, togglePause } from "./machine.js";
 import { field, show } from "./screen.js";
+import "./taps.js";
 import { showUsage } from "./usage.js";
 
 const troubles = new Map();
@@ -31,9 +33,11 @@ async function every(periodMs, action) {
 
 byId("pause").addEventListener("click", togglePause);
 byId("survey").addEventListener("click", showUsage);
+startLimits(showMachine);
 field("search", () => attempt(findPeers));
 every(() => 2000, findPeers);
 every(() => 2000, async () => showGrid(await call("grid")));
 every(() => 1000, async () => showMachine(await call("machine")));
-every(listPeriodMs, refreshList);
+// The list comes from other machines, and a volunteer has no jobs.
+every(listPeriodMs, () => maySubmit() !== false && refreshList());
 every(() => 1000, refreshStatuses);

@@ -9,6 +9,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -32,6 +34,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 import quarry.core.members.Members;
 import quarry.peer.Daemon;
+import quarry.peer.volunteer.Preferences;
 
 /** The page in Chromium, with real jobs and 30,000 made-up members. Screenshots go to target/. */
 @Timeout(180)
@@ -45,6 +48,7 @@ class PageTest {
   private static WebServer server;
   private static Caller api;
   private static ChromeDriver browser;
+  private static long clickedNanos = System.nanoTime();
   private static Members everyone;
   private static volatile Members crowd;
 
@@ -367,8 +371,82 @@ class PageTest {
         .isPresent();
     await("#pause", "Resume");
     click("pause");
-    await("#machine", "of 1");
+    await("#machine", "1 core");
     assertThat(overflowing()).isEmpty();
+  }
+
+  @Test
+  void aDoubleTapOnPauseDoesNotResume() {
+    resize(360, 700);
+    await("#machine", "owner0");
+    browser.executeScript("window.resumed = false");
+    intercept("v1/machine/resume", "resumed = true; return reply();");
+    doubleTap("pause", 0, 0);
+    assertThat(browser.executeScript("return resumed")).isEqualTo(false);
+    await("#machine", "you paused it until you resume");
+    click("pause");
+    await("#machine", "1 core");
+  }
+
+  @Test
+  void aDoubleTapOpensNoOtherJobAndASlippedOneCancelsNothing() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      api.await(api.save(job("Fib", "filler", i)));
+    }
+    String id = api.save(job("Tree", "aimed at", "binary", 100_000, 20));
+    resize(360, 700);
+    await("#job-" + id, "aimed at");
+    browser.executeScript(
+        "scrollBy(0, document.getElementById(arguments[0]).getBoundingClientRect().y - 330)",
+        "job-" + id);
+    doubleTap("job-" + id, 0, 0);
+    String opened = text("#job-heading");
+    choose(id);
+    await("#detail-" + id, "Tasks done");
+    WebElement cancel = browser.findElement(By.id("cancel"));
+    click("cancel");
+    var slip = browser.findElement(By.id("cancel-yes")).getLocation();
+    click("cancel-no");
+    doubleTap("cancel", slip.x - cancel.getLocation().x, slip.y - cancel.getLocation().y);
+    String asked = text("#job-actions");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+    assertThat(List.of(opened, asked)).containsExactly("aimed at", "Yes, cancel itKeep it running");
+  }
+
+  @Test
+  void theMachineComesFirstAndSaysForWhomItWorks() throws IOException {
+    String id = api.save(job("Tree", "served", "binary", 100_000, 20));
+    await("main > :first-child", "Working for owner0, on 1 of 1 core");
+    await("#machine .row", "for owner0");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+  }
+
+  @Test
+  void everyLimitHasWordsAndCanBeChangedAndAWrongOneChangesNone() throws IOException {
+    resize(360, 1000);
+    await("#limits", "Cores");
+    browser.findElement(By.cssSelector("#limits summary")).click();
+    Preferences before = grid.daemons.getFirst().volunteer().preferences();
+    for (String name : before.byName().keySet()) {
+      assertThat(text("label:has(#limit-" + name + ") small")).as(name).isNotEmpty();
+    }
+    Path profile = grid.daemons.getFirst().profile().folder();
+    click("limit-updates");
+    WebElement disk = browser.findElement(By.id("limit-disk_mb"));
+    disk.sendKeys(Keys.chord(Keys.CONTROL, "a"), "lots", Keys.ENTER);
+    await("#limits-outcome", "“Disk, in MB” must be a whole number");
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).hasSize(1);
+    assertThat(before.in(profile)).isEqualTo(before);
+    disk.sendKeys(Keys.chord(Keys.CONTROL, "a"), "9000");
+    browser.executeScript("window.polls = 0");
+    intercept("v1/machine", "polls++; return reply();");
+    eventually("two more polls", () -> (Long) browser.executeScript("return polls") >= 2);
+    click("save-limits");
+    await("#limits-outcome", "Saved.");
+    assertThat(before.in(profile).byName())
+        .containsEntry("disk_mb", 9000)
+        .containsEntry("updates", false);
+    assertThat(disk.getDomProperty("value")).isEqualTo("9000");
   }
 
   @Test
@@ -414,8 +492,22 @@ class PageTest {
     click("job-" + job);
   }
 
+  /** Late enough after the last one to be no double tap. */
   private static void click(String id) {
+    eventually("a pause", () -> System.nanoTime() - clickedNanos > 1_000_000_000);
     browser.findElement(By.id(id)).click();
+    clickedNanos = System.nanoTime();
+  }
+
+  private static void doubleTap(String id, int slipX, int slipY) {
+    eventually("a pause", () -> System.nanoTime() - clickedNanos > 1_000_000_000);
+    new Actions(browser, Duration.ZERO)
+        .click(browser.findElement(By.id(id)))
+        .pause(300)
+        .moveByOffset(slipX, slipY)
+        .click()
+        .perform();
+    clickedNanos = System.nanoTime();
   }
 
   private static void press(Keys... keys) {
