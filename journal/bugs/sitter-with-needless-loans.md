@@ -21,3 +21,4 @@ The seed now ends 87 s after the last fault. With the first fix alone it had not
 **Test.** `WastersTest`.
 
 **What failed.** At first hand-overs pressed too. Honest subtrees are often overdue, so a job with no faults repeated more of its inner tasks, and `WorkTest` failed.
+So did backups of steps of 150 s, which are always overdue: a job with an outbreak did 6.56 times its sequential work, and 6.08 without them, on one seed. Nothing presses now in a job with steps of 30 s or more.

@@ -83,6 +83,10 @@ final class Loans implements Lent {
    * liar's and never end: its root has long had nothing to run, or only suspects have the task.
    */
   boolean isPressing() {
+    if (site.times().longestMs() >= Timings.LONGEST_STEP_MS / 2) {
+      // No deadline allows for such steps, so honest loans are overdue too.
+      return false;
+    }
     Root root = node.root();
     return site.nowMs() - root.servedMs()
             > Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs())
