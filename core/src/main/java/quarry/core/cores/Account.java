@@ -10,9 +10,18 @@ public final class Account {
   /** What a peer says of a job's size is believed up to this, so that no sum overflows. */
   private static final long MAX_ATTAINED_MICROS = 1L << 56;
 
+  /** Up to this much, what a researcher's latest job has had counts for only a part. */
+  private static final long LATEST_MICROS = 2_000_000;
+
+  private static final int LATEST_FACTOR = 64;
+
   final Job job;
   final TreeSet<Turn> queue = new TreeSet<>(Turn.IN_ORDER);
   private final Leads leads = new Leads();
+
+  /** Whether no later job of its researcher's has come here. */
+  boolean isLatest = true;
+
   int users;
   int fetching;
   long longestStepMs;
@@ -47,6 +56,11 @@ public final class Account {
     return Math.clamp(ageMs / Timings.AGE_PER_TICK_MS, 1, Timings.DEPOSIT_TICKS);
   }
 
+  /** For how long the job has been at this peer. */
+  public long presentMs(long nowMs) {
+    return nowMs - sinceMs;
+  }
+
   public Job job() {
     return job;
   }
@@ -63,6 +77,18 @@ public final class Account {
   /** The least CPU time that the job is known to have had in the whole grid. */
   public long attainedMicros() {
     return attainedMicros;
+  }
+
+  /**
+   * What it counts as having had, beside its researcher's other jobs. By service alone, a small job
+   * that follows a hundred large ones would wait until each had had as much as it needs.
+   */
+  long servedMicros() {
+    return isFresh() ? attainedMicros / LATEST_FACTOR : attainedMicros;
+  }
+
+  boolean isFresh() {
+    return isLatest && attainedMicros < LATEST_MICROS;
   }
 
   public void attained(long micros) {

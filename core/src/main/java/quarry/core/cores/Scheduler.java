@@ -79,9 +79,19 @@ public final class Scheduler {
 
   /** Pair it with {@link #close}, once the account has no turns. */
   public Account open(Job job) {
-    Account account =
-        accounts.computeIfAbsent(job.id(), _ -> new Account(job, env.clock().nowMs()));
+    Account account = accounts.computeIfAbsent(job.id(), _ -> newAccount(job));
     account.users++;
+    return account;
+  }
+
+  private Account newAccount(Job job) {
+    Account account = new Account(job, env.clock().nowMs());
+    for (Account other : accounts.values()) {
+      if (other.job.owner().equals(job.owner())) {
+        boolean isLater = job.body().getCreatedMs() >= other.job.body().getCreatedMs();
+        (isLater ? other : account).isLatest = false;
+      }
+    }
     return account;
   }
 
@@ -265,12 +275,16 @@ public final class Scheduler {
   private int compare(Turn one, Turn other) {
     Account a = one.account;
     Account b = other.account;
-    int byService = Long.compare(a.attainedMicros(), b.attainedMicros());
+    boolean areSiblings = a.job.owner().equals(b.job.owner());
     int byJob =
-        a.job.owner().equals(b.job.owner()) && a.priority() != b.priority()
-            ? Integer.compare(b.priority(), a.priority())
-            : byService;
-    if (slots.isSmall(a) || slots.isSmall(b)) {
+        !areSiblings
+            ? Long.compare(a.attainedMicros(), b.attainedMicros())
+            : a.priority() != b.priority()
+                ? Integer.compare(b.priority(), a.priority())
+                : Long.compare(a.servedMicros(), b.servedMicros());
+    if (areSiblings && a.priority() == b.priority() && (a.isFresh() || b.isFresh())) {
+      return byJob;
+    } else if (slots.isSmall(a) || slots.isSmall(b)) {
       return slots.isSmall(a) == slots.isSmall(b) ? byJob : slots.isSmall(a) ? -1 : 1;
     } else if (one.kind != Turn.Kind.ORDINARY || other.kind != Turn.Kind.ORDINARY) {
       return Turn.IN_ORDER.compare(one, other);
