@@ -51,6 +51,7 @@ public final class Certifier {
   final GridSize gridSize;
   final Discords discords;
   final ItemTimes itemTimes;
+  final VerdictTimes verdictTimes = new VerdictTimes();
   final Dissents dissents;
   final LieProofs lies;
   final Scheduler scheduler;

@@ -159,7 +159,11 @@ final class Deck {
 
   /** The peer has refused, or has kept a check waiting. */
   void bench(PeerId peer) {
-    benchedMs.put(peer, env.clock().nowMs() + POOL_SIZE * Timings.POOL_MS);
+    bench(peer, POOL_SIZE * Timings.POOL_MS);
+  }
+
+  void bench(PeerId peer, long forMs) {
+    benchedMs.merge(peer, env.clock().nowMs() + forMs, Math::max);
     witness = isWitness(peer) ? null : witness;
     pool.removeIf(member -> member.peer().equals(peer));
     cards.removeIf(card -> card.member().peer().equals(peer));

@@ -49,8 +49,11 @@ final class Inquiry {
   /** After so many it looks among other unlisted peers, and does not first ask the whole list. */
   private static final int MANY_REFUSALS = 32;
 
+  private static final long TINY_JOB_BYTES = 64 << 10;
+
   private static final class Engagement {
     final List<Question> questions;
+    final long sinceMs;
     final long lastMs;
     final boolean isFirstRound;
     long dueMs;
@@ -61,8 +64,9 @@ final class Inquiry {
       this.isFirstRound = isFirstRound;
       this.questions = questions;
       dueMs = nowMs + patienceMs;
+      sinceMs = nowMs;
       heardMs = nowMs;
-      lastMs = nowMs + FULL_GRID_PATIENCE * patienceMs;
+      lastMs = nowMs + FULL_GRID_PATIENCE * Math.max(patienceMs, Timings.CHECK_SLACK_MS);
     }
   }
 
@@ -240,6 +244,8 @@ final class Inquiry {
     Malformed.unless(verdict.getEntriesCount() == sent.size(), "a verdict has the wrong length");
     if (witnessed) {
       deck.witnessed(from.peer(), sent.size());
+    } else if (isTiny()) {
+      certifier.verdictTimes.add(env.clock().nowMs() - engagement.sinceMs);
     }
     boolean isWhole = true;
     Progress.Builder first = sent.getFirst().cost;
@@ -496,13 +502,24 @@ final class Inquiry {
     }
     // Patience grows with each checker, in case it is this peer's estimate that is wrong.
     long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
-    long patienceMs =
-        (Timings.CHECK_SLACK_MS + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
+    long slackMs =
+        engagements == 0 && isTiny() ? certifier.verdictTimes.slackMs() : Timings.CHECK_SLACK_MS;
+    long patienceMs = (slackMs + 2 * expectedMs) * (1 + engagements++ / count.votesNeeded());
     engaged.put(
         checker, new Engagement(open, env.clock().nowMs(), patienceMs, turnout.isFirstRound()));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));
+  }
+
+  /** Whether a second checker would have little to run, and no data or large code to fetch. */
+  private boolean isTiny() {
+    return micros <= Timings.SMALL_BATCH_MICROS
+        && account.attainedMicros() <= Timings.BATCH_MICROS
+        && job.collusion() > 0
+        && purpose != Purpose.DISPUTE
+        && job.blobBytes() + job.inputBytes() <= TINY_JOB_BYTES
+        && questions.stream().allMatch(question -> question.payloads.isEmpty());
   }
 
   private void wakeLater(long nowMs) {
@@ -531,8 +548,12 @@ final class Inquiry {
     endCanvass();
     engaged.forEach((peer, engagement) -> {
       WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
-      if (engagement.dueMs <= env.clock().nowMs()) {
+      long nowMs = env.clock().nowMs();
+      if (nowMs >= Math.max(engagement.dueMs, engagement.sinceMs + Timings.CHECK_SLACK_MS)) {
         deck.bench(peer);
+      } else if (nowMs >= engagement.dueMs) {
+        // Only until gossip would tell of a frozen one, or draws would favour the quickest.
+        deck.bench(peer, Timings.POOL_MS);
       }
     });
 
