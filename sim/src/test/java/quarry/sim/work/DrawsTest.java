@@ -14,7 +14,7 @@ import quarry.wire.Message;
 
 /** The odds of a plot rest on checkers being drawn evenly, whatever they claim. */
 class DrawsTest {
-  private static final int SEEDS = 2;
+  private static final int SEEDS = 3;
 
   /** Long checks are always canvassed, and short ones when something waits for them. */
   @ParameterizedTest

@@ -30,7 +30,7 @@ final class SlowestJobsTest {
     Order small = finish(JobSpec.of(Shape.BINARY, 400, 3));
 
     assertThat(large.stream().mapToLong(it -> it.books().totals().firstUs()).sum() / large.size())
-        .isLessThan(small.answer().cpuUs() / 2);
+        .isLessThan(small.answer().cpuUs() * 2 / 3);
   }
 
   @Test

@@ -1,0 +1,67 @@
+# What a small step costs
+
+**Problem.** A lent step cost all peers 7 to 10 ms of CPU. Graphs at f = 0 needed longer tasks than at f = 1, though they have less to check.
+
+## The floor
+
+| For each loan | Floor | Before, in rounds of short tasks | Now |
+|---|---|---|---|
+| Messages | 2: the task, and its result | 5, and up to 10 where pledges gave way to stealing | about 2.5 |
+| Signatures made, and verified | none of its own: a batch shares 2 and 5 | 2 and 5 | a seventh to a ninth of that |
+| System calls | 6 for the messages, and 7 for each trip to a worker | | |
+
+At the [measured](simulating-the-fleet.md) 0.45 ms for each end of a message, and as much for a report, a loan of two tasks at f = 0 needs 2.9 ms.
+
+## What each change gave
+
+Simulated shares of the ceiling on 16 peers, at 0.25 ms a message, as means of two seeds. Each job is 32 wide and has 2 s of work at the ceiling.
+Tasks take 8 ms at f = 0, where audits cap the share at 0.8, and 4 ms at f = 1. The tree has 4,096 leaves of 5 ms. Changes add up, and a dash was not run.
+
+| | Rounds, f = 0 | Rounds, f = 1 | Stencil, f = 0 | Stencil, f = 1 | Tree, f = 0 |
+|---|---|---|---|---|---|
+| before | 0.38 | 0.37 | 0.41 | 0.80 | 0.68 |
+| audits pause for loans | 0.38 | 0.37 | 0.42 | 0.80 | - |
+| a peer that was fed may pledge again at once | 0.42 | 0.52 | 0.42 | 0.76 | - |
+| checks pause again after four loans that did not spawn | 0.41 | 0.57 | 0.42 | 0.76 | - |
+| the lender says which certificates may wait | 0.40 | 0.56 | 0.42 | 0.75 | - |
+| **an audit is queued by its host's time, not by its bound** | 0.46 | 0.56 | 0.58 | 0.75 | 0.78 |
+| a chain has several shortcuts under way | 0.45 | 0.60 | 0.58 | 0.75 | 0.78 |
+| shortcuts follow each 200 certificates, and not only the tick | 0.47 | 0.63 | 0.59 | 0.80 | 0.78 |
+| a round's tiles are lent before its single tasks | 0.51 | 0.70 | - | - | - |
+
+An audit gets spare fuel, and so passed for a check of 600 ms an item. It neither paused for a loan nor ever counted as late, so some witnesses fell seconds behind.
+Waiting certificates gain no simulated time, but a third to a half of the batches go, and real peers pay for those.
+
+**A step is not cut in its first 8 ms,** or in the first eighth of its job's time at that peer. At 0.45 ms a message and three seeds, the tree went from 0.70 to 0.74, with 42% fewer requests for work.
+A skewed tree of 1 ms leaves fell from 0.51 to 0.48. At 16 ms nothing more was gained.
+
+## What failed
+
+- **Counting peers that were idle a moment ago, or counting afresh for each round,** when a wide join is dealt out: no gain.
+- **Native Ed25519.** BoringSSL verifies in 110 µs, where Bouncy Castle takes 235 under the quick compiler. Two libraries might differ on a crafted signature, and batching saved more.
+  SHA-256 is 7 to 15 times faster there, so a peer that hashes graphs now uses it for all.
+- **Turning the peer's lambdas into classes at build time.** Making lambdas is 7% of a profile, yet 15 tiny jobs cost the peers' threads 3.39 s against 3.32.
+- **More inlining, with a larger young generation,** saved 13% of the thread in those jobs, and cost more than that in compiling.
+
+## The slowest small jobs
+
+**Behind its researcher's 100 large jobs,** a job of 0.8 s waited until each had had as much: that is what least service first means. Now what a researcher's latest job has had counts for
+a 64th, up to 2 s. A job that has had nothing still goes first, so none starves. Newest first would have held a tiny job up for the whole of a flood.
+
+| The worst of eight such jobs on 8 simulated peers, three seeds | Seconds |
+|---|---|
+| before | 8.3, 15.4, 14.4 |
+| the latest job's service is discounted | 4.3, 6.1, 6.8 |
+| and it also goes before its siblings' checks | 4.3, 3.7, 4.6 |
+
+**The aim of 1.7 s is missed.** Such a job mostly stays on one core, since a call does not say that its job is the latest, and its checks queue.
+
+**When a peer freezes,** the [slowest jobs](keeper-fault.md) waited a second for a check of 5 ms. Half of those checks were at the frozen peer. The others came just after it was called dead, at live ones.
+A host now gives a tiny check of a tiny job a second checker after twice its recent longest wait, and at least 100 ms. A witness gets none, since a second would sign past the first one's audit.
+
+| `lab sim keeper-fault`, p99 over that with no fault | Seed 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| frozen, before | 1.35 | - | 2.75 | - |
+| frozen, now | 1.11 | 1.25 | 1.19 | 1.51 |
+| killed, before | 1.15 | - | 1.55 | - |
+| killed, now | 1.10 | 1.01 | 1.43 | 1.22 |
