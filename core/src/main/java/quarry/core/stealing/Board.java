@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,6 +80,7 @@ final class Board implements Uplink.Source {
     List<Idle> idle = List.of();
     Usage usage = Usage.getDefaultInstance();
     long expiresMs;
+    long wholeTotalsDueMs = Long.MIN_VALUE;
     int wanted;
 
     /**
@@ -109,6 +111,7 @@ final class Board implements Uplink.Source {
   }
 
   private final Env env;
+  private final Members members;
   private final Post post;
   private final @Nullable Uplink uplink;
   private final LinkedHashMap<Key, Child> children = new LinkedHashMap<>();
@@ -122,11 +125,15 @@ final class Board implements Uplink.Source {
   private @Nullable Usage totals;
   private long totalsAtMs;
 
+  /** The rows of {@link #totals} that lower boards are told each time; null until one is. */
+  private @Nullable Usage urgentTotals;
+
   /** Each notice that answers no report costs {@link #NOTICE_MS} of this. */
   private long noticesPaidMs = Long.MIN_VALUE;
 
   Board(Env env, Members members, Post post) {
     this.env = env;
+    this.members = members;
     this.post = post;
     // Random, so that the board above does not mistake this list for one from before a restart.
     idleVersion = env.random().nextLong(1, 1L << 40);
@@ -155,18 +162,37 @@ final class Board implements Uplink.Source {
     if (report.hasUsage()) {
       child.usage = report.getUsage();
       Usage grid = totals();
-      if (grid != null) {
-        child.notice.setUsage(from == null ? Census.select(grid, child.usage) : grid);
+      if (grid != null && from == null) {
+        child.notice.setUsage(Census.select(grid, child.usage));
+      } else if (grid != null) {
+        tellTotals(child, Objects.requireNonNull(from), grid);
       }
     }
     Quota.trim(children, MAX_CHILDREN, each -> each.identity.owner());
     match(List.of(), child);
   }
 
+  private void tellTotals(Child board, Post its, Usage grid) {
+    long nowMs = env.clock().nowMs();
+    int gapMs = CensusPace.longestMs(grid);
+    // Higher boards are few, and their delays would add up.
+    boolean isLowest = its.bits() + 1 >= Post.bitsFor(members.size());
+    if (!isLowest || gapMs == CensusPace.USUAL_MS || nowMs >= board.wholeTotalsDueMs) {
+      board.wholeTotalsDueMs = nowMs + gapMs - BUSY_PERIOD_MS;
+      board.notice.setUsage(grid);
+      return;
+    } else if (urgentTotals == null) {
+      List<Long> urgent = CensusPace.unsettled(grid, env.trust()::sharesOf);
+      urgentTotals = Census.select(grid, Usage.newBuilder().addAllResearchers(urgent).build());
+    }
+    board.notice.setUsage(urgentTotals).setUsageInPart(true);
+  }
+
   void noticed(PeerId sender, Notice notice) {
     if (uplink != null && uplink.heard(sender, notice)) {
-      if (notice.hasUsage()) {
-        totals = notice.getUsage();
+      if (notice.hasUsage() && (totals != null || !notice.getUsageInPart())) {
+        totals = totals != null && notice.getUsageInPart() ? Census.patch(totals, notice.getUsage()) : notice.getUsage();
+        urgentTotals = null;
         totalsAtMs = env.clock().nowMs();
       }
       match(notice.getThievesList(), null);
@@ -378,7 +404,7 @@ final class Board implements Uplink.Source {
 
   private void tell(Child child) {
     Wire.send(env, child.identity.peer(), StealingMessage.newBuilder().setNotice(child.notice));
-    child.notice.clearThieves().clearUsage();
+    child.notice.clearThieves().clearUsage().clearUsageInPart();
   }
 
   /** The whole grid's usage, or null if the board above has not told it lately. */
@@ -386,6 +412,7 @@ final class Board implements Uplink.Source {
     long ageMs = env.clock().nowMs() - totalsAtMs;
     if (post.isRoot() && (totals == null || ageMs >= TOTALS_MS)) {
       totals = usage();
+      urgentTotals = null;
       totalsAtMs = env.clock().nowMs();
     } else if (ageMs > 2 * QUIET_PERIOD_MS) {
       totals = null;

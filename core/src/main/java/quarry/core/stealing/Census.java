@@ -112,6 +112,22 @@ final class Census {
     return table.build();
   }
 
+  /** The table {@code part}, with the rows of {@code old} for the researchers that it lacks. */
+  static Usage patch(Usage old, Usage part) {
+    Usage.Builder table = part.toBuilder().clearResearchers().clearTurns().clearCenticores();
+    int next = 0;
+    for (int i = 0; i <= old.getResearchersCount(); i++) {
+      boolean isPastOld = i == old.getResearchersCount();
+      for (; next < part.getResearchersCount() && (isPastOld || part.getResearchers(next) <= old.getResearchers(i)); next++) {
+        add(table, row(part, next), part.getCenticores(next));
+      }
+      if (!isPastOld && !isOf(part, next - 1, old.getResearchers(i))) {
+        add(table, row(old, i), old.getCenticores(i));
+      }
+    }
+    return table.getResearchersCount() > MAX_ROWS ? part : table.build();
+  }
+
   /** The researcher's first row, or a negative number. */
   static int firstRow(Usage table, long researcher) {
     int row = Collections.binarySearch(table.getResearchersList(), researcher);

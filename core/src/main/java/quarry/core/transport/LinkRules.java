@@ -7,7 +7,7 @@ public final class LinkRules {
 
   public static final int MAX_LINKS = 1024;
 
-  /** Above this many links, those that have been quiet for {@link #SPARE_AFTER_TICKS} close. */
+  /** Above this many, an idle peer closes those that were quiet for {@link #SPARE_AFTER_TICKS}. */
   public static final int IDLE_LINKS = 64;
 
   public static final int SPARE_AFTER_TICKS = 10;
@@ -57,7 +57,14 @@ public final class LinkRules {
   /** Bounds the number of a glossary's entries, and so of the pieces of a frame. */
   public static final int MIN_ENTRY_BYTES = 128;
 
+  private static final int KEPT_PER_USED = 4;
+
   private LinkRules() {}
+
+  /** The links above which quiet ones close. A peer at work soon needs its quiet ones again. */
+  public static int keeps(int idleLinks, int inUse) {
+    return Math.clamp((long) KEPT_PER_USED * inUse, idleLinks, KEPT_PER_USED * idleLinks);
+  }
 
   /** Above so many links, each new one retires another, since retiring takes a round trip. */
   public static int makesRoomAbove(int maxLinks) {

@@ -172,10 +172,13 @@ public abstract class Router<L extends Connection<F>, F> {
 
   /** As a relay. False if the envelope must go back, since there is no link to its addressee. */
   protected final boolean passOn(PeerId to, F envelope, int bytes) {
-    if (!routes.isLinked(to)) {
+    L link = routes.linkTo(to);
+    if (link == null || link.isSuspect()) {
       return false;
     }
-    if (OverflowRelay.isLoaded(load.percent()) && toldLoad.add(to)) {
+    // One that is only answered through this relay would gain nothing by taking another.
+    boolean isRegular = link.ageMs() > LOAD_NEWS_TICKS * LinkRules.TICK_MS || routes.size() <= LinkRules.IDLE_LINKS;
+    if (isRegular && OverflowRelay.isLoaded(load.percent()) && toldLoad.add(to)) {
       tell(to, Routing.newBuilder().setLoadPercent(load.percent()));
     }
     if (bytes > LinkRules.PACKET_BYTES && !load.mayPassOnBulk()) {

@@ -5,7 +5,7 @@ import quarry.core.transport.LinkRules;
 /**
  * The caps on a peer's use of the network.
  *
- * @param idleLinks above this many, links that have been quiet for some seconds are closed
+ * @param idleLinks above this many, an idle peer closes links that have been quiet for some seconds
  * @param links the most links, of peers and clients together
  * @param linksPerOwner the most links with one member's machines
  * @param packetsPerOwnerPerSecond beyond this rate, one member's links are read more slowly

@@ -132,9 +132,10 @@ final class Links {
         }
       }
     }
+    int most = LinkRules.keeps(limits.idleLinks(), kept - quiet.size());
     quiet.sort(Comparator.comparingInt(Link::idleTicks).reversed());
     for (Link link : quiet) {
-      if (kept-- > limits.idleLinks() || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
+      if (kept-- > most || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
         link.retire();
       }
     }

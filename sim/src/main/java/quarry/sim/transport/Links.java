@@ -195,9 +195,10 @@ final class Links {
         }
       }
     }
+    int most = LinkRules.keeps(LinkRules.IDLE_LINKS, kept - quiet.size());
     quiet.sort(Comparator.comparingInt(Link::idleTicks).reversed());
     for (Link link : quiet) {
-      if (kept-- > LinkRules.IDLE_LINKS || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
+      if (kept-- > most || link.idleTicks() >= LinkRules.IDLE_AFTER_TICKS) {
         link.retire();
       }
     }
