@@ -249,7 +249,7 @@ public final class Membership {
       enlist();
     }
     if (enlistment.isListed() && next != own.duty()) {
-      env.monitor().event("members_duties", "now " + next);
+      env.monitor().count("members_duty_changes", 1);
       gossip.announce(own.with(next), Listing.Kind.LISTED);
     } else if (rota.isRelieved(own) && isSpare(list.roster().live - 1)) {
       withdraw();

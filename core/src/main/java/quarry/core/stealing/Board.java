@@ -50,6 +50,8 @@ final class Board implements Uplink.Source {
   /** Offers to a name may go by way of any peer, and fresh names are easily made up. */
   private static final int NAMES_PER_GO_BETWEEN = 4;
 
+  private static final long OVERDUE_FROM_MS = 600;
+  private static final long OVERDUE_UNTIL_MS = 2_500;
   private static final long TOTALS_MS = 100;
   private static final int NOTICE_BURST = 128;
   private static final long NOTICE_MS = 2;
@@ -80,6 +82,7 @@ final class Board implements Uplink.Source {
     List<Idle> idle = List.of();
     Usage usage = Usage.getDefaultInstance();
     long expiresMs;
+    long relistedMs;
     long wholeTotalsDueMs = Long.MIN_VALUE;
     int wanted;
 
@@ -223,6 +226,7 @@ final class Board implements Uplink.Source {
       gone.removeAll(new HashSet<>(idle));
       gone.forEach(name -> given.remove(name.getPeer()));
       child.idle = idle;
+      child.relistedMs = env.clock().nowMs();
       if (!isQuietAndFull()
           || !Collections.disjoint(gone, sentUp)
           || idle.stream().anyMatch(this::isAmongLargest)) {
@@ -302,13 +306,19 @@ final class Board implements Uplink.Source {
     List<Map.Entry<Child, Idle>> fromBelow = interleaved(givers);
     fromBelow.removeIf(name -> isResting(name.getValue()));
     // A name that stays listed though it was given out may be dead or made up.
-    fromBelow.sort(Comparator.comparingInt(name -> given(name.getValue()).times()));
+    fromBelow.sort(Comparator.comparingInt(name -> isOverdue(name.getKey()) ? -1 : given(name.getValue()).times()));
     for (boolean onlyBackups : List.of(backupsFirst, !backupsFirst)) {
       List<Child> turn = served.stream().filter(it -> it.onlyBackups == onlyBackups).toList();
       dealFromAbove(fromAbove, turn);
       dealFromBelow(fromBelow, turn);
     }
     return served;
+  }
+
+  /** A taker uses only some of its names, and an unlucky one must not stay behind all new ones. */
+  private boolean isOverdue(Child giver) {
+    long listedMs = env.clock().nowMs() - giver.relistedMs;
+    return !giver.notice.hasFrom() && listedMs > OVERDUE_FROM_MS && listedMs < OVERDUE_UNTIL_MS;
   }
 
   /** Dealing each report's names among all takers would cost the square of their number. */
