@@ -1,6 +1,5 @@
 package quarry.core.stealing;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -194,7 +194,10 @@ final class Board implements Uplink.Source {
   void noticed(PeerId sender, Notice notice) {
     if (uplink != null && uplink.heard(sender, notice)) {
       if (notice.hasUsage() && (totals != null || !notice.getUsageInPart())) {
-        totals = totals != null && notice.getUsageInPart() ? Census.patch(totals, notice.getUsage()) : notice.getUsage();
+        totals =
+            totals != null && notice.getUsageInPart()
+                ? Census.patch(totals, notice.getUsage())
+                : notice.getUsage();
         urgentTotals = null;
         totalsAtMs = env.clock().nowMs();
       }
@@ -306,7 +309,9 @@ final class Board implements Uplink.Source {
     List<Map.Entry<Child, Idle>> fromBelow = interleaved(givers);
     fromBelow.removeIf(name -> isResting(name.getValue()));
     // A name that stays listed though it was given out may be dead or made up.
-    fromBelow.sort(Comparator.comparingInt(name -> isOverdue(name.getKey()) ? -1 : given(name.getValue()).times()));
+    fromBelow.sort(
+        Comparator.comparingInt(
+            name -> isOverdue(name.getKey()) ? -1 : given(name.getValue()).times()));
     for (boolean onlyBackups : List.of(backupsFirst, !backupsFirst)) {
       List<Child> turn = served.stream().filter(it -> it.onlyBackups == onlyBackups).toList();
       dealFromAbove(fromAbove, turn);

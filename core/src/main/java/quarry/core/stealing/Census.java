@@ -118,7 +118,10 @@ final class Census {
     int next = 0;
     for (int i = 0; i <= old.getResearchersCount(); i++) {
       boolean isPastOld = i == old.getResearchersCount();
-      for (; next < part.getResearchersCount() && (isPastOld || part.getResearchers(next) <= old.getResearchers(i)); next++) {
+      for (;
+          next < part.getResearchersCount()
+              && (isPastOld || part.getResearchers(next) <= old.getResearchers(i));
+          next++) {
         add(table, row(part, next), part.getCenticores(next));
       }
       if (!isPastOld && !isOf(part, next - 1, old.getResearchers(i))) {

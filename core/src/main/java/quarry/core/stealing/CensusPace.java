@@ -32,7 +32,8 @@ final class CensusPace {
     for (int row = 0; row < totals.getResearchersCount(); row++) {
       long researcher = totals.getResearchers(row);
       if (row == 0 || researcher != totals.getResearchers(row - 1)) {
-        double cores = Census.coresUpTo(totals, row, Long.MAX_VALUE) / sharesOf.applyAsInt(researcher);
+        double cores =
+            Census.coresUpTo(totals, row, Long.MAX_VALUE) / sharesOf.applyAsInt(researcher);
         if (cores * SETTLED_WITHIN < level || cores > SETTLED_WITHIN * level) {
           unsettled.add(researcher);
         }

@@ -20,7 +20,10 @@ final class Uplink {
   private static final long GAP_MS = 150;
   private static final long ANSWER_MS = 500;
 
-  /** A holder that is only slow gets longer, or its overload would spread to its stand-ins. */
+  /**
+   * A holder that is only slow gets longer, or its overload would spread to its stand-ins. Lower
+   * boards also report no faster than it answers.
+   */
   private static final long LONGEST_ANSWER_MS = 2_000;
 
   /** A board has forgotten a report of this age. */
@@ -155,7 +158,9 @@ final class Uplink {
             || (wanted > 0
                 && (source.onlyBackups() != sentOnlyBackups
                     || source.memoryMib() != sentMemoryMib));
-    return Math.max(sentMs + GAP_MS, news ? sentMs : usageSentMs + source.periodMs());
+    long gapMs = patienceMs > ANSWER_MS ? patienceMs / 2 : GAP_MS;
+    return Math.max(
+        sentMs + (from == null ? GAP_MS : gapMs), news ? sentMs : usageSentMs + source.periodMs());
   }
 
   private void ring() {

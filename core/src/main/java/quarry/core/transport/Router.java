@@ -177,7 +177,8 @@ public abstract class Router<L extends Connection<F>, F> {
       return false;
     }
     // One that is only answered through this relay would gain nothing by taking another.
-    boolean isRegular = link.ageMs() > LOAD_NEWS_TICKS * LinkRules.TICK_MS || routes.size() <= LinkRules.IDLE_LINKS;
+    boolean isRegular =
+        link.ageMs() > LOAD_NEWS_TICKS * LinkRules.TICK_MS || routes.size() <= LinkRules.IDLE_LINKS;
     if (isRegular && OverflowRelay.isLoaded(load.percent()) && toldLoad.add(to)) {
       tell(to, Routing.newBuilder().setLoadPercent(load.percent()));
     }

@@ -19,9 +19,11 @@ class CensusPaceTest {
 
   @Test
   void onlySettledSharesOfALargeGridAreReportedSeldom() {
-    assertThat(CensusPace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1)).isGreaterThan(CensusPace.USUAL_MS);
+    assertThat(CensusPace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1))
+        .isGreaterThan(CensusPace.USUAL_MS);
     assertThat(CensusPace.periodMs(table(500, 1, 0, 100), _ -> 1)).isEqualTo(CensusPace.USUAL_MS);
-    assertThat(CensusPace.periodMs(table(5000, 1, 0, 100, 2, 0, 10), _ -> 1)).isEqualTo(CensusPace.USUAL_MS);
+    assertThat(CensusPace.periodMs(table(5000, 1, 0, 100, 2, 0, 10), _ -> 1))
+        .isEqualTo(CensusPace.USUAL_MS);
     assertThat(CensusPace.periodMs(table(5000, 1, 0, 100), _ -> 3)).isEqualTo(CensusPace.USUAL_MS);
   }
 
@@ -30,6 +32,7 @@ class CensusPaceTest {
     Usage old = table(5000, -3, 0, 7, 2, 0, 8, 2, 1, 9, 5, 0, 10, 5, 2, 1);
     Usage part = table(5100, -4, 0, 1, 2, 3, 2, 4, 0, 3, 4, 1, 4, 6, 0, 5);
     assertThat(Census.patch(old, part))
-        .isEqualTo(table(5100, -4, 0, 1, -3, 0, 7, 2, 3, 2, 4, 0, 3, 4, 1, 4, 5, 0, 10, 5, 2, 1, 6, 0, 5));
+        .isEqualTo(
+            table(5100, -4, 0, 1, -3, 0, 7, 2, 3, 2, 4, 0, 3, 4, 1, 4, 5, 0, 10, 5, 2, 1, 6, 0, 5));
   }
 }
