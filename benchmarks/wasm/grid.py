@@ -17,7 +17,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 PEERS = 12
-JOBS = {"c/queens.c": "17", "c/integrate.c": "6000", "rust/collatz.rs": "400000000"}
+JOBS = {"c/queens.c": "17", "c/integrate.c": "3000", "rust/collatz.rs": "250000000"}
 
 
 def quarry(*words: object) -> str:
