@@ -3,6 +3,7 @@
 import statistics
 import subprocess
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -18,9 +19,11 @@ def native() -> dict[str, tuple[str, float]]:
 
 def job_thread_ms(pid: int) -> float:
     """The CPU time of the thread that runs the job."""
-    threads = Path(f"/proc/{pid}/task").iterdir()
-    thread = next(it for it in threads if (it / "comm").read_text() == "job\n")
-    return int((thread / "schedstat").read_text().split()[0]) / 1e6
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):  # The compiler's threads come and go.
+            if (thread / "comm").read_text() == "job\n":
+                return int((thread / "schedstat").read_text().split()[0]) / 1e6
+    raise RuntimeError("the job has ended")
 
 
 def metered() -> dict[str, list[tuple[str, float]]]:
