@@ -40,6 +40,9 @@ public final class Certifier {
   /** A host runs no further ahead of its checks than this, for each slot. */
   private static final int AHEAD_BATCHES = 4;
 
+  /** A crew's members have seconds of checks queued, and most hosts have none to run meanwhile. */
+  private static final int AHEAD_BATCHES_IN_CREWS = 8;
+
   private static final long AHEAD_MICROS = 1_000_000;
   private static final int MAX_BATCHES = 12;
 
@@ -59,6 +62,7 @@ public final class Certifier {
   private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private int disputes;
+  private int inCrews;
 
   public Certifier(
       Env env,
@@ -266,6 +270,7 @@ public final class Certifier {
   }
 
   private void tally(Inquiry inquiry, int sign) {
+    inCrews += inquiry.isInCrew ? sign : 0;
     disputes += inquiry.purpose == Inquiry.Purpose.DISPUTE ? sign : 0;
   }
 
@@ -275,9 +280,13 @@ public final class Certifier {
 
   private boolean isFarAheadFor(@Nullable Account account) {
     return isOver(MAX_BATCHES, account)
-        || (isOver(AHEAD_BATCHES, account)
+        || (isOver(waitsForCrews() ? AHEAD_BATCHES_IN_CREWS : AHEAD_BATCHES, account)
             && inTheWayOf(account).mapToLong(inquiry -> inquiry.micros).sum()
                 > AHEAD_MICROS * scheduler.slots().count());
+  }
+
+  private boolean waitsForCrews() {
+    return 2 * inCrews > inquiries.size();
   }
 
   private boolean isOver(int batchesPerSlot, @Nullable Account account) {

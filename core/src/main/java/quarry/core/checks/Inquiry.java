@@ -75,6 +75,7 @@ final class Inquiry {
   final Purpose purpose;
   final long sinceMs;
   final long micros;
+  final boolean isInCrew;
   private final Certifier certifier;
   private final Env env;
   private final Job job;
@@ -115,6 +116,7 @@ final class Inquiry {
     micros = micros(questions);
     count = new Count(job, env.trust(), certifier.standing, certifier.scrutiny);
     deck = certifier.decks.of(job);
+    isInCrew = deck.isOfCrew();
     turnout = new Turnout(env.clock());
     canvass = new Canvass(env, deck, turnout);
     witnessed =

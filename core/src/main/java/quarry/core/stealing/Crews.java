@@ -18,6 +18,8 @@ final class Crews {
   /** Use that is within this ratio of the level is noise, and does not enlarge a crew. */
   private static final double NOISE = 2.5;
 
+  private static final double NOISY_CORES = 32;
+
   /** Peers size a crew a little differently, and widen it while its members sleep. */
   private static final double MARGIN = 1.5;
 
@@ -128,9 +130,14 @@ final class Crews {
     return divideTheGrid() ? usedMs.keySet().stream().sorted().toList() : List.of();
   }
 
+  /** A large share wavers less, and a crew that is too small for its job's use refuses checks. */
+  private double noise() {
+    return 1 + (NOISE - 1) * NOISY_CORES / Math.max(NOISY_CORES, shares.level());
+  }
+
   private double fraction(OwnerId researcher, int collusion, boolean isLight) {
     double cores =
-        shares.sharesOf(researcher) * Math.max(shares.level(), shares.allCores(researcher) / NOISE);
+        shares.sharesOf(researcher) * Math.max(shares.level(), shares.allCores(researcher) / noise());
     // Every peer has a core. A light job spreads over the idle ones before any census tells.
     double gridCores = Math.max(members.size(), shares.total());
     double idleCores = isLight ? gridCores - shares.total() : 0;

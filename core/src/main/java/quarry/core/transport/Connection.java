@@ -20,6 +20,9 @@ public interface Connection<F> {
 
   boolean isCrowded();
 
+  /** Whether the other end seems to have ended it for lack of room. */
+  boolean wasDisplaced();
+
   void send(F frame);
 
   /** Ends it without loss. */

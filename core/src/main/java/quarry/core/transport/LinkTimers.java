@@ -15,6 +15,9 @@ public final class LinkTimers {
     BREAK
   }
 
+  /** A peer that is far past its cap on links ends them after as few idle ticks as these. */
+  private static final int DISPLACED_WITHIN_TICKS = 3;
+
   private boolean awaitingSign;
 
   /** Whether a frame is being handled whose sender awaits a sign. An answer to it needs none. */
@@ -24,6 +27,8 @@ public final class LinkTimers {
   private int ticks;
   private int silentTicks;
   private int idleTicks;
+  private int idleTicksWhenHeard;
+  private boolean wasDisplaced;
 
   // How many more ticks each of these holds for.
   private int readSlowlyTicks;
@@ -70,12 +75,23 @@ public final class LinkTimers {
     answering = !awaitingSign;
     awaitingSign = hasUnsent;
     silentTicks = 0;
+    idleTicksWhenHeard = idleTicks;
     idleTicks = 0;
     try {
       handler.run();
     } finally {
       answering = false;
     }
+  }
+
+  /** The other end has retired the link. One that is new has lost to a dial that crossed it. */
+  public void heardBye() {
+    wasDisplaced = ticks > 1 && idleTicksWhenHeard <= DISPLACED_WITHIN_TICKS;
+  }
+
+  /** Whether the other end seems to have ended it for lack of room. */
+  public boolean wasDisplaced() {
+    return wasDisplaced;
   }
 
   public void heardSlow() {

@@ -35,6 +35,8 @@ public abstract class RouteTable<L extends Connection<F>, F> {
   /** The peers whose last link went silent, and that have not been dialled since. */
   private final Set<PeerId> wentSilent = Collections.newSetFromMap(new Lru<>(MAX_WAITING_PEERS));
 
+  private final Lru<PeerId, Long> displacedMs = new Lru<>(LinkRules.IDLE_LINKS);
+
   protected RouteTable(PeerId self, Clock clock, Monitor monitor) {
     this.self = self;
     this.clock = clock;
@@ -84,6 +86,12 @@ public abstract class RouteTable<L extends Connection<F>, F> {
   public final boolean hasFailed(PeerId peer) {
     Failure failure = failures.get(peer);
     return failure != null && failure.address().equals(addressOf(peer));
+  }
+
+  /** Whether the peer has lately had no room to keep a link of this one's. */
+  final boolean isOverrun(PeerId peer) {
+    Long atMs = displacedMs.get(peer);
+    return atMs != null && clock.nowMs() - atMs < LinkRules.FAILURE_REMEMBERED_MS;
   }
 
   /** Whether there is a link to the peer, or hope of one. */
@@ -148,6 +156,9 @@ public abstract class RouteTable<L extends Connection<F>, F> {
     boolean wasInUse = current.remove(link.peer(), link);
     if (wasInUse && link.isSuspect()) {
       wentSilent.add(link.peer());
+    }
+    if (wasInUse && link.wasDisplaced()) {
+      displacedMs.put(link.peer(), clock.nowMs());
     }
     return wasInUse;
   }

@@ -30,6 +30,7 @@ public abstract class Router<L extends Connection<F>, F> {
     DOUBTED,
     SPARE_TO_DIAL,
     SPARE_LINKED,
+    OVERRUN,
     TO_DIAL,
     LINKED
   }
@@ -272,7 +273,7 @@ public abstract class Router<L extends Connection<F>, F> {
     if (routes.hasFailed(relay)) {
       return Prospect.FAILED_BEFORE;
     }
-    return isSpare ? Prospect.SPARE_TO_DIAL : Prospect.TO_DIAL;
+    return isSpare ? Prospect.SPARE_TO_DIAL : routes.isOverrun(relay) ? Prospect.OVERRUN : Prospect.TO_DIAL;
   }
 
   protected final List<PeerId> announcedBy(PeerId peer) {

@@ -27,6 +27,17 @@ class LinkTimersTest {
   }
 
   @Test
+  void onlyAnEarlyGoodbyeShowsALackOfRoom() {
+    tick(link, LinkRules.SPARE_AFTER_TICKS - 1);
+    link.heard(false, link::heardBye);
+    assertThat(link.wasDisplaced()).isFalse();
+    LinkTimers brief = new LinkTimers();
+    tick(brief, 2);
+    brief.heard(false, brief::heardBye);
+    assertThat(brief.wasDisplaced()).isTrue();
+  }
+
+  @Test
   void anAnswerAwaitsNoSignSinceTheAskerDoes() {
     link.heard(false, () -> link.sent(true));
     assertThat(tick(link, LinkRules.BROKEN_AFTER_TICKS)).containsOnly(Due.NOTHING);

@@ -118,6 +118,11 @@ final class Link implements Connection<Frame>, Wire.Reader {
     return timers.idleTicks();
   }
 
+  @Override
+  public boolean wasDisplaced() {
+    return timers.wasDisplaced();
+  }
+
   double dispensability() {
     return timers.dispensability();
   }
@@ -262,6 +267,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
     } else if (signal == Signal.BYE && byeSent) {
       wire.closeAfterFlush(new IOException("retired"));
     } else if (signal == Signal.BYE) {
+      timers.heardBye();
       retire();
     }
   }

@@ -75,6 +75,11 @@ final class Link implements Connection<Frame> {
     return timers.idleTicks();
   }
 
+  @Override
+  public boolean wasDisplaced() {
+    return timers.wasDisplaced();
+  }
+
   double dispensability() {
     return timers.dispensability();
   }
@@ -231,6 +236,7 @@ final class Link implements Connection<Frame> {
       }
       case Signal.CROWDED -> {}
       case Signal.BYE -> {
+        timers.heardBye();
         retire();
         state = State.ENDED;
         owner.closed(this);
