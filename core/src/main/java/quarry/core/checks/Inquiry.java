@@ -51,6 +51,9 @@ final class Inquiry {
 
   private static final long TINY_JOB_BYTES = 64 << 10;
 
+  /** A crew that has no room gains none by being asked faster, and each try may cost a link. */
+  private static final int REFUSALS_PER_PAUSE = 3;
+
   private static final class Engagement {
     final List<Question> questions;
     final long sinceMs;
@@ -230,7 +233,10 @@ final class Inquiry {
     boolean involved = wasEngaged || asked != null;
     if (involved) {
       deck.bench(peer);
-      if (++refusals >= MANY_REFUSALS && !deck.isOfCrew()) {
+      refusals++;
+      if (deck.isOfCrew() && refusals % REFUSALS_PER_PAUSE == 0 && purpose == Purpose.ROUTINE) {
+        turnout.pause();
+      } else if (!deck.isOfCrew() && refusals >= MANY_REFUSALS) {
         certifier.standing.members().sampleFurther();
       }
     }

@@ -62,6 +62,9 @@ public final class Screening {
   /** Passes reach a job's keepers this far apart on average, even if the whole grid has the job. */
   private static final long PASS_GAP_MS = 10;
 
+  /** In the long run, those of all jobs of a large grid are this far apart. */
+  private static final long SUSTAINED_PASS_GAP_MS = 50;
+
   /** What has come of an item here. */
   private enum Result {
     /** The ration had no room for it, or a run that no fact waited for reached no answer. */
@@ -94,6 +97,7 @@ public final class Screening {
   private final Specimens specimens;
   private final LargeItems largeItems;
   private final Runnable onOutbreak;
+  private long nextPassMs = Long.MIN_VALUE;
 
   /** By the specimen's name. */
   private final Lru<Hash, Tried> tried = new Lru<>(REMEMBERED);
@@ -174,12 +178,22 @@ public final class Screening {
     Members members = certifier.standing.members();
     Runnable tell =
         () -> {
+          if (members.mayOmitPeers() && !isWorthTellingInLargeGrid(given)) {
+            return;
+          }
+          nextPassMs = env.clock().nowMs() + SUSTAINED_PASS_GAP_MS * members.size();
           var pass = SpecimenMessage.newBuilder().setBasis(given.name().bytes());
           pass.getPassedBuilder().setJobId(given.job().id().bytes());
           Discords.likelyKeepers(members, given.job())
               .forEach(keeper -> WorkMessages.send(env, keeper.peer(), pass));
         };
     env.clock().after(env.random().nextLong(1 + PASS_GAP_MS * members.size()), tell);
+  }
+
+  /** Each pass costs every keeper a new link, and the always-on machines keep every job. */
+  private boolean isWorthTellingInLargeGrid(Case given) {
+    return env.clock().nowMs() >= nextPassMs
+        && latestIn(given.job()).filter(it -> it.name().equals(given.name())).isPresent();
   }
 
   public boolean hasOutbreak(Job job) {

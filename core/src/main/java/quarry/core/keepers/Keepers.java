@@ -58,6 +58,7 @@ public final class Keepers {
   private final Courier courier;
   private final Bailiff bailiff;
   private final Gateway gateway;
+  private final EndProbes endProbes;
 
   /** Who waits for the bequest that is under way. */
   private @Nullable IntConsumer testator;
@@ -87,6 +88,7 @@ public final class Keepers {
     custody = new Custody(context, store, vault, inputs, undecided, tokens, door, this::changed);
     heir = new Heir(context, store, vault, inputs, tokens, door, custody);
     desk = new Desk(context, store, undecided, custody);
+    endProbes = new EndProbes(context);
     courier = new Courier(context, vault);
     exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
     repair = new Repair(context, store, tokens, custody, exchange);
@@ -123,7 +125,10 @@ public final class Keepers {
       case PROBE -> door.receive(peer, message.getProbe());
       case WILLING -> gateway.receive(from, message.getWilling());
       case ASK -> desk.receive(peer, message.getAsk());
-      case TELL -> gateway.receive(peer, message.getTell());
+      case TELL -> {
+        gateway.receive(peer, message.getTell());
+        endProbes.receive(peer, message.getTell());
+      }
       case LIST_ASK -> list(peer, message.getListAsk());
       case LIST_TELL -> gateway.receive(peer, message.getListTell());
       case ARREARS_ASK -> bailiff.receive(peer, message.getArrearsAsk());
@@ -168,6 +173,14 @@ public final class Keepers {
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
   public void ifEnded(Hash id, Consumer<Motion> action) {
+    if (context.members().mayOmitPeers() && !custody.isRunning(id)) {
+      endProbes.start(id, () -> findEnd(id, action));
+    } else {
+      findEnd(id, action);
+    }
+  }
+
+  private void findEnd(Hash id, Consumer<Motion> action) {
     var find = ClientRequest.Find.newBuilder().setJobId(id.bytes());
     Identity self = context.env().self();
     serve(

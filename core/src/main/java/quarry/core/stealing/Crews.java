@@ -137,7 +137,8 @@ final class Crews {
 
   private double fraction(OwnerId researcher, int collusion, boolean isLight) {
     double cores =
-        shares.sharesOf(researcher) * Math.max(shares.level(), shares.allCores(researcher) / noise());
+        shares.sharesOf(researcher)
+            * Math.max(shares.level(), shares.allCores(researcher) / noise());
     // Every peer has a core. A light job spreads over the idle ones before any census tells.
     double gridCores = Math.max(members.size(), shares.total());
     double idleCores = isLight ? gridCores - shares.total() : 0;

@@ -273,7 +273,9 @@ public abstract class Router<L extends Connection<F>, F> {
     if (routes.hasFailed(relay)) {
       return Prospect.FAILED_BEFORE;
     }
-    return isSpare ? Prospect.SPARE_TO_DIAL : routes.isOverrun(relay) ? Prospect.OVERRUN : Prospect.TO_DIAL;
+    return isSpare
+        ? Prospect.SPARE_TO_DIAL
+        : routes.isOverrun(relay) ? Prospect.OVERRUN : Prospect.TO_DIAL;
   }
 
   protected final List<PeerId> announcedBy(PeerId peer) {

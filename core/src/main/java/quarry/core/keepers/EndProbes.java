@@ -1,0 +1,52 @@
+package quarry.core.keepers;
+
+import java.util.List;
+import quarry.core.cache.Lru;
+import quarry.core.identity.PeerId;
+import quarry.core.members.Member;
+import quarry.model.Hash;
+import quarry.wire.KeepersMessage;
+
+/**
+ * Asks one keeper whether a job still runs. In a large grid thousands of peers wonder that, and
+ * asking whole committees would overrun the few always-on machines that sit in all of them. The
+ * answer is only a hint: one who goes on wondering draws another keeper.
+ */
+final class EndProbes {
+  private static final int MAX_OPEN = 256;
+
+  private record Probe(PeerId asked, Runnable mayHaveEnded) {}
+
+  private final Context context;
+  private final Lru<Hash, Probe> open = new Lru<>(MAX_OPEN);
+
+  EndProbes(Context context) {
+    this.context = context;
+  }
+
+  /** The action runs if the keeper says that the job has ended, or does not know it. */
+  void start(Hash id, Runnable mayHaveEnded) {
+    List<Member> likely =
+        context.closest(id.a(), Shape.of(context.charter(), 0).size()).stream()
+            .filter(it -> !it.peer().equals(context.self()))
+            .toList();
+    if (!likely.isEmpty()) {
+      PeerId asked = likely.get(context.env().random().nextInt(likely.size())).peer();
+      open.put(id, new Probe(asked, mayHaveEnded));
+      KeepersMessage.Builder message = KeepersMessage.newBuilder();
+      message.getAskBuilder().setJobId(id.bytes());
+      context.send(asked, message);
+    }
+  }
+
+  void receive(PeerId from, KeepersMessage.Tell tell) {
+    Hash id = Hash.from(tell.getJobId());
+    Probe probe = open.get(id);
+    if (probe != null && probe.asked.equals(from)) {
+      open.remove(id);
+      if (tell.getRank() == 0 || tell.getRank() == Chain.ENDED) {
+        probe.mayHaveEnded.run();
+      }
+    }
+  }
+}
