@@ -44,6 +44,8 @@ Lenders, calls for help and parked thieves use the same announcement. Boards do 
 | Move memory between the processes as they need it | A JVM's cap is fixed when it starts |
 | **Ordinary workers divide one heap equally, and all take turns in one annex** | Chosen. The caps add up to what they did with one runtime. A task that outgrows its share moves to the annex, which has the whole heap |
 
+Runtimes with the same command, as [Java's and WebAssembly's](webassembly.md) have, are one worker.
+
 A worker's first message gives the version of its pipe, and the peer ends one that it does not know. If one runtime's worker cannot start, the peer declines that runtime's
 jobs and goes on with the others. It still announces the runtime.
 
