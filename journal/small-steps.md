@@ -65,3 +65,7 @@ A host now gives a tiny check of a tiny job a second checker after twice its rec
 | frozen, now | 1.11 | 1.25 | 1.19 | 1.51 |
 | killed, before | 1.15 | - | 1.55 | - |
 | killed, now | 1.10 | 1.01 | 1.43 | 1.22 |
+
+## On 256 real cores
+
+**The question.** The simulator charges nothing for parsing and hashing, and one machine has no delays between sites. Do its figures for graphs hold on 256 cores in four sites?
