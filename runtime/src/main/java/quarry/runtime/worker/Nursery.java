@@ -22,7 +22,7 @@ final class Nursery {
   private static final String LEAST_FREE = "MinHeapFreeRatio";
   private static final String MOST_FREE = "MaxHeapFreeRatio";
 
-  /** Growing takes one full collection, which costs as much as the young ones for this much. */
+  /** Growing takes two full collections, which the young ones for this much about pay for. */
   private static final long BUSY_BYTES = 128 << 20;
 
   private static final long BYTES_PER_STEP = 64 << 20;
@@ -62,6 +62,8 @@ final class Nursery {
 
   private void grow() {
     if (HEAP.totalMemory() < 3 * youngBytes) {
+      // A few live arrays in the young generation would make the new one several times too large.
+      System.gc();
       long freePercent = 100 - 100 * oldBytes() / (2 * youngBytes);
       String free = "" + Math.clamp(freePercent, Long.parseLong(mostFree), 99);
       VM.setVMOption(MOST_FREE, free);
