@@ -1,6 +1,6 @@
 # What a moved byte costs
 
-**Problem.** `Carry.java TREE 128 20 20000000` takes ten seconds on 16 cores, for about five of CPU in its tasks, twice over. The aims were 3 s, and 6 ns of CPU for a moved byte. **Neither is met.**
+**Problem.** `Carry.java TREE 128 20 20000000` took ten seconds on 16 cores, for about five of CPU in its tasks, twice over. The aims were 3 s, and 6 ns of CPU for a moved byte. **Neither is met.** It now takes 5 to 6 s, by [moving less](moving-less.md), which also revises the last table here.
 
 **Where it went,** by `perf` on four peers, of 21 s: the workers' steps 7.7, among them a hash and two encodings of each array; their collections 3.4, half of it page faults;
 the peers' hashing 2.2; their files and pipes 1.7; and the peer's thread 3.6, of which copies and zeroing were 0.7, the cipher 0.2, and most of the rest a flat spread of unoptimised Java.

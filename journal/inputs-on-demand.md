@@ -47,7 +47,7 @@ The waits are not this change's gain alone: crews and the swarm came in between,
 | The same over text that each round parses, one grid | | 12.5, 11.1, and 37.8 |
 
 **k-means misses its 0.35 of 16 cores:** it has 0.06 to 0.09, or 0.19 to 0.21 with the parsing. A round is 32 tasks of under 10 ms and takes over 200 ms. Thieves do not prefer tasks
-whose chunks they have, since nobody knows what a task reads before it runs, and a checker is not told what its host read. Neither was built.
+whose chunks they have, since nobody knows what a task reads before it runs, and a checker is not told what its host read. [A guess by position came later](moving-less.md), with new figures for this and for memory.
 
 **Memory is not level.** On three peers, ten times the input (600 MB) raised the peaks from 251 to 451 MB for a peer, and from 219 to 426 for a worker. The worker's caches are bounded, and a young generation
 that grows while steps allocate would explain it. That was not confirmed. Mapping the files would save the copies.
