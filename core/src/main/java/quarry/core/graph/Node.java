@@ -174,6 +174,14 @@ public final class Node {
     }
   }
 
+  /** Counts the work of the orphan whose outcome it takes. */
+  public void recallCost(long nowMs) {
+    Progress cost = earlier == null ? null : earlier.takeCost(id);
+    if (cost != null) {
+      count(cost, nowMs);
+    }
+  }
+
   /** Adds to what it has cost, and to the path through it. */
   public void spent(ProgressOrBuilder work, long nowMs) {
     path = count(work, nowMs);

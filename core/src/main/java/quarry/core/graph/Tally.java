@@ -24,10 +24,18 @@ public final class Tally {
         // One "not a number" from a liar would otherwise spoil the sum for the rest of the job.
         .setWorkDone(
             sum.getWorkDone() + (Double.isFinite(work.getWorkDone()) ? work.getWorkDone() : 0))
+        .setWorkRegained(
+            sum.getWorkRegained()
+                + (Double.isFinite(work.getWorkRegained()) ? work.getWorkRegained() : 0))
         .setRecoveries(sum.getRecoveries() + work.getRecoveries());
     if (work.hasBest() && work.getBest().getSerializedSize() <= MAX_LEAD_BYTES) {
       sum.setBest(sum.hasBest() ? better(sum.getBest(), work.getBest()) : work.getBest());
     }
+  }
+
+  /** An earlier holder's account, as its successor counts it. */
+  public static Progress.Builder regained(Progress.Builder earlier) {
+    return earlier.setWorkRegained(earlier.getWorkDone());
   }
 
   /** The work that a later account has beyond an earlier one. */

@@ -63,6 +63,9 @@ public final class Reading {
     default void heardLarge(Progress finished) {}
 
     default void heardSpan(long task, long micros) {}
+
+    /** Of an orphan's outcome, which the last holder did not have. */
+    default void heardCost(long task, Progress cost) {}
   }
 
   /** One entry of one writer's. */
@@ -111,6 +114,9 @@ public final class Reading {
 
   /** The tasks that the last holder has said something of. */
   private final Set<Long> mentioned = new HashSet<>();
+
+  /** Those whose outcome it had, and so their cost. */
+  private final Set<Long> counted = new HashSet<>();
 
   final Hash taskId;
   private List<PeerId> homes = List.of();
@@ -352,7 +358,13 @@ public final class Reading {
     boolean lastIsNamed = last != null && holders.containsKey(PeerId.from(last.getWriter()));
     if (ledger.getAgeMs() != 0
         && (fromHolder || (!lastIsFromHolder && (isNamed || !lastIsNamed)))) {
-      last = ledger;
+      // Of several holders before the last, the one that had counted most came latest.
+      last =
+          !isNamed
+                  && last != null
+                  && ledger.getFinished().getCpuMicros() < last.getFinished().getCpuMicros()
+              ? ledger.toBuilder().setFinished(last.getFinished()).build()
+              : ledger;
       lastIsFromHolder = fromHolder;
     }
   }
@@ -384,9 +396,15 @@ public final class Reading {
    */
   private void takeNotes() {
     notes.stream().filter(this::isLast).forEach(note -> mentioned.add(note.entry().getTask()));
+    notes.stream()
+        .filter(note -> isLast(note) && note.entry().getFact().hasOutcome())
+        .forEach(note -> counted.add(note.entry().getTask()));
     for (Note note : notes) {
       Ledger ledger = note.ledger();
       Ledger.Entry entry = note.entry();
+      if (entry.hasCost() && !counted.contains(entry.getTask())) {
+        listener.heardCost(entry.getTask(), entry.getCost());
+      }
       boolean isOrphans = ledger.getAgeMs() == 0 && entry.getHolder().equals(ledger.getWriter());
       if (isOrphans
           || isLast(note)

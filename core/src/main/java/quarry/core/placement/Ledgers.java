@@ -9,6 +9,7 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.Own;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.graph.Tally;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
@@ -61,7 +62,10 @@ public final class Ledgers {
   public static Ledger.Entry note(Node node, PeerId self) {
     Ledger.Entry.Builder entry = entry(node.id());
     return (node.evidence() instanceof Certified fact
-            ? entry.setFact(fact.fact())
+            ? entry
+                .setFact(fact.fact())
+                .setCost(
+                    Tally.beyond(node.root().finished().build(), Progress.getDefaultInstance()))
             : entry.setHolder(self.bytes()))
         .build();
   }

@@ -308,7 +308,7 @@ final class Loans implements Lent {
         loan.silentMs(),
         back == null ? !place.staysHere : !back.getTrouble().isEmpty());
     if (back == null || back.getDeposited()) {
-      placement.recovery.lost(place, loan);
+      placement.recovery.lost(place, loan, back == null);
     } else {
       place.unread = passedOn;
     }

@@ -61,14 +61,16 @@ final class Recovery {
   }
 
   /** Whoever has the task next reads its homes first. If the holder is there, it hands over. */
-  void lost(Place place, Loan loan) {
+  void lost(Place place, Loan loan, boolean wasSilent) {
     place.unread = List.of(loan.asTicket());
     place.loans.lending().setHasHistory(true);
     lostMicros.put(place, loan.progress().getCpuMicros());
     place
         .node
         .root()
-        .add(Progress.newBuilder().setRecoveries(loan.isConfirmed() ? 1 : 0), site.nowMs());
+        .add(
+            Progress.newBuilder().setRecoveries(wasSilent && loan.isConfirmed() ? 1 : 0),
+            site.nowMs());
   }
 
   void readSoon(Place place) {
@@ -141,6 +143,11 @@ final class Recovery {
           }
 
           @Override
+          public void heardCost(long task, Progress cost) {
+            paths.addCost(task, cost);
+          }
+
+          @Override
           public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
             readings--;
             if (isAwaited && place != null && place.state == Place.State.READING) {
@@ -155,7 +162,7 @@ final class Recovery {
           @Override
           public void heardLate() {
             if (isLarge && isAwaited && !node.isDropped()) {
-              node.count(Tally.beyond(late, counted), site.nowMs());
+              node.count(Tally.regained(Tally.beyond(late, counted)), site.nowMs());
             }
             if (!node.isDropped()) {
               node.subtree(each -> each.outcome() == null)
@@ -245,7 +252,7 @@ final class Recovery {
     }
     if (last != null) {
       place.waiting.heardLedger();
-      node.count(last.getFinished(), site.nowMs());
+      node.count(Tally.regained(last.getFinished().toBuilder()), site.nowMs());
     } else if (wastedMicros != null) {
       node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
     }
@@ -284,6 +291,7 @@ final class Recovery {
         && (known.hasOutcome()
             || (isLarge && node.isOpen())
             || (place != null && place.state == Place.State.RUNNING))) {
+      node.recallCost(site.nowMs());
       placement.graph.accept(node, fact);
     } else if (place != null && place.state == Place.State.LENT) {
       place.loans.adopt(known.holders());

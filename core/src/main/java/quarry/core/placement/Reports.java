@@ -34,8 +34,11 @@ public final class Reports {
       } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {
         loans.add(Map.entry(node, place.loans.all().getLast()));
       }
-      sum.setRunning(sum.getRunning() + (place.state == Place.State.RUNNING ? 1 : 0));
-      sum.setReady(sum.getReady() + (place.state == Place.State.READY ? 1 : 0));
+      if (place.state == Place.State.READY || (place.turn != null && place.turn.isDisplaced())) {
+        sum.setReady(sum.getReady() + 1);
+      } else if (place.state == Place.State.RUNNING) {
+        sum.setRunning(sum.getRunning() + 1);
+      }
       if (sum.getWaitReason().isEmpty()) {
         sum.setWaitReason(Stalls.trouble(place, placement.site));
       }
@@ -70,7 +73,7 @@ public final class Reports {
   public static void add(Progress.Builder sum, Hash taskId, Task task, Loan loan, int levels) {
     Progress below = loan.progress();
     addWork(sum, below);
-    sum.setRunning(sum.getRunning() + below.getRunning())
+    sum.setRunning(sum.getRunning() + (loan.isSilent() ? 0 : below.getRunning()))
         .setReady(sum.getReady() + below.getReady())
         .setWaiting(sum.getWaiting() + below.getWaiting())
         .setPeersAtWork(sum.getPeersAtWork() + below.getPeersAtWork());

@@ -80,6 +80,7 @@ final class KeptRoot implements Lent, Offering {
   private long askAgainMs = Long.MAX_VALUE;
   private int vacantTicks;
   private int falseLeads;
+  private int holdersLost;
   private int ticks;
   private int told;
   private final Arrivals arrivals;
@@ -158,6 +159,7 @@ final class KeptRoot implements Lent, Offering {
           sum, isRenewedSeldom(), () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
     }
     return sum.setSpanMicros(last.getSpanMicros())
+        .setRecoveries(sum.getRecoveries() + holdersLost)
         .setWaits(last.getWaits())
         .setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()))
         // A peer that has moved on may not have said so yet.
@@ -349,6 +351,7 @@ final class KeptRoot implements Lent, Offering {
     long nowMs = env.clock().nowMs();
     last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
     due = Deadline.Due.NOTHING;
+    holdersLost += back == null && loan.isConfirmed() ? 1 : 0;
     lending.setHasHistory(true);
     lost = back == null || back.getDeposited() ? List.of(loan.asTicket()) : List.of();
     if (back != null && !back.getTrouble().isEmpty()) {

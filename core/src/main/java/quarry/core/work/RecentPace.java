@@ -4,7 +4,8 @@ import java.util.ArrayDeque;
 import quarry.wire.Progress;
 
 /**
- * How fast a job has lately done its measured work. The time before a wait says nothing of that.
+ * How fast a job has lately done its measured work. The time before a wait says nothing of that,
+ * and neither does work that is read back from ledgers, as after a resume.
  */
 final class RecentPace {
   /** Longer than any keeper waits for news. */
@@ -23,15 +24,21 @@ final class RecentPace {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private Sample latest = new Sample(0, 0);
   private long sinceMs;
+  private double done;
+  private double regained;
 
   /** Notes the job's progress, and gives its work a second, or 0 if that is not known. */
   double perSecond(Progress.Builder progress, long nowMs) {
     long waitMs = WAIT_MS + 2 * Math.max(0, progress.getLongestStepMicros() / 1000);
-    if (progress.getWorkDone() < latest.done || nowMs - latest.atMs > waitMs) {
+    if (progress.getWorkDone() < done || nowMs - latest.atMs > waitMs) {
       samples.clear();
     }
-    if (progress.getWorkDone() != latest.done) {
-      latest = new Sample(nowMs, progress.getWorkDone());
+    double fresh =
+        progress.getWorkDone() - done - Math.max(0, progress.getWorkRegained() - regained);
+    done = progress.getWorkDone();
+    regained = progress.getWorkRegained();
+    if (fresh > 0) {
+      latest = new Sample(nowMs, samples.isEmpty() ? 0 : latest.done + fresh);
       sinceMs = samples.isEmpty() ? nowMs : sinceMs;
       add(Math.max(Math.max(WINDOW_MS, 2 * waitMs), (nowMs - sinceMs) / 4));
     }

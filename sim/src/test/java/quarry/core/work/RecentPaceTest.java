@@ -2,6 +2,7 @@ package quarry.core.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.wire.Progress;
@@ -17,6 +18,13 @@ class RecentPaceTest {
     assertThat(work(4, 100)).as("too little to go by").isZero();
     assertThat(work(60, perSecond)).isEqualTo(perSecond);
     assertThat(work(22, 100)).isEqualTo(100);
+  }
+
+  @Test
+  void workThatAResumedJobReadsBackIsNoPace() {
+    work(2, 100);
+    progress.setWorkDone(progress.getWorkDone() + 15_000).setWorkRegained(15_000);
+    assertThat(work(9, 100)).isEqualTo(100);
   }
 
   private double work(int seconds, double perSecond) {

@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -95,6 +98,92 @@ class ProfileTest {
         .satisfies(
             it -> assertThat(it.getProgress().getCpuMicros()).isGreaterThanOrEqualTo(shownMicros));
     assertThat(shownMicros).isPositive();
+  }
+
+  @Test
+  void handOversSeldomLoseCountedWorkAndAreNoRecoveries() {
+    List<Progress> ends =
+        List.of(
+            endAfter(ProfileTest::pause, Shape.BINARY, 4),
+            endAfter(ProfileTest::pause, Shape.SKEWED, 1),
+            endAfter(ProfileTest::pause, Shape.SKEWED, 4),
+            endAfter(ProfileTest::pause, Shape.WIDE, 1),
+            endAfter(ProfileTest::pause, Shape.ROUNDS, 1));
+    assertThat(ends).filteredOn(it -> !isCountedOnce(it)).hasSizeLessThan(3);
+    assertThat(ends.stream().mapToLong(Progress::getRecoveries).sum()).isLessThan(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "work that is found with no ledger is not counted, and some is counted twice",
+      withExceptions = AssertionError.class)
+  void allWorkIsCountedOnceUnderFaults() {
+    assertThat(endAfter(ProfileTest::pause, Shape.SKEWED, 4)).matches(ProfileTest::isCountedOnce);
+    for (int seed = 1; seed <= 8; seed++) {
+      assertThat(endAfter((faults, host) -> faults.crash(host, true, 1_000), Shape.WIDE, seed))
+          .matches(ProfileTest::isCountedOnce);
+    }
+  }
+
+  private static void pause(Faults faults, Host host) {
+    faults.withdrawCores(host, 0, 3_000);
+  }
+
+  private static boolean isCountedOnce(Progress end) {
+    return end.getCpuMicros() > 0.98 * 2048 * 200_000
+        && end.getCpuMicros() - end.getReworkCpuMicros() < 1.02 * 2048 * 200_000;
+  }
+
+  /** Of a job of 2,048 leaves of 200 ms, during which each peer in turn has the fault. */
+  private static Progress endAfter(BiConsumer<Faults, Host> fault, Shape shape, int seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS)).start();
+    JobSpec spec = JobSpec.of(shape, 2048, 200);
+    Order order =
+        grid.newResearcher(0).submit(shape == Shape.ROUNDS ? spec.withDepth(32) : spec, 1);
+    grid.world().runFor(25_000);
+    for (Host host : grid.hosts()) {
+      fault.accept(new Faults(grid), host);
+      grid.world().runFor(2_000);
+    }
+    return finish(grid, order);
+  }
+
+  @Test
+  void aLostHolderOfTheRootIsARecovery() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1, 50_000), 1);
+    grid.world().runFor(8_000);
+    var holder = read(grid, order, grid.hosts().getFirst()).progress().getParts(0).getHolder();
+    List<Host> others = new ArrayList<>(grid.hosts());
+    Host lost =
+        grid.pick(1, it -> it.machine().identity().peer().bytes().equals(holder)).getFirst();
+    others.remove(lost);
+    new Faults(grid).crash(lost, true, 600_000);
+    grid.world().runFor(30_000);
+    assertThat(read(grid, order, others.getFirst()).progress().getRecoveries()).isEqualTo(1);
+  }
+
+  @Test
+  void aStepThatHasGivenUpItsCoreIsNotRunning() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    Order slow = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 64, 50_000), 1);
+    grid.world().runFor(20_000);
+    Order quick = grid.newResearcher(1).submit(JobSpec.of(Shape.WIDE, 64, 50_000), 1);
+    grid.world().runFor(5_000);
+    int cores = grid.hosts().stream().mapToInt(Host::slots).sum();
+    List<Long> counts = new ArrayList<>();
+    for (int poll = 0; poll < 40; poll++) {
+      grid.world().runFor(500);
+      Host via = grid.hosts().getFirst();
+      long running =
+          read(grid, slow, via).progress().getRunning()
+              + read(grid, quick, via).progress().getRunning();
+      counts.add(running);
+    }
+    // Reports are of different moments, so one sum may be too high and the next too low.
+    assertThat(counts.stream().mapToLong(it -> it).average().orElseThrow())
+        .as("%s", counts)
+        .isBetween(0.5 * cores, 1.1 * cores);
   }
 
   private static JobStatus read(Grid grid, Order order, Host via) {

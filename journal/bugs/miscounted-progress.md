@@ -1,0 +1,28 @@
+# Status miscounted running tasks, recoveries, work and the pace
+
+**How it showed.** A resumed job's time left was up to 15 times too short. "Tasks", "Tasks running" and "Parts taken back" were false at times, and `profile` undercounted.
+
+**Found by** a review. We then ran a job of 410 s on 8 simulated peers, in 4 shapes with 4 seeds each, and gave each peer in turn one fault.
+
+| Figure | Cause | Fix |
+|---|---|---|
+| Time left | Work that is read back from ledgers arrives within seconds, and counted as pace | Reports say how much was regained, and the pace leaves that out |
+| Tasks running | A step that had given its core to another job counted. So did the last report of a silent holder, and on the page that of a job whose keepers did not answer | The first counts as ready, and the others not at all |
+| Parts taken back | Each polite hand-over counted, and a lost holder of the root did not | Only silence counts, at keepers too |
+| Work and tasks | An orphan's outcome came through a note with no cost. If the last holder had left no ledger, any earlier one's count was taken | A note has its cost. The largest earlier count is taken |
+
+The least and greatest work counted, in seconds, of 16 runs. Other changes landed between the two columns, and the two fixes were not measured apart:
+
+| Fault | Before | After |
+|---|---|---|
+| Pauses | 197 to 410, with up to 10 recoveries | 388 to 411, with up to 1 |
+| Shutdowns | 282 to 412 | 400 to 464 |
+| One resume | 113 to 419 | 406 to 426 |
+| Silent crashes | 289 to 744 | 290 to 746 |
+
+**Still open.** Crashes are no better, and two runs with shutdowns now count too much. We did not trace either. An outcome that a home keeps has no cost, and some of the excess may be
+work that was really repeated and not called rework. `ProfileTest.allWorkIsCountedOnceUnderFaults` is expected to fail.
+
+**Test.** `ProfileTest`, `RecentPaceTest` and `PageTest`. The test of running tasks first allowed few sums above the number of cores, and 13 of 40 were: reports are of different moments. It now bounds their mean.
+
+**Cost.** About 20 bytes in an orphan's note, and 10 in a report after a hand-over.
