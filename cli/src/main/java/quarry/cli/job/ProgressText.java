@@ -52,6 +52,10 @@ final class ProgressText {
     if (!share(status).isEmpty()) {
       table.row("Work done", share(status));
     }
+    String noEstimateBecause = JobTimes.of(status).noEstimateBecause();
+    if (!noEstimateBecause.isEmpty()) {
+      table.row("Time left", "unknown, as " + noEstimateBecause);
+    }
     table
         .row(
             "Tasks",

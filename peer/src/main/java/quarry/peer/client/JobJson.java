@@ -226,6 +226,9 @@ public final class JobJson {
       object.put("fraction_done", times.fractionDone());
     }
     putSeconds(object, "left_s", times.left());
+    if (!times.noEstimateBecause().isEmpty()) {
+      object.put("no_estimate_because", times.noEstimateBecause());
+    }
     return object;
   }
 

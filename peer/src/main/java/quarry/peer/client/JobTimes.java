@@ -11,9 +11,13 @@ import quarry.core.keepers.Chain;
  * @param elapsed from its submission until now, or until its end; null if release 0.1.0 ended it
  * @param fractionDone null unless it runs and measures its work
  * @param left at its recent pace; null while there is too little to go by, or it stands still
+ * @param noEstimateBecause why a job that runs has no time left; otherwise empty
  */
 public record JobTimes(
-    @Nullable Duration elapsed, @Nullable Double fractionDone, @Nullable Duration left) {
+    @Nullable Duration elapsed,
+    @Nullable Double fractionDone,
+    @Nullable Duration left,
+    String noEstimateBecause) {
   /** After this long without progress, a job stands still. */
   public static final long STALLED_MS = 30_000;
 
@@ -26,25 +30,32 @@ public record JobTimes(
     Chain chain = status.chain();
     long untilMs = chain.hasEnded() ? chain.account().getEndedMs() : System.currentTimeMillis();
     if (untilMs <= 0) {
-      return new JobTimes(null, null, null);
+      return new JobTimes(null, null, null, "");
     }
     // Two machines' clocks are compared, and the later one's may be behind.
     Duration elapsed = Duration.ofMillis(Math.max(0, untilMs - chain.job().body().getCreatedMs()));
     double total = chain.job().body().getWorkTotal();
-    if (chain.hasEnded() || status.notFinal() != null || !(total > 0)) {
-      return new JobTimes(elapsed, null, null);
+    if (chain.hasEnded() || status.notFinal() != null) {
+      return new JobTimes(elapsed, null, null, "");
+    } else if (!(total > 0)) {
+      return new JobTimes(elapsed, null, null, "the job does not measure its work");
     }
     double done = status.progress().getWorkDone();
     double fraction = done > 0 ? Math.min(MOST_FRACTION, done / total) : 0;
     double pace = status.progress().getWorkPerSecond();
-    boolean hasPace =
-        pace > 0
-            && fraction >= LEAST_FRACTION
-            && done < total
-            && status.progress().getMsSinceProgress() < STALLED_MS
-            && !status.isStranded();
-    Duration left = hasPace ? Duration.ofMillis(Math.round(1000 * (total - done) / pace)) : null;
-    return new JobTimes(elapsed, fraction, left);
+    String obstacle = "";
+    if (status.progress().getMsSinceProgress() >= STALLED_MS || status.isStranded()) {
+      obstacle = "the job is held up";
+    } else if (done >= total) {
+      obstacle = "its measured work is done, and joins or checks remain";
+    } else if (fraction < LEAST_FRACTION) {
+      obstacle = "less than 1% of its work is done";
+    } else if (!(pace > 0)) {
+      obstacle = "its pace is not known yet";
+    }
+    Duration left =
+        obstacle.isEmpty() ? Duration.ofMillis(Math.round(1000 * (total - done) / pace)) : null;
+    return new JobTimes(elapsed, fraction, left, obstacle);
   }
 
   /** 0 if it is not known. */

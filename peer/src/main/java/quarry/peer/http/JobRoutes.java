@@ -49,6 +49,7 @@ final class JobRoutes implements AutoCloseable {
   private final FreshJobs fresh = new FreshJobs();
   private @Nullable GridClient client;
   private @Nullable Submitter submitter;
+  private @Nullable Tracer tracer;
 
   JobRoutes(Daemon daemon, Profile member, Path cache, GridRoutes grid) {
     uploads = new StagedUploads(member.folder());
@@ -75,6 +76,7 @@ final class JobRoutes implements AutoCloseable {
                 "numbers"),
             Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
             Route.get("/v1/jobs/{job}/profile", this::profile),
+            Route.post("/v1/jobs/{job}/trace", this::trace),
             Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
     return Stream.concat(jobs, uploads.routes().stream()).toList();
   }
@@ -83,6 +85,9 @@ final class JobRoutes implements AutoCloseable {
   public synchronized void close() {
     if (submitter != null) {
       submitter.close();
+    }
+    if (tracer != null) {
+      tracer.close();
     }
     if (client != null) {
       client.close();
@@ -101,6 +106,13 @@ final class JobRoutes implements AutoCloseable {
       submitter = new Submitter(client(), member.folder(), cache, uploads);
     }
     return submitter;
+  }
+
+  private synchronized Tracer tracer() {
+    if (tracer == null) {
+      tracer = new Tracer();
+    }
+    return tracer;
   }
 
   private Reply submit(Request request) throws IOException, InterruptedException {
@@ -166,6 +178,14 @@ final class JobRoutes implements AutoCloseable {
       throw new Problem(Kind.NOT_FOUND, JobProfile.NOT_KEPT);
     }
     return Reply.json(JobJson.profile(status));
+  }
+
+  private Reply trace(Request request) throws IOException, InterruptedException {
+    JobStatus status = find(request, Duration.ZERO);
+    if (!status.chain().job().owner().equals(member.identity().owner())) {
+      throw new Problem(Kind.FORBIDDEN, "only its owner can have a job's task run again");
+    }
+    return Reply.json(Map.of("trace", tracer().trace(status.chain(), client())));
   }
 
   private Reply cancel(Request request) throws IOException, InterruptedException {

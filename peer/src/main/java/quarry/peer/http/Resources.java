@@ -37,6 +37,7 @@ final class Resources {
         "throughput.js",
         "limits.js",
         "taps.js",
+        "trace.js",
         "machine.js");
   }
 

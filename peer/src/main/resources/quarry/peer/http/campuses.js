@@ -1,16 +1,19 @@
 // The grid by campus, the liars, and the search for a peer. Their size does not grow with the grid's.
 
 import { call } from "./api.js";
-import { byId, clip, count, html, moment, note, whole } from "./dom.js";
+import { button, byId, clip, count, html, moment, note, whole } from "./dom.js";
 import { show } from "./screen.js";
 
 const MAX_DOTS = 50;
 const MAX_CAMPUSES = 60;
 const MAX_LIARS = 6;
-const MAX_FOUND = 8;
+const FIRST_FOUND = 8;
+const MORE_FOUND = 100;
+const MAX_FOUND = 10000;
 const TYPING_PAUSE_MS = 150;
 const GOLDEN_ANGLE = 137.5;
 const places = new Map();
+let listing = { search: "", limit: FIRST_FOUND };
 
 /** A campus keeps its colour for as long as the page is open. */
 export function toneOf(campus) {
@@ -33,13 +36,19 @@ function drawCampus(campus, scale, isSmall) {
   return html(
     "div",
     { class: "campus", style: toneOf(campus.name) },
-    html("p", {}, clip(campus.name), html("b", {}, whole(campus.peers))),
+    html("p", {}, html("button", { class: "clip", title: `List ${campus.name}`, onclick: () => list(campus.name) }, campus.name), html("b", {}, whole(campus.peers))),
     html(
       "div",
       { class: isSmall ? "dots" : "dots many" },
       Array.from({ length: dots }, (_, i) => html("i", i < dots - red ? {} : { class: "liar" })),
     ),
   );
+}
+
+function list(campus) {
+  listing = { search: campus, campus, limit: FIRST_FOUND };
+  byId("search").value = campus;
+  byId("search").dispatchEvent(new Event("input"));
 }
 
 function drawLost(campus) {
@@ -83,13 +92,24 @@ function drawPeer(peer) {
   return html("div", { class: "row" }, clip(peer.owner), clip(peer.campus, "note"), note(where));
 }
 
+function findMore() {
+  listing.limit = Math.min(MAX_FOUND, listing.limit + MORE_FOUND);
+  // The next poll reports a failure.
+  findPeers().catch(() => {});
+}
+
+const drawFound = (found) => [
+  ...found.peers.map(drawPeer),
+  note(`${count(found.total, "peer")} found${found.complete ? "" : " so far"}`),
+  found.peers.length < Math.min(found.total, MAX_FOUND) && button("more-peers", "Show more", findMore),
+];
+
 export async function findPeers() {
   const typed = () => byId("search").value.trim();
   const search = typed();
   await new Promise((resolve) => setTimeout(resolve, TYPING_PAUSE_MS));
   if (search !== typed()) return;
-  const found = search && (await call(`peers?${new URLSearchParams({ search, limit: MAX_FOUND })}`));
-  if (search === typed()) {
-    show("found", found, () => found && [...found.peers.map(drawPeer), note(`${count(found.total, "peer")} found${found.complete ? "" : " so far"}`)]);
-  }
+  if (search !== listing.search) listing = { search, limit: FIRST_FOUND };
+  const found = search && (await call(`peers?${new URLSearchParams(listing)}`));
+  if (search === typed()) show("found", found, () => found && drawFound(found));
 }

@@ -5,6 +5,7 @@ import { bar, button, byId, duration, facts, failure, html, moment, note, percen
 import { drawPartial, partialState } from "./partial.js";
 import { drawProfile } from "./profile.js";
 import { show } from "./screen.js";
+import { drawTrace, traceState } from "./trace.js";
 import { drawTree } from "./tree.js";
 import { drawValue, valueState } from "./value.js";
 
@@ -27,7 +28,7 @@ function redraw() {
   const { job, trouble } = latest;
   const hadFocus = byId("job").contains(document.activeElement);
   byId("job").hidden = !job;
-  show("job", [job, trouble, cancellation, failedElsewhere(), job && [valueState(job), partialState(job)]], () => job && drawJob(job, trouble));
+  show("job", [job, trouble, cancellation, failedElsewhere(), job && [valueState(job), partialState(job), traceState(job)]], () => job && drawJob(job, trouble));
   // The button that had it has gone.
   if (hadFocus && document.activeElement === document.body) byId("job-heading")?.focus({ preventScroll: true });
 }
@@ -108,6 +109,7 @@ function drawEnd(status) {
   if (status.state === "done") return [...drawValue(status, redraw), note(assuranceOf(status))];
   return [
     drawFailure(status),
+    status.assurance && drawTrace(status, redraw),
     note(status.assurance ? `${assuranceOf(status)} To run the failed task on this machine: quarry replay ${status.id.slice(0, 10)}` : "Its keepers ended it."),
   ];
 }
@@ -147,6 +149,7 @@ function drawProgress(status) {
       ["Last progress", progress.since_progress_s < 1 ? "just now" : `${duration(progress.since_progress_s)} ago`],
     ]),
     isMeasured && bar(progress.fraction_done),
+    progress.no_estimate_because && note(`The time left is unknown, as ${progress.no_estimate_because}.`),
     progress.wait_reason && warning(`Waiting: ${progress.wait_reason}`),
     html("div", { id: "job-tree" }, drawTree(status)),
   ];

@@ -85,7 +85,7 @@ function choose(id) {
 function draw() {
   if (jobs === null) return;
   const all = running();
-  const heard = all.filter(progressOf);
+  const heard = all.filter((job) => progressOf(job) && !known.get(job.id).trouble);
   const text = count(all.length, "running job");
   show("running-count", whole(heard.reduce((sum, job) => sum + progressOf(job).running, 0)));
   show("job-count", heard.length < all.length ? `in ${whole(heard.length)} of ${text}` : `in ${text}`);

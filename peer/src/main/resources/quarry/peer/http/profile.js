@@ -33,7 +33,7 @@ export function drawProfile(profile) {
     facts([
       ["Parallelism", profile.span_s > 0 ? cores(profile.parallelism) : "–"],
       ["Speed-up", cores(profile.speedup)],
-      ["Tasks", short(profile.tasks)],
+      ["Tasks", whole(profile.tasks)],
       ["Longest step", duration(profile.longest_step_s)],
       ["Data moved", size(profile.bytes_moved)],
     ]),

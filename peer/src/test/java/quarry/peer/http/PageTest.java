@@ -328,6 +328,47 @@ class PageTest {
   }
 
   @Test
+  void aFailureShowsItsLineAndItsCause() {
+    String source =
+        """
+        import quarry.api.*;
+        public record Reads() implements Task<Integer> {
+          public Step<Integer> run() {
+            try { return Step.done(Integer.parseInt(Inputs.text("n"))); }
+            catch (NumberFormatException e) { throw new IllegalStateException("bad row", e); }
+          }
+        }
+        """;
+    String id =
+        api.save(Map.of("sources", Map.of("Reads.java", source), "inputs", Map.of("n", "dGVu")));
+    api.await(id);
+    choose(id);
+    await("#trace", "Reads.java:5");
+    assertThat(text("#trace"))
+        .contains("Caused by: java.lang.NumberFormatException", "Reads.java:4");
+  }
+
+  @Test
+  void aJobSaysWhyItHasNoEstimateAndLeavesTheTotalsWhenItIsNotHeardOf() throws IOException {
+    String id = api.save(job("Score", "unmeasured", 7, 7, "-"));
+    choose(id);
+    await("#job", "The time left is unknown, as the job does not measure its work.");
+    await("#job-count", "in 1 running job");
+    intercept("v1/jobs/" + id, "return Response.json({ message: 'silence' }, { status: 504 });");
+    await("#job-count", "in 0 of 1 running job");
+    assertThat(text("#running-count")).isEqualTo("0");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+  }
+
+  @Test
+  void aCampusIsListedByItsName() {
+    browser.findElement(By.cssSelector("[title='List campus 3']")).click();
+    await("#found", "%,d peers found".formatted(everyone.sizeOf("campus 3")));
+    click("more-peers");
+    eventually("more", () -> browser.findElements(By.cssSelector("#found .row")).size() == 108);
+  }
+
+  @Test
   void aFailedPauseStaysOnShow() {
     intercept(
         "v1/machine/pause", "return Response.json({ message: 'disk full' }, { status: 500 });");

@@ -10,6 +10,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import quarry.model.inputs.InputData;
@@ -60,7 +62,10 @@ public final class Packaging {
     }
   }
 
-  /** Constructs the root task. That runs job code, so it is confined as a worker is. */
+  /**
+   * Constructs the root task, or replays a failed one. That runs job code, so it is confined as a
+   * worker is.
+   */
   public static final class Starter {
     private Starter() {}
 
@@ -127,6 +132,14 @@ public final class Packaging {
       throws RefusedJob, IOException {
     InputData inputs = InputData.remote(request.getInputs(), Packaging::read);
     byte[] jar = request.getCode(0).getData().toByteArray();
+    if (request.hasFailedTask()) {
+      PrintStream silent = new PrintStream(OutputStream.nullOutputStream());
+      return PackagingReply.newBuilder()
+          .setTrace(
+              Replay.run(jar, inputs, request.getFailedTask(), silent).thrown().stream()
+                  .map(it -> it.headline() + it.lines())
+                  .collect(Collectors.joining("\nCaused by: ")));
+    }
     ByteString.Output rowTasks = ByteString.newOutput();
     JobPackage job =
         request.getRows().isEmpty()
