@@ -32,11 +32,11 @@ Tasks take 8 ms at f = 0, where audits cap the share at 0.8, and 4 ms at f = 1. 
 An audit gets spare fuel, and so passed for a check of 600 ms an item. It neither paused for a loan nor ever counted as late, so some witnesses fell seconds behind.
 Waiting certificates gain no simulated time, but a third to a half of the batches go, and real peers pay for those.
 
-**A step is not cut in its first 8 ms,** or in the first eighth of its job's time at that peer. At 0.45 ms a message and three seeds, the tree went from 0.70 to 0.74, with 42% fewer requests for work.
-A skewed tree of 1 ms leaves fell from 0.51 to 0.48. At 16 ms nothing more was gained.
-
 ## What failed
 
+- **Cutting no step in its first 8 ms,** which is what a move costs. At 0.45 ms a message and three seeds, the tree went from 0.70 to 0.74, and a skewed tree of 1 ms leaves fell from 0.51 to 0.48.
+  Five tests of repeated work or waits failed with it, three of them narrowly, so "Cut steps at once again" took it out. Two of those runs look like rare weaknesses of their own, and were not traced to the end.
+  Two holders in a chain of loans died together, and 89 s of work ran again, where 19 other runs lost 3 to 24 s. And a fourth conviction at f = 1 voided 160 s of a tree.
 - **Counting peers that were idle a moment ago, or counting afresh for each round,** when a wide join is dealt out: no gain.
 - **Native Ed25519.** BoringSSL verifies in 110 µs, where Bouncy Castle takes 235 under the quick compiler. Two libraries might differ on a crafted signature, and batching saved more.
   SHA-256 is 7 to 15 times faster there, so a peer that hashes graphs now uses it for all.

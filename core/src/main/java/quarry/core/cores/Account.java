@@ -56,11 +56,6 @@ public final class Account {
     return Math.clamp(ageMs / Timings.AGE_PER_TICK_MS, 1, Timings.DEPOSIT_TICKS);
   }
 
-  /** For how long the job has been at this peer. */
-  public long presentMs(long nowMs) {
-    return nowMs - sinceMs;
-  }
-
   public Job job() {
     return job;
   }

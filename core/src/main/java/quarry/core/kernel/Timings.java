@@ -174,9 +174,6 @@ public final class Timings {
 
   public static final long TURN_MS = 250;
 
-  /** What finding, lending and certifying a task costs all peers together. */
-  public static final long MOVE_MS = 8;
-
   /** A new holding is cut eagerly for this long, so that idle peers hear of its tasks. */
   public static final long YOUNG_MS = 100;
 

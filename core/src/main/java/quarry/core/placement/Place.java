@@ -40,9 +40,6 @@ final class Place implements Turn.Errand {
 
   private static final long NEVER = Long.MIN_VALUE;
 
-  /** A step is left uncut for at most this part of its job's time here. */
-  private static final int AGE_PER_UNCUT = 8;
-
   final Node node;
   final long serial;
   final Retries retries = new Retries();
@@ -348,40 +345,7 @@ final class Place implements Turn.Errand {
     int stretch = node.isWanted() ? site.account().stretch(site.nowMs()) : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
     ByteString at = cut == null ? split : cut;
-    if (at != null) {
-      return order.setCut(at).build();
-    } else if (placement.wantsTasks(node) && uncutMs() > 0) {
-      hurryAfter(uncutMs());
-      return order.build();
-    }
-    return order.setEager(placement.wantsTasks(node)).build();
-  }
-
-  /** Has its running step cut, once that is long enough for its parts to be worth moving. */
-  void hurry() {
-    long leftMs = uncutMs() - Objects.requireNonNull(turn).ranMs(site.nowMs());
-    if (leftMs <= 0) {
-      turn.hurry();
-    } else if (timer == null) {
-      hurryAfter(leftMs);
-    }
-  }
-
-  private void hurryAfter(long delayMs) {
-    Runnable hurry =
-        () -> {
-          if (placement.wantsTasks(node)) {
-            Objects.requireNonNull(turn).hurry();
-          }
-        };
-    timer = site.env().clock().after(delayMs, hurry);
-  }
-
-  /** Nothing while a job first spreads, nor for a task that may begin a new round. */
-  private long uncutMs() {
-    return node.kind() != Vertex.Kind.SPAWN || node.isTail()
-        ? 0
-        : Math.min(Timings.MOVE_MS, site.account().presentMs(site.nowMs()) / AGE_PER_UNCUT);
+    return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
   }
 
   @Override

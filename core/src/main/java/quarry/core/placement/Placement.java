@@ -286,7 +286,7 @@ public final class Placement implements Placer {
   /** Cuts the running steps short if their tasks would be taken. */
   public void feed() {
     if (!running.isEmpty() && demand() > shelf.ready()) {
-      running.forEach(Place::hurry);
+      running.forEach(place -> Objects.requireNonNull(place.turn).hurry());
     }
   }
 
