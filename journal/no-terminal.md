@@ -43,6 +43,12 @@ alone by updates until it is saved. The screenshots showed the state's line goin
 Peers do not sign a stack trace, since it may differ between machines. The command runs the task again in its own process. The peer holds keys and
 may not, so it uses the confined process that constructs root tasks: a second one, so that a slow task holds up no submission.
 
+## What has run
+
+From a built archive on Linux, with stand-ins for `systemctl` and `xdg-open`, Chromium joined a grid, changed a limit, saw a job and paused it. `gio launch` ran the shortcut with the
+peer running, stopped, and running a later release that we had put in its `releases` folder. The macOS shortcut's script has run only on Linux. The Windows one wrote a sound link under
+Wine 8, but only without `//E:JScript`, which Wine rejects. We keep that for machines where an editor has taken over `.js`. The Windows start file has not run.
+
 ## A wrong guess
 
 The browser test hung at "Starting", and we suspected two threads probing one lock. A thread dump showed the test's stand-in for `systemctl`, whose

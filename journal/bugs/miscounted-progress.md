@@ -20,6 +20,8 @@ The least and greatest work counted, in seconds, of 16 runs. Other changes lande
 | One resume | 113 to 419 | 406 to 426 |
 | Silent crashes | 289 to 744 | 290 to 746 |
 
+On 4 real peers, a job that was resumed at 29% gave 0.8 to 1.2 times its true time left until it was two thirds done, and 0.4 to 1.5 times after that (one run, and none before the fix).
+
 **Still open.** Crashes are no better, and two runs with shutdowns now count too much. We did not trace either. An outcome that a home keeps has no cost, and some of the excess may be
 work that was really repeated and not called rework. `ProfileTest.allWorkIsCountedOnceUnderFaults` is expected to fail.
 
