@@ -187,7 +187,8 @@ public final class Screening {
           Discords.likelyKeepers(members, given.job())
               .forEach(keeper -> WorkMessages.send(env, keeper.peer(), pass));
         };
-    env.clock().after(env.random().nextLong(1 + PASS_GAP_MS * members.size()), tell);
+    long gapMs = members.mayOmitPeers() ? SUSTAINED_PASS_GAP_MS : PASS_GAP_MS;
+    env.clock().after(env.random().nextLong(1 + gapMs * members.size()), tell);
   }
 
   /** Each pass costs every keeper a new link, and the always-on machines keep every job. */

@@ -29,6 +29,7 @@ final class DutyRota {
   /** By then nobody is registered with a peer that has been excused. */
   private static final long RELIEVED_MS = 60_000;
 
+  private static final int STEADY_PER_ALWAYS_ON = 32;
   private static final double KEPT_PER_BEAT = 0.999;
 
   private final Env env;
@@ -60,8 +61,9 @@ final class DutyRota {
   }
 
   /** Once a beat. */
-  Duty next(Member.Presence self) {
-    boolean isSpent = spareBytes < SPENT_BELOW_BYTES;
+  Duty next(Member member) {
+    Member.Presence self = member.presence();
+    boolean isSpent = spareBytes < SPENT_BELOW_BYTES || (member.isAlwaysOn() && areFewAlwaysOn());
     int size = list.roster().live + headcount.unlisted();
     latelyLargestSize = Math.max(size, KEPT_PER_BEAT * latelyLargestSize);
     int wanted = size / PEERS_PER_DUTY;
@@ -88,6 +90,12 @@ final class DutyRota {
     return !self.isOnDuty() && isFit && drawsLot(wanted - serving, size)
         ? Duty.DEPUTY
         : self.duty();
+  }
+
+  /** Then each keeps so many jobs that its thread has no time for more. */
+  private boolean areFewAlwaysOn() {
+    Roster roster = list.roster();
+    return roster.owners(Group.STEADY) > STEADY_PER_ALWAYS_ON * roster.owners(Group.ALWAYS_ON);
   }
 
   private boolean drawsLot(double places, int among) {

@@ -244,7 +244,7 @@ public final class Membership {
 
   private void reviewDuty() {
     Member.Presence own = gossip.self().member().presence();
-    Member.Duty next = rota.next(own);
+    Member.Duty next = rota.next(gossip.self().member());
     if (next == Member.Duty.DEPUTY) {
       enlist();
     }

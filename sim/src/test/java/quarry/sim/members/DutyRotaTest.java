@@ -74,6 +74,16 @@ class DutyRotaTest {
   }
 
   @Test
+  void aLoneAlwaysOnMachineIsLeftToKeepJobs() {
+    grid = MemberGrid.converged(new World(1), PEERS, PEERS / 10);
+    Machine server = grid.world.addMachine(0, grid.world.cooperative().newOwner(0, true));
+    grid.boot(server, grid.machine(0));
+    grid.world.runFor(60_000);
+    assertThat(view().surest(Hasher.of("job").hash(), 60)).anyMatch(Member::isAlwaysOn);
+    assertThat(tasksByHome()).doesNotContainKey(server.id());
+  }
+
+  @Test
   void whenEveryoneIsShortOfTrafficTheLoadFallsOnNoFew() {
     grid = MemberGrid.converged(new World(1), PEERS, PEERS / 20);
     setSpareMb(grid.awake(), 1500);
