@@ -23,6 +23,7 @@ which removed the constructor that the sandbox had added for them. A library's t
 A depth-first order was the first idea, and fails when the walk starts at the inner set. All tables are now filled, each is asked for its keys, and those that miss one are filled again, up to 32 times.
 
 The bytes of an `Attempt` had its value before its error. They were swapped, since a join makes them without reading the value, whose fields now trail it.
+That was not enough, as an independent batch showed: the reader counted the attempt among the objects before those fields, so each back-reference was off by one. A join's attempt now says that its value is whole.
 
 ## Identity hash codes
 
@@ -47,4 +48,4 @@ So a value with a cycle shows each object once and then a JSON Pointer to it. A 
 The root, shared tasks, checked tasks and a search's problem must still be records, since they are known by their contents. A checked value may hold no plain object: a check cannot vouch for identity.
 Subclasses of `ArrayList` and its kin, and objects that hold a generator, fail with the field's name.
 
-Twenty-nine model-written programs in the corpus compare all this with plain Java under every cut. Nine older ones that used to fail now have their plain value.
+Over thirty model-written programs in the corpus compare all this with plain Java under every cut. Nine older ones that used to fail now have their plain value.

@@ -31,3 +31,9 @@ A method that it lacks is refused with the advice for the real class. The job's 
 
 Sixteen of the twenty give plain Java's value, three of them with an option. Jackson needs one setting changed: `intern` stays out, since two tasks' interned strings could not be one object. The additions were made while watching these twenty, so the rate on other libraries will be lower.
 Three caches joined the reviewed list by their names and failures, without a reading of all their sources. ojAlgo, LogicNG and Gson were not followed past their first refusal.
+
+## What an independent batch found
+
+Of 132 model-written programs, 16 differed silently, nearly all in the stand-ins: an `IdentityHashMap`'s views went by `equals`, a concurrent map's iterator showed removed keys, and a closed `PrintWriter` still wrote.
+So a stand-in is safe by construction, but is not right by construction. One more had two ends under different cuts, since the analysis of array writes passed a reflected constructor's write to callers that it did not have.
+Left as they are: `unlock` of a free lock, a NaN's bits from a `DataInput`, and a string that spells the internal name of a replaced class which its own class also uses.

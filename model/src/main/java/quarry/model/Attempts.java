@@ -17,7 +17,9 @@ public final class Attempts {
   public static final String TOO_DEEP = "tasks are nested more than 100,000 deep";
 
   private static final ByteString START = ByteString.copyFrom(new byte[] {TAG});
-  private static final ByteString NO_ERROR = ByteString.copyFrom(new byte[] {NULL_TAG});
+
+  /** In place of a null, since the value was encoded by itself, and does not count the attempt. */
+  private static final ByteString NO_ERROR = ByteString.copyFrom(new byte[] {Values.FALSE_TAG});
 
   private Attempts() {}
 

@@ -1,7 +1,6 @@
 package quarry.jdk;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 public class AtomicReferenceArray<E> {
   private final List<@Nullable E> elements;
 
+  @SuppressWarnings("unchecked")
   public AtomicReferenceArray(int length) {
-    elements = new ArrayList<>(Collections.nCopies(length, null));
+    elements = Arrays.asList((E[]) new Object[length]);
   }
 
   public int length() {

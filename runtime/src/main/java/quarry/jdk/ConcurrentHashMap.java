@@ -1,5 +1,6 @@
 package quarry.jdk;
 
+import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,7 +10,9 @@ import java.util.concurrent.ConcurrentMap;
 import org.jspecify.annotations.Nullable;
 
 /** It takes no null, and its iterators show the entries that it had when they were made. */
-public class ConcurrentHashMap<K, V> extends AbstractMap<K, V> implements ConcurrentMap<K, V> {
+@SuppressWarnings("serial")
+public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
+    implements ConcurrentMap<K, V>, Serializable {
   private final Map<K, V> table = new HashMap<>();
 
   public ConcurrentHashMap() {}
@@ -65,6 +68,21 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V> implements Concur
 
   @Override
   public Set<Entry<K, V>> entrySet() {
-    return new Snapshots<>(table, entry -> entry);
+    return new Snapshots<>(table, entry -> copyOf(entry.getKey(), entry.getValue()));
+  }
+
+  @Override
+  public boolean containsValue(Object value) {
+    return table.containsValue(Objects.requireNonNull(value));
+  }
+
+  private Entry<K, V> copyOf(K key, V old) {
+    return new SimpleEntry<>(key, table.getOrDefault(key, old)) {
+      @Override
+      public V setValue(V value) {
+        put(key, value);
+        return super.setValue(value);
+      }
+    };
   }
 }

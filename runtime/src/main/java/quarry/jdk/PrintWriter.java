@@ -15,6 +15,7 @@ public class PrintWriter extends Writer {
   protected Writer out;
   private final boolean flushesLines;
   private boolean hasFailed;
+  private boolean isClosed;
 
   public PrintWriter(Writer out) {
     this(out, false);
@@ -34,15 +35,20 @@ public class PrintWriter extends Writer {
   }
 
   private void attempt(Closeable action) {
+    hasFailed |= isClosed;
     try {
-      action.close();
+      if (!isClosed) {
+        action.close();
+      }
     } catch (IOException e) {
       hasFailed = true;
     }
   }
 
   public boolean checkError() {
-    flush();
+    if (!isClosed) {
+      flush();
+    }
     return hasFailed;
   }
 
@@ -63,7 +69,10 @@ public class PrintWriter extends Writer {
 
   @Override
   public void close() {
-    attempt(out);
+    if (!isClosed) {
+      attempt(out);
+    }
+    isClosed = true;
   }
 
   @Override

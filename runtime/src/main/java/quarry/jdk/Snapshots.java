@@ -4,11 +4,16 @@ import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A view of a table's entries. Each iterator shows those that there were when it was made. */
-final class Snapshots<K, V, E> extends AbstractSet<E> {
+/**
+ * A view of a table's entries. Each iterator shows those that there were when it was made, and
+ * still are.
+ */
+class Snapshots<K, V, E> extends AbstractSet<E> {
   private final Map<K, V> table;
   private final Function<Map.Entry<K, V>, E> shown;
 
@@ -28,14 +33,24 @@ final class Snapshots<K, V, E> extends AbstractSet<E> {
     return new Iterator<>() {
       private Map.@Nullable Entry<K, V> latest;
 
+      private Map.@Nullable Entry<K, V> coming;
+
       @Override
       public boolean hasNext() {
-        return entries.hasNext();
+        while (coming == null && entries.hasNext()) {
+          Map.Entry<K, V> entry = entries.next();
+          coming = table.containsKey(entry.getKey()) ? entry : null;
+        }
+        return coming != null;
       }
 
       @Override
       public E next() {
-        latest = entries.next();
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        latest = Objects.requireNonNull(coming);
+        coming = null;
         return shown.apply(latest);
       }
 

@@ -507,7 +507,7 @@ final class Encoder {
               "a check cannot vouch for a "
                   + stableName(value)
                   + place()
-                  + ": give a List, or a Set or Map whose order does not matter");
+                  + ": give numbers, strings, records, arrays, a List, or a Set or Map whose order does not matter");
     }
   }
 

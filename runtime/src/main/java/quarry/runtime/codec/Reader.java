@@ -292,6 +292,9 @@ abstract class Reader {
       case Tag.WITNESSED -> witnessed(read(), read());
       case Tag.ATTEMPT -> {
         Object error = read();
+        if (Boolean.FALSE.equals(error)) {
+          yield attempt(readValue(), null);
+        }
         Malformed.unless(error == null || error instanceof String, Tag.NOT_CANONICAL);
         yield attempt(read(), (String) error);
       }

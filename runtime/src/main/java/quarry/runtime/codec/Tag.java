@@ -115,7 +115,7 @@ final class Tag {
   /** The same for the value of a shared task, the number of whose class follows. */
   static final byte ENDS_SHARED = 45;
 
-  /** The error, then the value. */
+  /** The error, then the value. A join writes false for no error, and then a whole value. */
   static final byte ATTEMPT = Attempts.TAG;
 
   /**

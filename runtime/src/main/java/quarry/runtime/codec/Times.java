@@ -10,6 +10,7 @@ import java.time.Period;
 import java.time.Year;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -30,6 +31,23 @@ final class Times {
           YearMonth.class, text -> YearMonth.parse(text.indexOf('-') > 4 ? "+" + text : text),
           ZoneOffset.class, ZoneOffset::of);
 
+  /**
+   * Code may well compare these with {@code ==}. The parsers give the other constants by
+   * themselves.
+   */
+  private static final List<Object> SENTINELS =
+      List.of(
+          Instant.MIN,
+          Instant.MAX,
+          LocalDate.MIN,
+          LocalDate.MAX,
+          LocalDate.EPOCH,
+          LocalTime.MAX,
+          LocalDateTime.MIN,
+          LocalDateTime.MAX,
+          OffsetDateTime.MIN,
+          OffsetDateTime.MAX);
+
   private Times() {}
 
   static boolean includes(Class<?> type) {
@@ -37,6 +55,7 @@ final class Times {
   }
 
   static Object parse(Class<?> type, String text) {
-    return Objects.requireNonNull(PARSERS.get(type)).apply(text);
+    Object time = Objects.requireNonNull(PARSERS.get(type)).apply(text);
+    return SENTINELS.contains(time) ? SENTINELS.get(SENTINELS.indexOf(time)) : time;
   }
 }

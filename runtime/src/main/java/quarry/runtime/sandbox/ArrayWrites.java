@@ -116,7 +116,9 @@ final class ArrayWrites {
       return;
     }
     for (int origin : operands.get(write.operand)) {
-      if (origin >= 0 ? !makesArray(method.values().instruction(origin)) : method.isVirtual()) {
+      if (origin >= 0
+          ? !makesArray(method.values().instruction(origin))
+          : method.isVirtual() || reach.isCalledFromOutside(method)) {
         found.accept(method, write.array);
       } else if (origin < 0) {
         passToCallers(method, origin, write.array);

@@ -217,7 +217,6 @@ public final class JobClasses {
     byte[] bytes = jar.classFiles().get(name);
     bytes = bytes != null || parsed.containsKey(name) ? bytes : StandIns.classFile(name);
     if (bytes != null && !parsed.containsKey(name)) {
-      var _ = ClassFile.of().parse(bytes); // It says what is wrong with a damaged file.
       ClassModel model = ClassFile.of().parse(StandIns.redirect(bytes));
       readConstants(name, model);
       if (!model.thisClass().name().equalsString(name)) {

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.StringEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.Platform;
@@ -36,6 +41,16 @@ final class StandIns {
 
   /** The class file with other names in its constants. The ClassFile API cannot rename. */
   static byte[] redirect(byte[] classFile) {
+    Set<Integer> onlyText = new HashSet<>();
+    Set<Integer> classNames = new HashSet<>();
+    for (PoolEntry entry : ClassFile.of().parse(classFile).constantPool()) {
+      if (entry instanceof StringEntry text) {
+        onlyText.add(text.utf8().index());
+      } else if (entry instanceof ClassEntry type) {
+        classNames.add(type.name().index());
+      }
+    }
+    onlyText.removeAll(classNames);
     ByteBuffer in = ByteBuffer.wrap(classFile).position(POOL_AT);
     ByteBuffer out = ByteBuffer.allocate(2 * classFile.length).put(classFile, 0, POOL_AT);
     for (int index = 1; index < in.getChar(POOL_AT - 2); index++) {
@@ -44,7 +59,10 @@ final class StandIns {
       in.get(entry);
       out.put(tag);
       if (tag == PoolEntry.TAG_UTF8) {
-        entry = redirect(new String(entry, ISO_8859_1)).getBytes(ISO_8859_1);
+        entry =
+            onlyText.contains(index)
+                ? entry
+                : redirect(new String(entry, ISO_8859_1)).getBytes(ISO_8859_1);
         out.putChar((char) entry.length);
       } else if (entry.length == Long.BYTES) {
         index++;

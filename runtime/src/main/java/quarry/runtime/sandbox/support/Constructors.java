@@ -38,6 +38,9 @@ public final class Constructors {
       }
       Meter.current().throwIfStopped();
       throw e;
+    } catch (IllegalArgumentException e) {
+      // Its cause would quote the JDK's own code.
+      throw e.getCause() == null ? e : new IllegalArgumentException("argument type mismatch");
     }
   }
 }

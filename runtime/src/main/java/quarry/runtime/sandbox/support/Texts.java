@@ -3,9 +3,13 @@ package quarry.runtime.sandbox.support;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.Reader;
+import java.io.StreamTokenizer;
 import java.io.StringWriter;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.Buffer;
@@ -20,6 +24,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
+import java.util.EventObject;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.IllegalFormatConversionException;
@@ -134,9 +139,14 @@ public final class Texts {
           JobClassLoader.defined(constant.getDeclaringClass())
               ? constant.name()
               : constant.toString();
-      case Class<?> type -> getName(type).equals("Lambda") ? "class Lambda" : type.toString();
+      case Class<?> type ->
+          getName(type).equals("Lambda")
+              ? "class Lambda"
+              : type.toString().replace(type.getName(), getName(type));
       case ByteArrayOutputStream bytes -> bytes.toString(StandardCharsets.UTF_8);
       case StringWriter text -> text.getBuffer().toString();
+      case EventObject event ->
+          getName(event.getClass()) + "[source=" + valueOf(event.getSource()) + "]";
       case ZipEntry entry -> entry.getName();
       case AtomicReference<?> reference -> valueOf(reference.get());
       case IntSummaryStatistics s ->
@@ -180,6 +190,7 @@ public final class Texts {
       case CharSequence _, Number _, StringJoiner _, BitSet _, MathContext _ -> true;
       case OptionalInt _, OptionalLong _, OptionalDouble _, Pattern _, Charset _ -> true;
       case Locale _, AtomicBoolean _, ByteOrder _, Buffer _, HexFormat _, Matcher _ -> true;
+      case StreamTokenizer _, DateTimeFormatter _ -> true;
       default -> Identity.isTime(object);
     };
   }
@@ -282,7 +293,8 @@ public final class Texts {
       }
     }
     if (specifier.group(3).equalsIgnoreCase("t")) {
-      throw Guards.forbidden("%t formats depend on the time zone; format the numbers yourself");
+      throw Guards.forbiddenHere(
+          "uses a %t format, which depends on the time zone; format the numbers yourself");
     }
     return NEW_LINE.matcher(specifier.group()).matches()
         ? "\n"
@@ -299,6 +311,18 @@ public final class Texts {
 
   public static String lineSeparator() {
     return "\n";
+  }
+
+  public static long transferTo(InputStream in, OutputStream out) throws IOException {
+    long bytes = in.transferTo(out);
+    Meter.current().charge(bytes);
+    return bytes;
+  }
+
+  public static long transferTo(Reader in, Writer out) throws IOException {
+    long chars = in.transferTo(out);
+    Meter.current().charge(chars);
+    return chars;
   }
 
   public static void newLine(BufferedWriter out) throws IOException {
