@@ -32,6 +32,27 @@ Tasks take 8 ms at f = 0, where audits cap the share at 0.8, and 4 ms at f = 1. 
 An audit gets spare fuel, and so passed for a check of 600 ms an item. It neither paused for a loan nor ever counted as late, so some witnesses fell seconds behind.
 Waiting certificates gain no simulated time, but a third to a half of the batches go, and real peers pay for those.
 
+## On real processes
+
+Two grids of 16 peers ran side by side on 32 EPYC threads, one without the changes above and one with them. Tasks were about a sixth shorter than named. Every graph's answer was checked.
+A first pair of runs waited for its processors; it was slower, with like ratios.
+
+| | Seconds before | After | Peers' threads for one job, before | After |
+|---|---|---|---|---|
+| rounds of 8 ms, f = 0 | 6.5 | 5.4 | 15.7 s | 10.2 s |
+| rounds of 4 ms, f = 1 | 5.9, 6.0 | 4.6, 4.7 | 18.2 | 10.6 |
+| stencil of 8 ms, f = 0 | 5.7, 5.3 | 5.9, 5.3 | 14.1 | 12.9 |
+| stencil of 4 ms, f = 1 | 4.6, 4.5 | 4.4, 4.3 | 14.4 | 12.4 |
+| the tree | 2.9, 2.4, 2.4 | 2.7, 2.4, 2.6 | 4.2 | 4.7 |
+
+At the simulated count of loans, one of a round now costs 4.7 ms, which is within twice the floor. One of a stencil costs 6.7, which is not.
+**The simulated gains of the stencil and the tree did not appear.** A real stencil nearly stops for 200 to 300 ms of each second, around the time that its holder makes a shortcut and six homes parse its ledger.
+The profile is flat: protobuf has a quarter, and no method has 5%. Weighing a message before it is parsed was made three times faster afterwards.
+
+**Where `real` goes.** One such pair, on seed 4401, gave 0.362 and 0.399. The gap is repeated work, 0.14 against 0.05, which these changes do not explain.
+In the better run, steps took 1,620 s of CPU for 778 s of plain time. The peers' threads took 183 s, their compilers 55 and the workers' 89, with the warm-up. In the first minute those were a quarter of the cores.
+No kind of message has over 13% of the count: keepers' messages together are 29%, and renewals 12%. So 0.46 needs most of all that to go, and no one change was found that would do it.
+
 ## What failed
 
 - **Cutting no step in its first 8 ms,** which is what a move costs. At 0.45 ms a message and three seeds, the tree went from 0.70 to 0.74, and a skewed tree of 1 ms leaves fell from 0.51 to 0.48.
@@ -54,7 +75,7 @@ a 64th, up to 2 s. A job that has had nothing still goes first, so none starves.
 | the latest job's service is discounted | 4.3, 6.1, 6.8 |
 | and it also goes before its siblings' checks | 4.3, 3.7, 4.6 |
 
-**The aim of 1.7 s is missed.** Such a job mostly stays on one core, since a call does not say that its job is the latest, and its checks queue.
+On 8 real peers the worst was 2.5 s in one run, where [earlier ones](cost-0.4.md) gave 6 to 14. **The aim, which was 1.9 s there, is missed.** Such a job mostly stays on one core, since a call does not say that its job is the latest, and its checks queue.
 
 **When a peer freezes,** the [slowest jobs](keeper-fault.md) waited a second for a check of 5 ms. Half of those checks were at the frozen peer. The others came just after it was called dead, at live ones.
 A host now gives a tiny check of a tiny job a second checker after twice its recent longest wait, and at least 100 ms. A witness gets none, since a second would sign past the first one's audit.

@@ -88,8 +88,8 @@ public final class Scheduler {
     Account account = new Account(job, env.clock().nowMs());
     for (Account other : accounts.values()) {
       if (other.job.owner().equals(job.owner())) {
-        boolean isLater = job.body().getCreatedMs() >= other.job.body().getCreatedMs();
-        (isLater ? other : account).isLatest = false;
+        account.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
+        other.isLatest &= other.job.body().getCreatedMs() >= job.body().getCreatedMs();
       }
     }
     return account;
