@@ -10,24 +10,21 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import quarry.cli.grid.Examples;
-import quarry.cli.grid.Scratch;
 import quarry.cli.grid.SmallCharter;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
-import quarry.peer.JvmFlags;
-import quarry.peer.NativeLibraries;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
-import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.confine.SelfTest;
 import quarry.runtime.sandbox.support.StepThread;
 import quarry.runtime.worker.WarmUp;
 
 /**
  * Runs once after a build: a worker's first job, two peers and the common commands in one JVM,
- * which then archives the classes that they loaded. Also puts a peer's JVM flags and the native
- * libraries in the named folder.
+ * which then archives the classes that they loaded. The caller deletes the named folder afterwards,
+ * as Windows deletes no database that is open.
  */
 public final class Rehearsal {
   private static final Duration LIMIT = Duration.ofSeconds(20);
@@ -35,16 +32,12 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    Path build = Path.of(args[0]);
-    Files.write(build.resolve("peer.flags"), JvmFlags.forPeer());
-    Files.write(build.resolve("run.flags"), Meter.JVM_FLAGS);
-    NativeLibraries.unpack(build);
-    try (Scratch scratch = new Scratch("quarry-rehearsal")) {
-      Thread worker = new StepThread(WarmUp::run, "warm-up");
-      worker.start();
-      worker.join(LIMIT);
-      Thread.ofPlatform().daemon().start(() -> rehearse(scratch.folder())).join(LIMIT);
-    }
+    Path folder = Files.createDirectory(Path.of(args[0]));
+    Thread worker = new StepThread(WarmUp::run, "warm-up");
+    worker.start();
+    worker.join(LIMIT);
+    var _ = SelfTest.around(() -> "", Files.createFile(folder.resolve("scratch")));
+    Thread.ofPlatform().daemon().start(() -> rehearse(folder)).join(LIMIT);
     System.exit(Exit.OK);
   }
 

@@ -62,7 +62,8 @@ class OperatingTest {
         () -> quarry("volunteer", "--profile", data(0), "--json").json().get("tasks").asLong() > 0);
     assertThat(quarry("volunteer", "--profile", data(0)).out())
         .contains("for researcher", "Confinement");
-    assertThat(quarry("doctor", "--profile", data(0)).out()).contains("confines job code with");
+    assertThat(quarry("doctor", "--profile", data(0)).out())
+        .containsPattern("found denied: [a-z, ]*writing files");
   }
 
   @Test

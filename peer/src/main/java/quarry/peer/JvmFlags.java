@@ -2,7 +2,7 @@ package quarry.peer;
 
 import java.util.List;
 import java.util.stream.Stream;
-import quarry.peer.volunteer.Platform;
+import quarry.peer.keys.Version;
 import quarry.runtime.worker.HeapTrimmer;
 
 /**
@@ -12,14 +12,15 @@ public final class JvmFlags {
   private JvmFlags() {}
 
   public static List<String> forPeer() {
-    return Stream.of(HeapTrimmer.JVM_FLAGS, hugePages(), own()).flatMap(List::stream).toList();
+    return forPeerOn(Version.PLATFORM);
   }
 
-  /** Each event finds the processor's caches cold, and these save a tenth of its time. */
-  private static List<String> hugePages() {
-    return Platform.current() == Platform.LINUX
-        ? List.of("-XX:+UseTransparentHugePages")
-        : List.of();
+  /** A JVM does not start with a flag that it has only on another system. */
+  public static List<String> forPeerOn(String platform) {
+    // Each event finds the processor's caches cold, and these save a tenth of its time.
+    List<String> hugePages =
+        platform.startsWith("linux-") ? List.of("-XX:+UseTransparentHugePages") : List.of();
+    return Stream.of(HeapTrimmer.JVM_FLAGS, hugePages, own()).flatMap(List::stream).toList();
   }
 
   private static List<String> own() {

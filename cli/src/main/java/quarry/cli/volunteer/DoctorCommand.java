@@ -36,6 +36,7 @@ import quarry.peer.volunteer.Drive;
 import quarry.peer.volunteer.Platform;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
+import quarry.runtime.confine.SelfTest;
 import quarry.wire.VolunteerStatus;
 
 /** {@code quarry doctor}. */
@@ -119,13 +120,15 @@ public final class DoctorCommand implements Callable<Integer> {
   }
 
   private void checkConfinement(String report) {
-    if (report.isEmpty()) {
-      add(Level.NOTE, "No worker has run here yet, so its confinement is not known.");
-    } else {
-      add(
-          report.startsWith("seccomp; Landlock") ? Level.OK : Level.NOTE,
-          "Behind the bytecode check, the system confines job code with: " + report + ".");
-    }
+    SelfTest.findings(report)
+        .ifPresentOrElse(
+            found ->
+                add(
+                    found.equals(SelfTest.ALL_DENIED) ? Level.OK : Level.NOTE,
+                    "Behind the bytecode check, the worker tested how the system confines job code, and found "
+                        + found
+                        + "."),
+            () -> add(Level.NOTE, "No worker has tested its confinement here yet."));
   }
 
   /** Says whether a running peer has company. */

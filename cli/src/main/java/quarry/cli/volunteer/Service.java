@@ -19,8 +19,8 @@ import quarry.cli.UserFolders;
 import quarry.model.Hasher;
 import quarry.peer.DataFolder;
 import quarry.peer.JvmFlags;
-import quarry.peer.NativeLibraries;
 import quarry.peer.disk.FolderLock;
+import quarry.peer.disk.NativeLibraries;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.volunteer.Volunteer;
@@ -104,8 +104,12 @@ final class Service {
       // The archive of classes fits only a jar with the same time of change.
       Files.copy(jar, folder.resolve(JAR_NAME), StandardCopyOption.COPY_ATTRIBUTES);
       for (String each : besideTheJar()) {
-        if (Files.exists(jar.resolveSibling(each))) {
-          Files.copy(jar.resolveSibling(each), folder.resolve(each));
+        Path source =
+            each.equals(ARCHIVE_NAME)
+                ? jar.resolveSibling(each)
+                : NativeLibraries.folder().resolve(each);
+        if (Files.exists(source)) {
+          Files.copy(source, folder.resolve(each));
         }
       }
       PrivateFiles.write(folder.resolve(OPTIONS_NAME), String.join("\n", peerOptions));
@@ -198,7 +202,9 @@ final class Service {
               ",", JAR_NAME, String.join(",", besideTheJar()), OPTIONS_NAME, NAME_PREFIX + "*");
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "{" + own + "}")) {
         for (Path each : files) {
-          Files.delete(each);
+          // On Windows an updated peer's launcher has these open for a moment after the peer.
+          Patience.await(Duration.ofSeconds(5), () -> each.toFile().delete());
+          Files.deleteIfExists(each);
         }
       }
     }

@@ -284,7 +284,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   public void delete(Payload payload) {
     Path file = files.remove(payload);
     if (file != null) {
-      chore(chores, () -> Files.deleteIfExists(file));
+      chore(chores, () -> Files.deleteIfExists(files.vacate(file)));
     }
   }
 

@@ -40,7 +40,7 @@ public final class NativeSha256 {
       Thread.ofPlatform()
           .daemon()
           .name("quarry-sha")
-          .start(() -> provider = Conscrypt.newProvider());
+          .start(() -> provider = Conscrypt.isAvailable() ? Conscrypt.newProvider() : null);
     }
     return provider == null ? Hasher.digest() : digests.get();
   }

@@ -307,7 +307,7 @@ public final class PayloadFiles {
   private synchronized void forget(Payload payload, Path file) throws IOException {
     Stored current = stored.get(payload);
     if (current == null || !(current.file.equals(file) || isLasting(payload, file))) {
-      Files.deleteIfExists(file);
+      Files.deleteIfExists(vacate(file));
     }
     unreadable.remove(payload, file);
   }
@@ -355,7 +355,7 @@ public final class PayloadFiles {
           Files.move(found.file, lasting, StandardCopyOption.ATOMIC_MOVE);
           found.file = lasting;
           if (!found.equals(stored.get(payload))) {
-            Files.deleteIfExists(lasting);
+            Files.deleteIfExists(vacate(lasting));
           }
         }
       }
@@ -420,6 +420,15 @@ public final class PayloadFiles {
     return folder.resolve(random.nextLong(DRAFT_NAMES) + ".draft");
   }
 
+  /**
+   * Frees the name of a file that is to be deleted, and says where it now is. Windows may keep a
+   * deleted file's name while a worker has it open, and a new copy could then not be synced.
+   */
+  Path vacate(Path file) {
+    Path draft = newDraft();
+    return file.toFile().renameTo(draft.toFile()) ? draft : file;
+  }
+
   /** Takes a checked draft as the payload's file, unless it has one. Never waits. */
   boolean adopt(Payload payload, Path draft, @Nullable Checksum checksum) {
     Stored adopted = new Stored(draft);
@@ -442,7 +451,7 @@ public final class PayloadFiles {
   private NoSuchFileException lose(Payload payload, Stored found) {
     if (withdraw(payload, found)) {
       // One that stays is found wrong again after the next start.
-      boolean _ = found.file.toFile().delete();
+      boolean _ = vacate(found.file).toFile().delete();
       onLost.accept(payload);
     }
     return new NoSuchFileException(lastingName(payload), null, "it was damaged");

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.sqlite.SQLiteJDBCLoader;
 import org.sqlite.util.LibraryLoaderUtil;
-import quarry.runtime.worker.ClassPath;
 
 /**
  * Finds SQLite's native code beside a build's jar. Outside a build, as in tests, the driver unpacks
@@ -17,8 +16,7 @@ final class SqliteLibrary {
   private SqliteLibrary() {}
 
   static synchronized void load() throws IOException {
-    Path built =
-        ClassPath.of(SqliteLibrary.class).resolveSibling(LibraryLoaderUtil.getNativeLibName());
+    Path built = NativeLibraries.folder().resolve(LibraryLoaderUtil.getNativeLibName());
     if (Files.exists(built)) {
       // The driver loads it when the first database is opened.
       System.setProperty("org.sqlite.lib.path", String.valueOf(built.getParent()));

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
@@ -29,6 +30,9 @@ public record Releases(Path profile) {
   private static final String ARCHIVE_NAME = "archive";
   private static final String WORKER_SUFFIX = ".worker";
   private static final long COMMAND_MINUTES = 10;
+
+  /** Windows deletes no file of a peer or worker that is still on its way out. */
+  private static final int DELETE_TRIES = 50;
 
   /** Why the last update was given up, and when. */
   public record Failure(String reason, Instant at) {}
@@ -185,8 +189,11 @@ public record Releases(Path profile) {
   private static void delete(Path root) throws IOException {
     for (Path file : tree(root).reversed()) {
       // Unlike Files.delete, this takes a read-only file on Windows.
-      if (!file.toFile().delete()) {
-        throw new IOException(file + " cannot be deleted");
+      for (int tries = 1; !file.toFile().delete(); tries++) {
+        if (tries == DELETE_TRIES) {
+          throw new IOException(file + " cannot be deleted");
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
       }
     }
   }

@@ -10,10 +10,11 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.worker.ClassPath;
 
 /**
  * Holds up a suspend for the few seconds that the system allows, so that the peer can hand over. A
- * child process holds logind's lock while it prints logind's signals, and ending it lets go.
+ * child process holds it up and prints the warning, and ending that process lets go.
  */
 public final class Suspends implements AutoCloseable {
   private static final Path SYSTEM_BUS = Path.of("/run/dbus/system_bus_socket");
@@ -28,10 +29,12 @@ public final class Suspends implements AutoCloseable {
           "monitor",
           "--system",
           "--dest=org.freedesktop.login1");
-  private static final String WARNING = "PrepareForSleep (true";
+
+  /** In the words of logind. */
+  static final String WARNING = "PrepareForSleep (true";
 
   /** What logind waits for by default. */
-  private static final Duration HAND_OVER = Duration.ofSeconds(5);
+  static final Duration HAND_OVER = Duration.ofSeconds(5);
 
   /** This clock stands still in a sleep, so it ends just after one, or after one that failed. */
   private static final Duration FALLING_ASLEEP = Duration.ofSeconds(15);
@@ -57,9 +60,25 @@ public final class Suspends implements AutoCloseable {
 
   /** Empty where the system gives no warning that this class can hear. */
   public static Optional<Suspends> watch(Sleeper sleeper) {
-    return Files.exists(SYSTEM_BUS)
-        ? Optional.of(new Suspends(LOGIND, FALLING_ASLEEP, sleeper).start())
-        : Optional.empty();
+    Optional<List<String>> command =
+        switch (Platform.current()) {
+          case WINDOWS, MAC -> Optional.of(sleepMonitor());
+          case LINUX, OTHER -> Files.exists(SYSTEM_BUS) ? Optional.of(LOGIND) : Optional.empty();
+        };
+    return command.map(it -> new Suspends(it, FALLING_ASLEEP, sleeper).start());
+  }
+
+  private static List<String> sleepMonitor() {
+    return List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Xint",
+        "-Xmx16m",
+        "-XX:+UseSerialGC",
+        "-XX:-UsePerfData",
+        "-XX:+ErrorFileToStderr",
+        "--enable-native-access=ALL-UNNAMED",
+        "--class-path=" + ClassPath.of(SleepMonitor.class),
+        SleepMonitor.class.getName());
   }
 
   Suspends start() {
@@ -98,7 +117,10 @@ public final class Suspends implements AutoCloseable {
       if (closed) {
         return false;
       }
-      monitor = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
+      ProcessBuilder builder = new ProcessBuilder(command);
+      // These are meant for other programs. One that names a collector would stop a JVM of ours.
+      builder.environment().keySet().removeIf(name -> name.matches(".*JAVA.*_OPTIONS"));
+      monitor = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
       signals = monitor.inputReader();
     }
     for (String line; (line = signals.readLine()) != null; ) {

@@ -1,21 +1,19 @@
 package quarry.peer.volunteer;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static quarry.runtime.confine.NativeLibrary.KERNEL32;
 
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.stream.Stream;
+import quarry.runtime.confine.NativeLibrary;
 
 /** What Windows offers only through its libraries. */
 public final class Windows {
+  private static final NativeLibrary IPHLPAPI = new NativeLibrary("iphlpapi");
+  private static final NativeLibrary USER32 = new NativeLibrary("user32");
   private static final int PROCESS_SET_INFORMATION = 0x200;
   private static final int IDLE_PRIORITY_CLASS = 0x40;
 
@@ -27,17 +25,17 @@ public final class Windows {
 
   /** Does what {@code nice -n 19} does elsewhere. */
   public static void lowerPriority(Process process) {
-    Object handle =
-        call("kernel32", "OpenProcess", ADDRESS, PROCESS_SET_INFORMATION, 0, (int) process.pid());
-    call("kernel32", "SetPriorityClass", JAVA_INT, handle, IDLE_PRIORITY_CLASS);
-    call("kernel32", "CloseHandle", JAVA_INT, handle);
+    MemorySegment handle =
+        KERNEL32.callForAddress("OpenProcess", PROCESS_SET_INFORMATION, 0, (int) process.pid());
+    KERNEL32.call("SetPriorityClass", handle, IDLE_PRIORITY_CLASS);
+    KERNEL32.call("CloseHandle", handle);
   }
 
   /** The first byte of SYSTEM_POWER_STATUS is the state of the mains line. */
   static Power power() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment status = arena.allocate(12, 4);
-      boolean filled = (int) call("kernel32", "GetSystemPowerStatus", JAVA_INT, status) != 0;
+      boolean filled = KERNEL32.call("GetSystemPowerStatus", status) != 0;
       byte line = filled ? status.get(JAVA_BYTE, 0) : -1;
       return line == 0 ? Power.BATTERY : line == 1 ? Power.MAINS : Power.UNKNOWN;
     }
@@ -47,8 +45,7 @@ public final class Windows {
   static boolean isMetered() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment hint = arena.allocate(12, 4);
-      return (int) call("iphlpapi", "GetNetworkConnectivityHint", JAVA_INT, hint) == 0
-          && hint.get(JAVA_INT, 4) >= 2;
+      return IPHLPAPI.call("GetNetworkConnectivityHint", hint) == 0 && hint.get(JAVA_INT, 4) >= 2;
     }
   }
 
@@ -56,29 +53,11 @@ public final class Windows {
   static Optional<Duration> sinceLastInput() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment input = arena.allocateFrom(JAVA_INT, 8, 0);
-      if ((int) call("user32", "GetLastInputInfo", JAVA_INT, input) == 0) {
+      if (USER32.call("GetLastInputInfo", input) == 0) {
         return Optional.empty();
       }
-      int agoMs = (int) call("kernel32", "GetTickCount", JAVA_INT) - input.get(JAVA_INT, 4);
+      int agoMs = KERNEL32.call("GetTickCount") - input.get(JAVA_INT, 4);
       return Optional.of(Duration.ofMillis(Integer.toUnsignedLong(agoMs)));
-    }
-  }
-
-  /** Each argument is an integer or an address. */
-  private static Object call(
-      String library, String function, MemoryLayout result, Object... arguments) {
-    MemoryLayout[] layouts =
-        Stream.of(arguments)
-            .map(argument -> argument instanceof Integer ? JAVA_INT : ADDRESS)
-            .toArray(MemoryLayout[]::new);
-    try {
-      return Linker.nativeLinker()
-          .downcallHandle(
-              SymbolLookup.libraryLookup(library, Arena.global()).findOrThrow(function),
-              FunctionDescriptor.of(result, layouts))
-          .invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new LinkageError("cannot call " + function, e);
     }
   }
 }

@@ -2,9 +2,9 @@ package quarry.peer.workers;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
+import quarry.runtime.confine.Confinement;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.PeerFiles;
 import quarry.runtime.worker.Worker;
@@ -30,6 +31,9 @@ final class WorkerPipe {
   /** A release that raises the newest keeps this at the version of the worker before it. */
   private static final int OLDEST_PIPE = 1;
 
+  /** A slow laptop takes a few seconds. */
+  private static final Duration CONFINEMENT_TRIAL = Duration.ofMinutes(2);
+
   private final WorkerCommand command;
   private final ProcessWorkers.Options options;
   private final Executor peerThread;
@@ -38,7 +42,7 @@ final class WorkerPipe {
   private final Outbox outbox = new Outbox();
   private final PayloadPipe payloads;
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED_MESSAGES);
-  private final CompletableFuture<Process> process = new CompletableFuture<>();
+  private final WorkerStart start;
   private final Thread reader;
 
   /** Both callbacks run on the peer's thread; {@code died} once, and last. */
@@ -55,6 +59,9 @@ final class WorkerPipe {
     this.received = received;
     this.died = died;
     payloads = new PayloadPipe(files, outbox);
+    start =
+        new WorkerStart(
+            files.folder().resolveSibling(""), Confinement.isOnTrial() ? CONFINEMENT_TRIAL : null);
     reader = Thread.ofPlatform().name("worker-reader").daemon().start(this::live);
   }
 
@@ -67,18 +74,15 @@ final class WorkerPipe {
     Thread.startVirtualThread(() -> payloads.sendChunk(program, chunk));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // If it never started there is nothing to end.
   void kill() {
-    process.thenAccept(started -> started.toHandle().destroyForcibly());
+    start.kill();
     reader.interrupt();
   }
 
   private void live() {
     Death death;
     try {
-      Process started = launch();
-      process.complete(started);
-      death = serve(started);
+      death = serve(launch());
     } catch (IOException e) {
       death = new Death(-1, "the worker process could not start: " + e.getMessage());
     }
@@ -98,7 +102,7 @@ final class WorkerPipe {
     ProcessBuilder builder = command.builder(options);
     builder.environment().put(PeerFiles.FOLDER_VARIABLE, payloads.folder().toString());
     words.addAll(builder.command());
-    Process started = ChildJvm.start(builder.command(words));
+    Process started = start.start(builder.command(words));
     if (options.yields() && Windows.isThisSystem()) {
       Windows.lowerPriority(started);
     }

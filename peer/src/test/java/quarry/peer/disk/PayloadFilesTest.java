@@ -62,6 +62,22 @@ class PayloadFilesTest {
     assertThat(onDisk()).hasSize(4);
   }
 
+  /** Only Windows can fail this. */
+  @Test
+  void aPayloadThatIsDeletedUnderItsReaderCanBeSavedAgain() throws IOException {
+    PayloadFiles files = new PayloadFiles(folder);
+    Payload payload = write(files, bytes(5000));
+    files.sync(payload);
+    try (var reader = files.open(payload)) {
+      try (FilePayloadDisk disk = new FilePayloadDisk(files, Runnable::run, new Metrics(_ -> {}))) {
+        disk.delete(payload);
+      }
+      files.syncAll(List.of(write(files, bytes(5000))));
+      assertThat(reader.read(ByteBuffer.allocate(6000))).isEqualTo(5000);
+    }
+    assertThat(onDisk()).hasSize(1);
+  }
+
   @Test
   void aDamagedPayloadThatIsToBeSyncedIsNoFailedWrite() throws IOException {
     PayloadFiles files = new PayloadFiles(folder);

@@ -30,15 +30,36 @@ public final class Confinement {
           "/sys/fs/cgroup",
           "/sys/devices/system/cpu");
 
+  private static final boolean IS_WINDOWS = System.getProperty("os.name").startsWith("Windows");
+  private static final boolean IS_MAC = System.getProperty("os.name").startsWith("Mac");
+
   private Confinement() {}
 
+  /** Whether this system's confinement has yet to be run on a real machine, so may break a JVM. */
+  public static boolean isOnTrial() {
+    return IS_WINDOWS || IS_MAC;
+  }
+
   /**
-   * Confines this process for good, and says in one line what it applied. Call it from the thread
-   * that starts the step threads: before Landlock 8, only those inherit its limits on reading.
+   * Confines this process for good, and says in one line what the system accepted. Call it from the
+   * thread that starts the step threads: before Landlock 8, only those inherit its limits on
+   * reading.
    *
    * @param unlisted folders whose files it may read, if it knows their names
    */
   public static String apply(Path... unlisted) {
+    List<Path> folders = Stream.of(unlisted).filter(Files::exists).toList();
+    if (!IS_WINDOWS && !IS_MAC) {
+      return applyOnLinux(folders);
+    }
+    try {
+      return IS_WINDOWS ? WindowsLimits.apply() : Seatbelt.restrictTo(programPaths(), folders);
+    } catch (IOException | LinkageError e) {
+      return "nothing (" + e.getMessage() + ")";
+    }
+  }
+
+  private static String applyOnLinux(List<Path> unlisted) {
     Optional<Architecture> architecture = Architecture.ofThisLinux();
     if (architecture.isEmpty()) {
       return "none on " + System.getProperty("os.name") + " " + System.getProperty("os.arch");
@@ -47,9 +68,9 @@ public final class Confinement {
     Terminal.leave(kernel);
     String landlock;
     try {
-      landlock =
-          Landlock.restrictReadsTo(
-              kernel, readablePaths(), Stream.of(unlisted).filter(Files::exists).toList());
+      Stream<Path> system = SYSTEM_PATHS.stream().map(Path::of).filter(Files::exists);
+      List<Path> readable = Stream.concat(system, programPaths().stream()).toList();
+      landlock = Landlock.restrictReadsTo(kernel, readable, unlisted);
     } catch (IOException e) {
       landlock = "no Landlock, so files can be read (" + e.getMessage() + ")";
     }
@@ -61,9 +82,8 @@ public final class Confinement {
     }
   }
 
-  private static List<Path> readablePaths() throws IOException {
+  private static List<Path> programPaths() throws IOException {
     List<Path> paths = new ArrayList<>();
-    SYSTEM_PATHS.forEach(path -> paths.add(Path.of(path)));
     Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .forEach(entry -> paths.add(Path.of(entry)));

@@ -70,7 +70,10 @@ public final class Packaging {
     private Starter() {}
 
     public static void main(String[] args) throws IOException {
-      Confinement.apply();
+      // Unlike a worker, this process gets no second start if its confinement breaks it.
+      if (!Confinement.isOnTrial()) {
+        Confinement.apply();
+      }
       serve(Packaging::start);
     }
   }

@@ -1,6 +1,7 @@
 package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,10 +9,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.confine.SelfTest;
 import quarry.runtime.inputs.InputCache;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.StepThread;
@@ -31,6 +35,14 @@ public final class Worker {
   /** The exit status after a stack overflow. */
   public static final int SPOILT = 5;
 
+  /**
+   * In a worker's environment: an empty file beside the peer's keys, to test its confinement on.
+   */
+  public static final String SCRATCH_VARIABLE = "QUARRY_SCRATCH";
+
+  /** Is set after a worker could not start under a confinement that is on trial. */
+  public static final String UNCONFINED_VARIABLE = "QUARRY_UNCONFINED";
+
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final PayloadCache cache = new PayloadCache(Runtime.getRuntime().maxMemory() / 16);
@@ -47,7 +59,7 @@ public final class Worker {
     this.files = files;
   }
 
-  public static void main(String[] args) throws InterruptedException {
+  public static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
       try {
         System.err.println("worker: " + error);
@@ -61,14 +73,30 @@ public final class Worker {
     Optional<Path> folder =
         Optional.ofNullable(System.getenv(PeerFiles.FOLDER_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
+    String confinement = confine(folder.stream().toArray(Path[]::new));
+    CountDownLatch warm = new CountDownLatch(1);
+    worker.threads.execute(() -> {
+      WarmUp.run();
+      warm.countDown();
+    });
+    if (Confinement.isOnTrial()) {
+      // The first message tells the peer that a job can run so confined.
+      warm.await();
+    }
     worker.peer.send(
-        FromWorker.newBuilder()
-            .setConfinement(Confinement.apply(folder.stream().toArray(Path[]::new)))
-            .setPipeVersion(Frames.PIPE_VERSION));
+        FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
     CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
-    worker.threads.execute(WarmUp::run);
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
+  }
+
+  private static String confine(Path... unlisted) throws IOException {
+    Supplier<String> confine =
+        Confinement.isOnTrial() && System.getenv(UNCONFINED_VARIABLE) != null
+            ? () -> "nothing, since a confined worker did not start"
+            : () -> Confinement.apply(unlisted);
+    String scratch = System.getenv(SCRATCH_VARIABLE);
+    return scratch == null ? confine.get() : SelfTest.around(confine, Path.of(scratch));
   }
 
   /** An overflow can strike anywhere, and leave a class or a table that all jobs use half made. */
