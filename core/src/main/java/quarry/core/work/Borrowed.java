@@ -8,7 +8,6 @@ import quarry.core.facts.Evidence;
 import quarry.core.graph.Node;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
-import quarry.core.kernel.Credit;
 import quarry.core.kernel.Timings;
 import quarry.model.Weight;
 import quarry.wire.LoanMessage;
@@ -44,10 +43,10 @@ final class Borrowed {
 
   private final Map<Holding, Loan> loans = new LinkedHashMap<>();
   private final Map<OwnerId, Sum> sums = new HashMap<>();
-  private final Credit credit;
+  private final LendersCredit credit;
   private long nextReviewMs = Long.MIN_VALUE;
 
-  Borrowed(Credit credit) {
+  Borrowed(LendersCredit credit) {
     this.credit = credit;
   }
 
@@ -77,7 +76,7 @@ final class Borrowed {
       nextReviewMs = nowMs + Timings.TICK_MS;
       loans.forEach((holding, loan) -> {
         if (holding.root.isResting() && holding.claims.isEmpty() && !isFinished(holding)) {
-          charge(loan, UNNOTICED_MS);
+          charge(holding, loan, UNNOTICED_MS);
         }
       });
     }
@@ -98,11 +97,11 @@ final class Borrowed {
     }
     sums.merge(loan.lender.owner(), new Sum(-1, -loan.bytes), Sum::plus);
     if (isFinished(holding)) {
-      credit.finished(loan.lender, loan.workedMs);
+      credit.in(holding.share.job).finished(loan.lender, loan.workedMs);
     } else if (loan.isReleased || hasJobEnded) {
-      charge(loan, 0);
+      charge(holding, loan, 0);
     } else if (holding.root.isResting()) {
-      charge(loan, UNNOTICED_MS);
+      charge(holding, loan, UNNOTICED_MS);
     }
   }
 
@@ -113,10 +112,10 @@ final class Borrowed {
         && (!node.isWanted() || node.evidence() instanceof Evidence.Sound);
   }
 
-  private void charge(Loan loan, long sinceRenewalMs) {
+  private void charge(Holding holding, Loan loan, long sinceRenewalMs) {
     if (!loan.isCharged) {
       loan.isCharged = true;
-      credit.wasted(loan.lender, loan.workedMs + sinceRenewalMs);
+      credit.in(holding.share.job).wasted(loan.lender, loan.workedMs + sinceRenewalMs);
     }
   }
 }

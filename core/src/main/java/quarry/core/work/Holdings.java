@@ -14,7 +14,6 @@ import quarry.core.cores.Library;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Credit;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.placement.Site;
@@ -49,7 +48,7 @@ final class Holdings {
 
   final EndedJobs endedJobs = new EndedJobs();
   final ResultOutbox results;
-  final Credit credit;
+  final LendersCredit credit;
   private final Borrowed borrowed;
   private int count;
 
@@ -59,7 +58,7 @@ final class Holdings {
     this.newShare = newShare;
     env = services.env();
     results = new ResultOutbox(env);
-    credit = new Credit(env.clock());
+    credit = new LendersCredit(env.clock());
     borrowed = new Borrowed(credit);
   }
 
@@ -128,7 +127,8 @@ final class Holdings {
     boolean welcome =
         lender.peer().equals(env.self().peer())
             || (finder.claimAsked(lender.peer())
-                && !credit.unmasks(lender)
+                && job != null
+                && !credit.unmasks(lender, job)
                 && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
     if (job == null
         || endedJobs.has(job)

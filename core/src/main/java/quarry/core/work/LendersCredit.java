@@ -1,0 +1,78 @@
+package quarry.core.work;
+
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Credit;
+import quarry.model.Hash;
+
+/**
+ * The {@link Credit} of lenders, apart for each job. A cancel makes honest lenders drop their
+ * loans, so one balance for all jobs would soon have every member in debt with every other.
+ */
+final class LendersCredit {
+  private static final int MAX_JOBS = 16;
+
+  /** A job's debtors are avoided for so long after any loan of it was last here. */
+  private static final long IN_FORCE_MS = 30_000;
+
+  private static final long KEPT_MS = 600_000;
+
+  private static final class Book {
+    final Credit credit;
+    long usedMs;
+
+    Book(Credit credit) {
+      this.credit = credit;
+    }
+  }
+
+  private final Clock clock;
+  private final Lru<Hash, Book> books = new Lru<>(MAX_JOBS);
+  private boolean isSweepDue;
+
+  LendersCredit(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Puts the job's debts in force. */
+  Credit in(Job job) {
+    Book book = books.computeIfAbsent(job.id(), _ -> new Book(new Credit(clock)));
+    book.usedMs = clock.nowMs();
+    sweepLater();
+    return book.credit;
+  }
+
+  /** A thief does not know which job it would be lent, so this is the longest wait in force. */
+  long waitMs(PeerId lender) {
+    long waitMs = 0;
+    for (Book book : books.values()) {
+      if (clock.nowMs() - book.usedMs < IN_FORCE_MS) {
+        waitMs = Math.max(waitMs, book.credit.waitMs(lender));
+      }
+    }
+    return waitMs;
+  }
+
+  /** Whether the lender owes more in this job than its machine was known to. */
+  boolean unmasks(Identity lender, Job job) {
+    long knownMs = waitMs(lender.peer());
+    Credit credit = in(job);
+    return credit.unmasks(lender) || credit.waitMs(lender.peer()) > knownMs;
+  }
+
+  private void sweepLater() {
+    if (!isSweepDue && !books.isEmpty()) {
+      isSweepDue = true;
+      clock.after(KEPT_MS, this::sweep);
+    }
+  }
+
+  private void sweep() {
+    isSweepDue = false;
+    books.values().removeIf(book -> clock.nowMs() - book.usedMs >= KEPT_MS);
+    sweepLater();
+  }
+}
