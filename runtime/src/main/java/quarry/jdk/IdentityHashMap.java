@@ -25,10 +25,35 @@ public class IdentityHashMap<K, V> extends AbstractMap<K, V> {
     }
   }
 
-  @SuppressWarnings("serial")
-  private static final class Pair<K, V> extends SimpleEntry<K, V> {
+  private static final class Pair<K, V> implements Entry<K, V> {
+    private final K key;
+    private V value;
+
     Pair(K key, V value) {
-      super(key, value);
+      this.key = key;
+      this.value = value;
+    }
+
+    @Override
+    public K getKey() {
+      return key;
+    }
+
+    @Override
+    public V getValue() {
+      return value;
+    }
+
+    @Override
+    public V setValue(V next) {
+      V old = value;
+      value = next;
+      return old;
+    }
+
+    @Override
+    public String toString() {
+      return key + "=" + value;
     }
 
     @Override
