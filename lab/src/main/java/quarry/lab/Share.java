@@ -190,7 +190,9 @@ final class Share {
             findings.broken(Violation.Kind.LOST, id.hex(), "no whole result at the end of the run");
           }
         });
-        time.sleepUntil(rendezvous == null ? endMs : limitMs);
+        // Another machine may only begin its second looks at the limit.
+        time.sleepUntil(
+            rendezvous == null ? endMs : limitMs + (layout.shares() > 1 ? ASK_AGAIN_MS : 0));
       } finally {
         pool.shutdownNow();
       }
