@@ -39,15 +39,6 @@ final class Victim {
 
   private static final long RETRY_MS = 50;
 
-  /**
-   * Spare tasks wait for peers that have their code, for as long as a stranger would take to fetch
-   * it.
-   */
-  private static final long FETCHED_BYTES_PER_MS = 2_500;
-
-  /** The rest of two seconds is for the boards. */
-  private static final long MAX_LOADED_FIRST_MS = 600;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Parked(OwnerId owner, boolean near, Room room, long fromMs) {}
@@ -91,15 +82,8 @@ final class Victim {
     strangers = new Strangers(env);
   }
 
-  /** As the boards are to see it, which may be in the future. */
   long spareSinceMs() {
-    long delayMs = MAX_LOADED_FIRST_MS;
-    for (Surplus spare : surplus) {
-      delayMs =
-          Math.min(delayMs, spare.demand().job().body().getCode().getSize() / FETCHED_BYTES_PER_MS);
-    }
-    boolean waits = spareSinceMs != NEVER && delayMs >= RETRY_MS && crews.divideTheGrid();
-    return waits ? spareSinceMs + delayMs : spareSinceMs;
+    return spareSinceMs;
   }
 
   /** Whether boards may yet name idle peers, or are naming some that take its tasks. */
