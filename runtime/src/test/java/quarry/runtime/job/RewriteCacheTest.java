@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.runtime.ChildJvm;
 
 class RewriteCacheTest {
   private static final String JOB =
@@ -24,7 +25,7 @@ class RewriteCacheTest {
       }
       """;
 
-  private static SequentialRun.Result run(Path folder, int first, int n) throws Exception {
+  private static SequentialRun.Result run(Path folder, Object first, int n) throws Exception {
     Path source = Files.writeString(folder.resolve("Job.java"), JOB.replace("FIRST", "" + first));
     return new RewriteCache(folder)
         .serve(() ->
@@ -49,6 +50,22 @@ class RewriteCacheTest {
     assertThat(run(folder, 1, 1).outcome().getFailure().toString()).contains("TABLE");
     assertThat(Files.getLastModifiedTime(kept(folder)).toMillis()).isZero();
     assertThat(run(folder, 5, 0).outcome()).isNotEqualTo(first.outcome());
+  }
+
+  @Test
+  void keptClassesLoadInAJvmThatHasRewrittenNothing(@TempDir Path folder) throws Exception {
+    WithOwnList.main(new String[] {folder.toString()});
+    assertThat(ChildJvm.run(List.of(), WithOwnList.class, folder.toString()))
+        .contains("failed: false");
+  }
+
+  static final class WithOwnList {
+    private WithOwnList() {}
+
+    static void main(String[] arguments) throws Exception {
+      var result = run(Path.of(arguments[0]), "new java.util.ArrayList<String>() {}.size()", 0);
+      System.out.println("failed: " + result.outcome().hasFailure());
+    }
   }
 
   @Test

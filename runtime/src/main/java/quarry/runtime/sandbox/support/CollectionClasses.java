@@ -32,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
@@ -84,6 +85,14 @@ public final class CollectionClasses {
   public static Class<?> freezable(Class<?> base) {
     return SUBCLASSES.computeIfAbsent(
         base, _ -> define(nameOf("Freezable", base), out -> writeSubclass(out, base)));
+  }
+
+  /** The same by its name, for classes that an earlier process rewrote. */
+  static Optional<Class<?>> freezableNamed(String name) {
+    return FrozenCollections.FREEZABLE.stream()
+        .filter(base -> name.endsWith("." + nameOf("Freezable", base).displayName()))
+        .findAny()
+        .map(CollectionClasses::freezable);
   }
 
   /** A {@link GuardedView} that has every public supertype of {@code shown}. */

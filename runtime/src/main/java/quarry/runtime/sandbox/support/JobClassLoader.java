@@ -29,6 +29,8 @@ public final class JobClassLoader extends ClassLoader {
     byte[] bytes = found == null ? classFiles.remove(name) : null;
     if (bytes != null) {
       found = defineClass(name, bytes, 0, bytes.length);
+    } else if (found == null && name.startsWith(Freezable.class.getName())) {
+      found = CollectionClasses.freezableNamed(name).orElse(Platform.load(name));
     } else if (found == null) {
       found =
           name.startsWith(SUPPORT_PREFIX)
