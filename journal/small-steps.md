@@ -49,9 +49,15 @@ At the simulated count of loans, one of a round now costs 4.7 ms, which is withi
 **The simulated gains of the stencil and the tree did not appear.** A real stencil nearly stops for 200 to 300 ms of each second, around the time that its holder makes a shortcut and six homes parse its ledger.
 The profile is flat: protobuf has a quarter, and no method has 5%. Weighing a message before it is parsed was made three times faster afterwards.
 
+By `benchmarks/task_bench.py` at f = 1, in single runs, the stencil's METG is now 6.6 ms and that of rounds 13. Beside them 546e2d86 had over 16, and 15. It was not measured at f = 0.
+A lone job of 14 queens took 0.33 s, against 0.34 on 546e2d86.
+
 **Where `real` goes.** One such pair, on seed 4401, gave 0.362 and 0.399. The gap is repeated work, 0.14 against 0.05, which these changes do not explain.
 In the better run, steps took 1,620 s of CPU for 778 s of plain time. The peers' threads took 183 s, their compilers 55 and the workers' 89, with the warm-up. In the first minute those were a quarter of the cores.
 No kind of message has over 13% of the count: keepers' messages together are 29%, and renewals 12%. So 0.46 needs most of all that to go, and no one change was found that would do it.
+
+On seed 5512, 546e2d86 gave 0.392 and this release 0.365. Checks and the peers cost about the same, but first runs took 888 s against 752, so the gap is most likely speculation in the games.
+An untested guess: what a trial step spawns is no longer speculative, so one trial starts a whole needless subtree. Four small simulated games with no trials did not show that.
 
 ## What failed
 
@@ -87,6 +93,7 @@ A host now gives a tiny check of a tiny job a second checker after twice its rec
 | killed, before | 1.15 | - | 1.55 | - |
 | killed, now | 1.10 | 1.01 | 1.43 | 1.22 |
 
-## On 256 real cores
+## On 256 cores
 
-**The question.** The simulator charges nothing for parsing and hashing, and one machine has no delays between sites. Do its figures for graphs hold on 256 cores in four sites?
+These are still only simulated, with two seeds and no cost for loading code. At 500 ms, the stencil takes 13.7 and 14.1 s, and rounds 15.8 and 15.9, against an aim of 13.
+A round takes 620 ms, of which 80 are the longest round trip, and the last checks add 1.2 s. Real graphs on 16 cores were far slower than simulated ones, so the simulated 23,000 tasks a second are doubtful.
