@@ -27,10 +27,10 @@ class ShapedNetworkTest {
     ShapedNetwork near = new ShapedNetwork(map, layout.addressOf(1, false));
     ShapedNetwork far = new ShapedNetwork(map, layout.addressOf(2, false));
 
-    assertThat(near.route(hidden)).isNull();
-    assertThat(near.route(Address.parse(inside))).isEqualTo(hidden.resolve());
-    assertThat(far.route(Address.parse(inside))).isNull();
-    assertThat(far.route(layout.addressOf(1, false))).isNotNull();
+    assertThat(near.route(hidden)).isEmpty();
+    assertThat(near.route(Address.parse(inside))).containsExactly(hidden.resolve());
+    assertThat(far.route(Address.parse(inside))).isEmpty();
+    assertThat(far.route(layout.addressOf(1, false))).hasSize(1);
   }
 
   @Test
