@@ -85,6 +85,16 @@ class TranslationTest {
     assertThat(instance.burnt).isEqualTo(100_000 + 5);
   }
 
+  @Test
+  void operandsThatWaitForACallCountTowardsItsDepth() throws Exception {
+    BareInstance instance =
+        instance(
+            "(memory 1) (func $f (export \"f\") (result i64) %s call $f %s)"
+                .formatted("i32.const 0 i64.load ".repeat(900), "i64.add ".repeat(900)));
+    assertThatThrownBy(() -> Tools.onStepThread(() -> instance.call("f")))
+        .hasRootCauseMessage("calls are nested too deep");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 400, 20_000})
   void recursionTrapsAtOneDepthWhetherOrNotItIsCompiled(int locals) throws Exception {

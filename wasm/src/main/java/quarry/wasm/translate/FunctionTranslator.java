@@ -50,7 +50,8 @@ final class FunctionTranslator {
     BadModule.unless(in.remaining() == 0, "code follows its end");
     leave();
     locals.dropNeedless();
-    ops.prepend(() -> enter(LEAST_FRAME_BYTES + 8 * ops.slots + 16 * calls + size / 8));
+    int slots = ops.slots + 2 * stack.greatestHeight;
+    ops.prepend(() -> enter(LEAST_FRAME_BYTES + 8 * slots + 16 * calls + size / 8));
     return ops;
   }
 

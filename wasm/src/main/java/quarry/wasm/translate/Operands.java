@@ -38,6 +38,9 @@ final class Operands {
   /** Whether that block has jumped away, after which any operands may be taken. */
   boolean hasJumped;
 
+  /** The most values that there have been at once. */
+  int greatestHeight;
+
   Operands(Ops ops) {
     this.ops = ops;
   }
@@ -58,6 +61,7 @@ final class Operands {
     BadModule.supports(height() < MAX_HEIGHT, "more than 1,000 operands at once");
     loose.set(height(), isLoose);
     types.add(type);
+    greatestHeight = Math.max(greatestHeight, height());
   }
 
   void pushAll(List<Type> all) {
