@@ -12,7 +12,7 @@
 | A supervising JVM for every peer | Memory on each laptop, before any update |
 | **The installed program becomes the launcher once there is something newer** | Chosen. The service keeps its command and process, and the code that goes back is known to run here |
 
-The price is an idle JVM beside each updated peer. It had 28 MB of private memory, or 85 to 105 MB if it had been the peer itself, until the next login. There is also a contract that can never change: `bin/quarry peer ARGS`, one variable, exit status 76 and a file named `proven`. The launcher runs the
+The price is an idle JVM beside each updated peer. It had 28 MB of private memory, or 85 to 105 MB if it had been the peer itself, until the next login. There is also a contract that can never change: `bin/quarry peer ARGS`, one variable, exit statuses 76 and 77 and a file named `proven`. The launcher runs the
 release's own script, so each release picks its flags and its Java. The child halts when its standard input closes, so a killed launcher is still one crash. A stop goes by the `stop` file,
 since Windows has no gentle signal. Only Linux has run any of this.
 

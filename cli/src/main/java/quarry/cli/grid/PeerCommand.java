@@ -137,7 +137,7 @@ public final class PeerCommand implements Callable<Integer> {
       DataFolder.recordStartFailure(profile.folder(), Errors.reason(e));
       throw e;
     }
-    return Exit.OK;
+    return Launcher.isChild() ? Launcher.STOPPED : Exit.OK;
   }
 
   /** Its exit status, or empty if this release is the one to run. */

@@ -20,6 +20,9 @@ public final class Launcher {
   /** The exit status with which a child asks for a still newer release. */
   public static final int UPDATED = 76;
 
+  /** That of a child that was asked to stop. A broken release may end with 0 by itself. */
+  public static final int STOPPED = 77;
+
   private static final String CHILD_VARIABLE = "QUARRY_LAUNCHED";
   private static final int TRIAL_SECONDS = 300;
   private static final int STOP_SECONDS = 40;
@@ -69,7 +72,9 @@ public final class Launcher {
         int status = run(version);
         // A release is not to blame if another peer has the profile.
         boolean stays = releases.isProven(version) || FolderLock.isHeld(releases.profile());
-        if (stopping || status == 0 || (status != UPDATED && stays)) {
+        if (status == STOPPED) {
+          return OptionalInt.of(0);
+        } else if (stopping || (status != UPDATED && stays)) {
           return OptionalInt.of(status);
         } else if (status != UPDATED || releases.next().equals(next)) {
           throw new IOException(

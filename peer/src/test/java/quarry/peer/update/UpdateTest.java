@@ -60,13 +60,25 @@ class UpdateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"exit 1, status 1", "exit 76, status 76", "exec sleep 60, in time"})
+  @CsvSource({
+    "exit 0, status 0",
+    "exit 1, status 1",
+    "exit 76, status 76",
+    "exec sleep 60, in time"
+  })
   void aReleaseThatDoesNotComeUpGivesWayToTheOneBefore(String peer, String reason)
       throws Exception {
     unpack(NEXT, NEXT, ": >proven; exit 7");
     unpack(LATER, LATER, peer);
     assertThat(launch()).hasValue(7);
     assertThat(releases().failure().orElseThrow().reason()).contains("90.10.0", reason);
+    assertThat(releases().next()).contains(NEXT);
+  }
+
+  @Test
+  void aReleaseThatIsStoppedOnTrialStays() throws Exception {
+    unpack(NEXT, NEXT, "exit 77");
+    assertThat(launch()).hasValue(0);
     assertThat(releases().next()).contains(NEXT);
   }
 
