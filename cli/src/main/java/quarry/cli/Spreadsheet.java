@@ -2,10 +2,13 @@ package quarry.cli;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -92,6 +95,27 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
       }
     }
     throw trouble;
+  }
+
+  /**
+   * For a table whose columns may have any names. The header is its first row, and the separator is
+   * the one that occurs most often there, outside quotes.
+   */
+  public static Layout layoutOf(Path file, Text text) throws IOException {
+    String first;
+    try (BufferedReader lines = new BufferedReader(text.open())) {
+      first = lines.lines().filter(it -> !it.isBlank()).findFirst().orElse("");
+    }
+    String bare = first.replaceAll("\"[^\"]*+\"?", "");
+    char separator =
+        Collections.max(
+            SEPARATORS, Comparator.comparingLong(it -> bare.chars().filter(c -> c == it).count()));
+    try (Stream<Row> rows = records(text.open(), separator)) {
+      Row header = rows.findFirst().orElseThrow(() -> Problem.usage(file + " is empty"));
+      return new Layout(separator, header.line(), decoded(file, header).cells());
+    } catch (CsvParseException e) {
+      throw Problem.usage("%s has bad quotes in its header (%s)".formatted(file, e.getMessage()));
+    }
   }
 
   private static boolean isLastLine(Path file, Row row) {

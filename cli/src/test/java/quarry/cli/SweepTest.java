@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -89,6 +90,7 @@ class SweepTest {
         "rate/1 | no column for Logistic's steps",
         "rate,steps,rate/1,2,3 | two columns for rate",
         "rate,steps,note/1,2,\"a/3,4,b | never closed, in row 2",
+        "rate;steps/2,5;20.000 | row 2: 20.000 may be",
         "a,b/1,2 | needs a header",
         "rate,steps | no rows"
       })
@@ -96,6 +98,38 @@ class SweepTest {
     Files.writeString(table(), lines.replace('/', '\n'));
     assertThat(sweep(example("Logistic")).expect(Exit.USAGE).err()).contains(why);
     assertThat(folder.toFile().list()).containsOnly("settings.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "a;b/2,5;1/3;4 | 2,5,1,[2.5,1,9],/3,4,[3,4,9],",
+        "a\tb/x,y\t3/5\t6 | x,y,3,[x,y,3,9],/5,6,[5,6,9],",
+        "a,b/3, | 3,,[3,,9],"
+      })
+  void aModuleGetsEachRowAndEachCellInItsPlace(String lines, String expected) throws IOException {
+    Files.writeString(table(), lines.replace('/', '\n'));
+    sweep(moduleThatGivesItsArguments(), "--", 9).expect(Exit.OK);
+    assertThat(String.join("/", Files.readAllLines(values())).replace("\"", ""))
+        .isEqualTo("a,b,value,error/" + expected);
+  }
+
+  @Test
+  void aTitleIsNotTakenForAModulesHeader() throws IOException {
+    Files.writeString(table(), "My runs;\na;b\n1;2\n");
+    assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err())
+        .contains("row 2: it has more cells");
+  }
+
+  private Path moduleThatGivesItsArguments() throws IOException {
+    return Files.write(
+        folder.resolve("echo.wasm"),
+        HexFormat.of()
+            .parseHex(
+                "0061736d01000000010d0260017f017f60037f7f7f017f020f010671756172727904646f6e650000"
+                    + "03030201000503010001071d020a7175617272795f72756e00010c7175617272795f737461727400"
+                    + "020a0c020300000b0600200010000b"));
   }
 
   @Test

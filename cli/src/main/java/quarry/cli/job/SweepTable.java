@@ -47,12 +47,12 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
 
   @Override
   public Sweep.Table open(List<String> components) throws IOException {
-    // With no names to look for, the header is the first row that its separator divides.
     Predicate<String> isColumn =
+        title -> components.stream().anyMatch(it -> Sweep.names(title, it));
+    layout =
         components.isEmpty()
-            ? title -> !title.contains(";") && !title.contains("\t")
-            : title -> components.stream().anyMatch(it -> Sweep.names(title, it));
-    layout = Spreadsheet.layoutOf(name, this::text, String.join("\" or \"", components), isColumn);
+            ? Spreadsheet.layoutOf(name, this::text)
+            : Spreadsheet.layoutOf(name, this::text, String.join("\" or \"", components), isColumn);
     return new Sweep.Table(titles(), rows(), layout.separator() == ';');
   }
 

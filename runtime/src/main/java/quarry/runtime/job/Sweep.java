@@ -49,6 +49,8 @@ public final class Sweep {
 
   private static final int MAX_ROWS = 10_000_000;
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d+,\\d+([eE][-+]?\\d+)?");
+  private static final Pattern POINT_BEFORE_THREE_DIGITS =
+      Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Set<Class<?>> FRACTIONS =
       Set.of(double.class, Double.class, float.class, Float.class, BigDecimal.class);
 
@@ -201,11 +203,16 @@ public final class Sweep {
   private List<String> wordsOf(Row row) throws RefusedJob {
     List<String> cells = row.cells();
     List<String> words = new ArrayList<>();
+    int width = table.columns().isEmpty() ? cells.size() : table.columns().size();
+    if (cells.size() > width) {
+      throw new RefusedJob(
+          "it has more cells than the header: give each column a title, and put a list in quotes");
+    }
     if (columnOf.isEmpty()) {
-      words.addAll(cells);
+      for (int i = 0; i < width; i++) {
+        words.add(withDecimalPoint(unambiguous(i < cells.size() ? cells.get(i) : "")));
+      }
       words.addAll(shared);
-    } else if (cells.size() > table.columns().size()) {
-      throw new RefusedJob("it has more cells than the header: put a list in quotes");
     }
     Iterator<String> rest = shared.iterator();
     for (int i = 0; i < columnOf.size(); i++) {
@@ -215,15 +222,26 @@ public final class Sweep {
     return words;
   }
 
-  private String word(String cell, int component) {
+  private String word(String cell, int component) throws RefusedJob {
     Class<?> type = Objects.requireNonNull(arguments).typeOf(component);
     if (type == String.class || type == char.class || type == Character.class) {
       return cell;
     }
-    String word = cell.replace('\u00a0', ' ').strip();
-    return table.hasDecimalCommas()
-            && FRACTIONS.contains(type)
-            && DECIMAL_COMMA.matcher(word).matches()
+    String word = unambiguous(cell.replace('\u00a0', ' ').strip());
+    return FRACTIONS.contains(type) ? withDecimalPoint(word) : word;
+  }
+
+  private String unambiguous(String word) throws RefusedJob {
+    if (table.hasDecimalCommas() && POINT_BEFORE_THREE_DIGITS.matcher(word).matches()) {
+      throw new RefusedJob(
+          "%s may be %s or %s in a table with semicolons: write one of those, or save it with commas"
+              .formatted(word, word.replace(".", ""), word.replace('.', ',')));
+    }
+    return word;
+  }
+
+  private String withDecimalPoint(String word) {
+    return table.hasDecimalCommas() && DECIMAL_COMMA.matcher(word).matches()
         ? word.replace(',', '.')
         : word;
   }
