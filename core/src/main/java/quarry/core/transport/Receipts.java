@@ -9,8 +9,8 @@ import quarry.core.kernel.Monitor;
 
 /**
  * Finds out that a relay drops envelopes though it answers pings. A sender that goes on writing
- * through one asks the addressee now and then how many have come. The relay can read the question,
- * but cannot change the count.
+ * through one asks the addressee now and then how many have come. A relay that drops under a
+ * quarter, or repeats old envelopes to make up the count, is not found.
  */
 final class Receipts {
   private static final int PAIRS_REMEMBERED = 4096;

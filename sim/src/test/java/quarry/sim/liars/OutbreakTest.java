@@ -624,11 +624,15 @@ class OutbreakTest {
             !message.getWork().hasCheck()
                 || !(isFaulty.test(from) && isFaulty.test(to))
                 || grid.world().log().count("lies_proven") > 0);
-    // A panel with several of them splits, and fails the job before there is anything to undo.
+    // With four of them a panel splits, and fails the job before there is anything to undo.
+    Set<Machine> seated = new HashSet<>();
     grid.world()
         .network()
-        .filter((_, to, message) ->
-            !(isFaulty.test(to) && asksAboutAFaultyTask(message.getWork().getCheck()))
+        .filter((from, to, message) ->
+            isFaulty.test(from)
+                || !(isFaulty.test(to) && asksAboutAFaultyTask(message.getWork().getCheck()))
+                || seated.contains(to)
+                || (seated.size() < 2 && seated.add(to))
                 || grid.world().log().count("lies_proven") > 0);
     keepFaultyRunsFromBeingWithdrawn();
     meetOne(others);

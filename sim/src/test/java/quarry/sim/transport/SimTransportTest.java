@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,12 +54,21 @@ class SimTransportTest {
     assertThat(grid.hosts().getLast().machine().startedSteps()).isPositive();
   }
 
+  @Test
+  void aSenderLeavesARelayThatDropsOneEnvelopeInSeven() {
+    assertAllAreAnsweredInTheEnd(number -> number % 7 == 0);
+  }
+
   @ParameterizedTest(name = "it passes on one in {0}")
   @ValueSource(ints = {2, Integer.MAX_VALUE})
   void aSenderLeavesARelayThatAnswersPingsAndDropsEnvelopes(int oneIn) {
+    assertAllAreAnsweredInTheEnd(number -> number % oneIn != 0);
+  }
+
+  private void assertAllAreAnsweredInTheEnd(IntPredicate isDropped) {
     Grid grid = Wired.grid(new World(1), PEERS, SimTransportTest::halfNat);
     int[] seen = {0};
-    grid.hosts().getFirst().daemon().dropEnvelopesWhile(() -> ++seen[0] % oneIn != 0);
+    grid.hosts().getFirst().daemon().dropEnvelopesWhile(() -> isDropped.test(++seen[0]));
     // Or the two would find each other on their campus's network.
     grid.world().network().filter((_, _, it) -> !it.getMembers().getRouting().hasWays());
     Machine sender = grid.hosts().get(PEERS - 2).machine();
