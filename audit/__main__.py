@@ -1,92 +1,82 @@
-"""Checks the grid's promises from outside, through the quarry command alone."""
+"""The clients and the judge of audit.promises, on loopback or on several machines."""
 
 import argparse
 import json
+import random
+import signal
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from audit.clients import Clients
-from audit.judge import summary, violations
-from audit.record import read_calls
-from audit.sites import Site, found
+from audit.promises.judge import ANSWERS, RULES, report
+from audit.promises.machines import each
+from audit.promises.play import exit_with, play
+from audit.promises.run import MIXES
+from audit.promises.sites import SiteRun, found, peers_of
 
-PEER_ACTIONS = ["start", "kill", "kill_workers", "pause", "resume", "wipe", "snapshot", "restore"]
-WORKLOADS = ["load", "crunch", "flood", "strike"]
-LOCAL_PEERS = 10
-
-
-def judge(records: list[Path]) -> int:
-    calls = read_calls(records)
-    broken = violations(calls)
-    for violation in broken:
-        print(violation.promise, violation.job, violation.detail, file=sys.stderr)
-    report = summary(calls)
-    print(json.dumps(report))
-    return 1 if broken or not report["ends"] else 0
-
-
-def local(folder: Path, first_port: int, seconds: float) -> int:
-    found(folder, [[f"127.0.0.1:{first_port + n}" for n in range(LOCAL_PEERS)]])
-    site = Site(folder, 0, folder / "data", folder / "out")
-    try:
-        site.apply("start", [])
-        clients = Clients(site)
-        with ThreadPoolExecutor() as pool:
-            others = [pool.submit(work, seconds) for work in (clients.strike, clients.crunch)]
-            clients.load(seconds)
-            for other in others:
-                other.result()
-        clients.settle()
-    finally:
-        site.apply("kill", [])
-    return judge([site.record.path])
+# The scenarios that need only signals and files.
+PLAIN = ["steady", "strike", "sleepers", "workers", "old_disks", "blackout", "flood"]
+LOCAL_PEERS = 8
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
+    parser.set_defaults(liars=0, cancels=0.15, stretch=1, mix="all", no_load=False)
     commands = parser.add_subparsers(dest="command", required=True)
-    whole = commands.add_parser("local", help="a whole audit on loopback")
-    whole.add_argument("folder", type=Path, help="a new folder")
-    whole.add_argument("--first-port", type=int, default=7600)
-    whole.add_argument("--seconds", type=float, default=60)
+    local = commands.add_parser("local", help="a short run on loopback, which judges only answers")
+    local.add_argument("out", type=Path, help="a new folder")
+    local.add_argument("--first-port", type=int, default=7600)
+    local.add_argument("--no-load", action="store_true", help="only the scenarios' own jobs")
+    local.set_defaults(index=0, stretch=0.4, scenarios=["strike", "workers", "blackout"])
     founding = commands.add_parser("found", help="write the plan that every machine needs")
     founding.add_argument("plan", type=Path, help="a new folder")
     founding.add_argument("sites", nargs="+", help="for each machine: HOST:PORT,HOST:PORT,...")
-    judging = commands.add_parser("judge", help="judge the machines' records")
-    judging.add_argument("records", type=Path, nargs="+")
-    site = commands.add_parser("site", help="act on this machine")
+    site = argparse.ArgumentParser(add_help=False)
     site.add_argument("plan", type=Path)
     site.add_argument("index", type=int, help="this machine's place in the plan, from 0")
     site.add_argument("data", type=Path, help="the folder for peers' data")
     site.add_argument("out", type=Path, help="the folder for the record and clients' profiles")
-    actions = site.add_subparsers(dest="action", required=True)
-    for name in PEER_ACTIONS:
-        actions.add_parser(name).add_argument("peers", type=int, nargs="*", help="default: all")
-    for name in WORKLOADS:
-        actions.add_parser(name).add_argument("seconds", type=float)
-    actions.add_parser("settle")
+    load = commands.add_parser("load", parents=[site], help="start the peers, and play scenarios")
+    load.add_argument("scenarios", nargs="+", choices=PLAIN)
+    load.add_argument("--stretch", type=float, default=1, help="lengthens each scenario")
+    load.add_argument("--mix", choices=MIXES, default="all", help="the clients' kinds of job")
+    commands.add_parser("settle", parents=[site], help="read every job's end, and judge")
+    commands.add_parser("stop", parents=[site], help="kill this machine's peers")
     return parser.parse_args()
+
+
+def act(options: argparse.Namespace) -> int:
+    options.out.mkdir(parents=True, exist_ok=True)
+    options.peers = sum(map(len, json.loads((options.plan / "sites.json").read_text())))
+    options.seed = random.getrandbits(32)  # It also names the jobs, so no two commands share it.
+    run = SiteRun(options)
+    try:
+        if options.command != "settle":
+            play(run)
+        if options.command == "load":
+            run.loading = False
+            run.drain(20)
+            return 0
+        return report(run.finish(), ANSWERS if options.command == "local" else RULES)
+    finally:
+        run.end_clients()
 
 
 def main() -> int:
     options = parse()
-    if options.command == "local":
-        return local(options.folder.resolve(), options.first_port, options.seconds)
-    if options.command == "judge":
-        return judge(options.records)
     if options.command == "found":
         found(options.plan, [site.split(",") for site in options.sites])
         return 0
-    site = Site(options.plan, options.index, options.data, options.out)
-    if options.action in PEER_ACTIONS:
-        site.apply(options.action, options.peers)
-    elif options.action in WORKLOADS:
-        getattr(Clients(site), options.action)(options.seconds)
-    else:
-        Clients(site).settle()
-    return 0
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    if options.command == "local":
+        options.plan, options.data = options.out / "plan", options.out / "data"
+        found(options.plan, [[f"127.0.0.1:{options.first_port + n}" for n in range(LOCAL_PEERS)]])
+    options.out, options.data = options.out.resolve(), options.data.resolve()
+    try:
+        return 0 if options.command == "stop" else act(options)
+    finally:
+        if options.command in ("local", "stop"):
+            each(peers_of(options), lambda peer: peer.kill())
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    exit_with(main)

@@ -3,6 +3,7 @@
 import collections
 import copy
 import math
+from collections.abc import Collection, Iterator
 from typing import Any
 
 Event = dict[str, Any]
@@ -36,7 +37,11 @@ RULES = {
     "undocumented": "P42-P44",
     "unmet": "the promise that it names",
     "alarm": "P49",
+    "wrong_part": "P68",
+    "missing_part": "P68, P71",
 }
+# Those about a wrong, lost or changed answer, which hold on a busy machine too.
+ANSWERS = ("wrong", "wrong_not_final", "wrong_part", "lost", "changed")
 
 
 def select(record: list[Event], *ops: str) -> list[Event]:
@@ -58,13 +63,36 @@ def load_during(record: list[Event], t0: float, t1: float) -> str:
     return f"cores {busy:.0%} busy, own lag up to {max(e['lag'] for e in samples):.1f} s"
 
 
+def judge_parts(record: list[Event], ends: dict[str, set[str]]) -> Iterator[tuple[str, str]]:
+    jobs = {e["name"]: e for e in select(record, "job")}
+    for e in select(record, "parts"):
+        job, state = jobs[e["name"]], e["body"].get("state", "running")
+        what = f"parts of {e['name']} {job.get('shape')} by {e['by']} at {e['t0']:.1f} s"
+        right, indexes = dict(enumerate(job["parts"])), [index for index, _ in e["parts"]]
+        window = range(*e.get("window", [len(right)]))
+        for index, value in e["parts"]:
+            if value != right.get(index) or index not in window:
+                yield "wrong_part", f"{what}: {index} is {value}, not {right.get(index)}"
+        if indexes != sorted(set(indexes)) or e["body"].get("total") not in (None, len(right)):
+            yield "wrong_part", f"{what}: {indexes} in {e['body']}"
+        missing = [i for i in range(job["due"]) if i in window and i not in indexes]
+        if state in ("done", "failed") and missing:
+            yield "missing_part", f"{what}: {missing} in {e['body']}"
+        if state != "running" and any(not end.startswith(state) for end in ends[e["name"]]):
+            yield "changed", f"{what}: {e['body']}, but it ended {sorted(ends[e['name']])}"
+        if e["reply"] in ("undocumented", "silence", "refused"):
+            yield e["reply"].replace("refused", "denied"), f"{what}: {e['body']}"
+        if e["reply"] == "ok" and state == "running":
+            yield "undocumented", f"{what}: {e['body']}"
+
+
 def judge(record: list[Event]) -> list[tuple[str, str]]:
     found: list[tuple[str, str]] = []
     expected = {e["name"]: e["expected"] for e in select(record, "job")}
     shapes = {e["name"]: e.get("shape") for e in select(record, "job")}
     carried = {e["name"]: e.get("carried_mib", 0) for e in select(record, "job")}
     acks = acknowledged(record)
-    asked = {e["name"] for e in select(record, "cancel")}
+    asked = {e["name"] for e in select(record, "cancel", "cancelling")}
     ends: dict[str, set[str]] = collections.defaultdict(set)
     paths: dict[str, set[str]] = collections.defaultdict(set)
     ids: dict[str, set[str]] = collections.defaultdict(set)
@@ -122,7 +150,10 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
             found.append(("changed", f"{job} gave {sorted(ends[name])} {sorted(paths[name])}"))
         for end in ends[name] - {expected[name]} - ({"cancelled"} if name in asked else set()):
             found.append(("wrong", f"{job} gave {end}, not {expected[name]}"))
+    found += judge_parts(record, ends)
     for e in select(record, "sweep"):
+        if e["missing"] and len(e["missing"]) == e.get("asked"):
+            found.append(("lost", f"no peer gives the end of {e['name']} at {e['t0']:.0f} s"))
         if e["missing"] and ends[e["name"]]:
             where = f"through {e['missing']} at {e['t0']:.0f} s"
             found.append(("result_gone", f"{e['name']} {shapes[e['name']]} has none {where}"))
@@ -163,7 +194,11 @@ def missed_plants(record: list[Event]) -> list[str]:
     attempt = {**ack, "name": "x", "excused": False}
     export = {"op": "export", "name": name, "end": read["end"], "verified": True}
     running = {**read, "reply": "running", "end": None, "body": {}}
+    parted = {**job, "parts": ["1", "2"], "due": 2}
+    shown = {**read, "op": "parts", "name": "x", "body": {"state": "done"}}
     additions: dict[str, list[Event]] = {
+        "wrong_part": [parted, {**shown, "parts": [[0, "2"], [1, "1"]]}],
+        "missing_part": [parted, {**shown, "parts": [[0, "1"]]}],
         "wrong": [{**read, "end": "done 0"}],
         "wrong_not_final": [{**running, "not_final": "done 0"}],
         "taken_for_the_end": [{**running, "not_final": read["end"], "reply": "ok"}],
@@ -195,7 +230,8 @@ def missed_plants(record: list[Event]) -> list[str]:
     ]
 
 
-def report(record: list[Event]) -> int:
+def report(record: list[Event], binding: Collection[str] = RULES) -> int:
+    """Prints every violation, but only those of the binding rules give the status 1."""
     acks = acknowledged(record)
     calls = select(record, "submit", "read", "cancel")
     ended: dict[str, float] = {}
@@ -239,6 +275,8 @@ def report(record: list[Event]) -> int:
     tally("f", (jobs[name]["shape"][4] for name in acks))
     tally("ends", states.values())
     tally("not final, by client", (e["by"].split()[0] for e in calls if e.get("not_final")))
+    parts = [e for e in select(record, "parts") for _ in e["parts"]]
+    tally("parts shown", (f"{e['by'].split()[0]} {e['body']['state']}" for e in parts))
     tally("expectations met", (e["promise"] for e in select(record, "expect") if e["met"]))
     tally("other", (e["op"] for e in select(record, "export", "sweep", "shunned", "list")))
     stored = {name for e in select(record, "stored") for name in e["names"]}
@@ -249,7 +287,8 @@ def report(record: list[Event]) -> int:
     for rule, detail in violations:
         counts[rule] += 1
         if counts[rule] <= 8:
-            print(f"VIOLATION {rule} ({RULES[rule]}): {detail[:420]}")
+            label = "VIOLATION" if rule in binding else "not binding:"
+            print(f"{label} {rule} ({RULES[rule]}): {detail[:420]}")
     missed = missed_plants(record)
     print(f"planted violations noticed: {len(RULES) - len(missed)} of {len(RULES)}", *missed)
     faults = select(record, "harness")
@@ -260,4 +299,4 @@ def report(record: list[Event]) -> int:
         f" slowest short job {max(took.values(), default=0):.1f} s: {len(violations)} violations",
         *([dict(counts)] if counts else []),
     )
-    return 2 if missed or faults else 1 if violations else 0
+    return 2 if missed or faults else int(any(rule in binding for rule in counts))

@@ -17,7 +17,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from audit.command import QUARRY
 from audit.promises.answers import (
     C_KINDS,
     DATA,
@@ -25,17 +24,21 @@ from audit.promises.answers import (
     FLOWS,
     INPUTS,
     JOINS,
+    PARTED,
     SEARCHES,
     SIZES,
     SOURCES,
     TRICKY,
     answer,
+    brief,
     end_of,
     files_of,
     not_final_of,
+    parts_of,
+    seeds,
 )
 from audit.promises.judge import Event, select
-from audit.promises.machines import CHECKOUT, CONTACTS, Liar, Peer, each, sh, wait_for
+from audit.promises.machines import CHECKOUT, CONTACTS, QUARRY, Liar, Peer, each, sh, wait_for
 
 SETTLE_S = 120.0  # How long a healed grid gets for jobs that need a few seconds.
 HTTP_REPLIES = {200: "ok", 201: "saved", 202: "running", 503: "busy", 504: "unknown"}
@@ -44,7 +47,7 @@ CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: 
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"
 MIXES = dict(all=list(SIZES), joins=list(JOINS), data=list(DATA), searches=list(SEARCHES))
-MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS), c=list(C_KINDS))
+MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS), c=list(C_KINDS), parts=list(PARTED))
 LARGE_GRID = 24
 
 
@@ -73,6 +76,10 @@ class Job:
     not_final: str | None = None
     pending: bool = True
 
+    def is_table(self) -> bool:
+        """Whether it is for `quarry sweep`, which sweeps.py runs."""
+        return self.kind == "sweep" and self.client == "cli"
+
 
 class Run:
     def __init__(self, options: argparse.Namespace) -> None:
@@ -81,14 +88,16 @@ class Run:
         self.stretch: float = options.stretch
         self.random = random.Random(options.seed)
         self.faults = random.Random(options.seed)
-        self.began = time.monotonic()
-        self.record: list[Event] = []
-        self.file = open(self.folder / "record.jsonl", "w", buffering=1)
+        self.file = open(self.folder / "record.jsonl", "a+", buffering=1)
+        self.file.seek(0)
+        self.record: list[Event] = [json.loads(line) for line in self.file]
+        self.began = time.monotonic() - max((e["t0"] for e in self.record), default=0)
         self.lock = threading.Lock()
         self.numbers = itertools.count()
         self.jobs: list[Job] = []
         self.peers: list[Peer] = []
         self.gone: list[Peer] = []
+        self.liars: list[Liar] = []
         self.loading = self.over = False
         self.lie_turn = threading.Lock()  # Whoever holds it says how the liars lie.
         self.researchers = ["ada", "bob"]
@@ -99,6 +108,10 @@ class Run:
             (self.folder / name).write_text(source)
         probe = Path(__file__).parent / "jobs/probe.c"
         sh(QUARRY, "build", str(probe), f"--output={self.folder}/probe.wasm")
+        self.form_grid()
+
+    def form_grid(self) -> None:
+        options = self.options
         for private in ("/run", "/dev/shm"):
             sh("mount", "-t", "tmpfs", "private", private)
         sh("ip", "link", "add", "lan", "up", "type", "bridge")
@@ -273,6 +286,7 @@ class Run:
         expected = answer(kind, job.seed, job.size) if job.size else "refused"
         shape = [kind, job.seed, job.size, job.ms, job.collusion]
         about = dict(expected=expected, long=job.long, resumes=job.resumes, member=job.member)
+        about |= dict(host=host.name, client=client) | parts_of(kind, job.seed, job.size)
         carried_mib = job.size if kind in INPUTS and job.long else 0
         self.write("job", name=job.name, shape=shape, carried_mib=carried_mib, **about)
         self.jobs.append(job)
@@ -308,10 +322,18 @@ class Run:
         job.end = job.end or end
         return str(fields["reply"])
 
+    def shown(self, job: Job, t0: float, by: str, reply: str, body: Event, **fields: Any) -> None:
+        """Records the finished parts in a reply."""
+        fields["parts"] = [[part["index"], brief(part["value"])] for part in body.pop("parts", [])]
+        fields |= dict(name=job.name, by=by, reply=reply, body=body)
+        self.write("parts", t0=t0, t1=self.now(), **fields)
+
+    def gateway(self, usual: Peer) -> Peer:
+        return next((liar for liar in self.liars if liar.up and self.random.random() < 0.3), usual)
+
     def by_command(self, op: str, job: Job, host: Peer, verb: str, *words: str) -> str:
         t0 = self.now()
-        liars = [liar for liar in self.liars if liar.up and self.random.random() < 0.3]
-        via = liars[0] if liars else host if job.long else self.any_peer()
+        via = self.gateway(host if job.long else self.any_peer())
         who = job.member if job.client == "cli" else self.researchers[0]
         status, body = self.command(host, who, verb, f"--via={via.ip}", *words)
         reply = CLI_REPLIES.get(status, "undocumented")
@@ -347,6 +369,9 @@ class Run:
             assert process.stdout
             said = json.loads(process.stdout.readline() or '{"reply": "silence", "body": {}}')
             excused = not was_up or disturbances != host.disturbances
+            if "parts" in said["body"]:
+                rows = dict(state=said["body"]["state"], parts=said["body"].pop("parts"))
+                self.shown(job, t0, f"python {host.name}", "ok", rows)
             return self.answered(op, job, t0, f"python {host.name}", excused=excused, **said)
 
         def finish() -> None:
@@ -359,11 +384,16 @@ class Run:
         return reply
 
     def request(self, job: Job) -> Event:
+        how: Event = dict(resume=job.resumes) if job.resumes else dict(collusion=job.collusion)
+        if job.kind == "sweep" and (job.client == "python" or not job.resumes):
+            rows = [[seed] for seed in seeds(job.seed, job.size)]
+            table = dict(columns=["seed"], rows=rows, args=[job.kind, job.size, job.ms])
+            return dict(name=job.name, **how, **table)
         if job.resumes:
-            return dict(name=job.name, resume=job.resumes)
+            return dict(name=job.name, **how)
         args = [job.kind, job.seed, job.size, job.ms]
         memory = dict(memory=job.memory) if job.memory else {}
-        return dict(name=job.name, collusion=job.collusion, args=args, **memory)
+        return dict(name=job.name, args=args, **how, **memory)
 
     def code_of(self, job: Job) -> Event:
         name = FILES[job.kind]
@@ -486,6 +516,8 @@ class Run:
         each(jobs, cancel_until_ended)
 
     def has_its_key(self, job: Job) -> bool:
+        if job.is_table():  # Only the command that began it repeats it.
+            return job.disks >= 0
         return job.client == "cli" or (job.host.disks == job.disks and job.host not in self.gone)
 
     def follow(self, job: Job) -> None:
@@ -520,6 +552,10 @@ class Run:
         return self.by_http("read", job, host, f"/v1/jobs/{job.id}/result?wait={wait}")
 
     def cancel(self, job: Job) -> None:
+        if job.client == "cli" or job.host.up:
+            self.write(
+                "cancelling", name=job.name
+            )  # A power cut may keep the reply off the record.
         if job.client == "cli":
             self.by_command("cancel", job, self.any_peer(), "cancel", job.id)
         elif job.host.up:
@@ -532,7 +568,9 @@ class Run:
                 invalid = self.random.random() < 0.04
                 kind = self.random.choice(MIXES[self.options.mix])
                 invalid &= kind not in C_KINDS  # Only a Java job has a constructor to refuse it.
-                self.submit(self.job(kind, 0 if invalid else None, client=client))
+                invalid &= kind != "sweep"
+                if (kind, client) != ("sweep", "cli"):
+                    self.submit(self.job(kind, 0 if invalid else None, client=client))
 
     def reader(self, cli: bool) -> None:
         while not self.over:
@@ -541,9 +579,10 @@ class Run:
             if not saved or not self.live() or not self.loading:
                 continue
             job = self.random.choice(self.random.choice([saved, saved[-10:]]))
+            can_retry = job.host.up and self.has_its_key(job) and not job.is_table()
             if cli:
                 self.by_command("read", job, self.any_peer(), "result", job.id)
-            elif self.random.random() < 0.05 and job.host.up and self.has_its_key(job):
+            elif self.random.random() < 0.05 and can_retry:
                 self.attempt(job)  # A retry after the acknowledgement must be the same job.
             else:
                 self.read(job, self.any_peer())
@@ -620,7 +659,7 @@ class Run:
         verdicts = dict(verified=body.get("valid"), forgery_verified=forged.get("valid"))
         self.write("export", name=job.name, end=end_of(body), error=body.get("error"), **verdicts)
 
-    def finish(self) -> None:
+    def finish(self) -> list[Event]:
         self.loading = False
         self.drain(5)
         self.drain(SETTLE_S)
@@ -642,8 +681,10 @@ class Run:
             (self.folder / f"{peer.name}.metrics").write_text(text)
         for liar in self.liars:
             self.note(f"{liar.name} told {liar.lies_told()} lies")
-        each(self.peers, Peer.kill)
+        each(self.peers, Peer.keep_log)
         self.read_logs()
+        with self.lock:
+            return list(self.record)
 
     def read_logs(self) -> None:
         proofs: dict[str, str] = {}

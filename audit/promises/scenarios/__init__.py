@@ -9,7 +9,7 @@ from audit.promises.scenarios.bad_disks import (
     unwritable,
     unwritable_at_work,
 )
-from audit.promises.scenarios.clients import flood, manners, queued_retry
+from audit.promises.scenarios.clients import flood, manners, queued_retry, steady
 from audit.promises.scenarios.clocks import clocks, wrong_date
 from audit.promises.scenarios.crashes import (
     attrition,
@@ -73,6 +73,7 @@ from audit.promises.scenarios.limits import (
 )
 from audit.promises.scenarios.members import (
     new_contacts,
+    remote_renewal,
     renewal,
     revoke,
     revoke_busy,
@@ -114,8 +115,8 @@ EXTRA += [
 ]
 EXTRA += [evictions, cached_inputs, overfill, locked, roomless]
 EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads, stranded_at_work]
-EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, new_contacts]
+EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, remote_renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]
-EXTRA += [lying_holders, input_heirs]
+EXTRA += [lying_holders, input_heirs, steady]
 SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}

@@ -5,10 +5,14 @@ import subprocess
 import threading
 import time
 
-from audit.command import QUARRY
 from audit.promises.answers import SOURCES
-from audit.promises.machines import each
+from audit.promises.machines import QUARRY, each
 from audit.promises.run import Job, Run
+
+
+def steady(run: Run) -> None:
+    """A minute of load, for faults that come from elsewhere."""
+    run.hold(60)
 
 
 def manners(run: Run) -> None:

@@ -6,8 +6,7 @@ import threading
 import time
 from functools import partial
 
-from audit.command import QUARRY
-from audit.promises.machines import Peer, each, wait_for
+from audit.promises.machines import QUARRY, Peer, each, wait_for
 from audit.promises.run import Job, Run
 from audit.promises.scenarios.crashes import destroy, leave, replace, stop
 

@@ -117,6 +117,37 @@ def revoke_researcher(run: Run) -> None:
     signer.kill()
 
 
+def remote_renewal(run: Run) -> None:
+    """Only the operator renews, under a saved job. One peer is off until after its old date."""
+    with run.paused():
+        peers, life_s, t0 = run.live(), 10 * len(run.live()), run.now()
+        each(peers, lambda peer: peer.kill())
+        for peer in peers:
+            run.invite(peer.name, f"{life_s}s")
+        expiry = run.now() + life_s
+        each(peers, Peer.join)
+        each(peers, run.restart)
+        wait_for(run.is_whole, 30)
+        job, _ = waiting_job(run)
+        absent, left_out = run.pick(2)
+        absent.kill()
+        words = [f"--dir={run.folder}/cooperative", "--valid=400d", "--over=10s"]
+        names = [peer.name for peer in peers if peer is not left_out]
+        said = run.command(run.any_peer(), "ada", "renew", *words, *names)
+        if said[0] or run.now() > t0 + life_s - 20:
+            raise RuntimeError(f"the renewals failed or came too late: {said}")
+        time.sleep(expiry + 5 - run.now())
+        reply = left_out.get("/v1/jobs", run.code_of(job) | dict(args=["tree", 1, 1, 1]))
+        run.expect("P70", "a member who was left out expires", reply[0] != 201, reply)
+        left_out.kill()
+        run.restart(absent)
+        run.expect("P70", "all the others stay members", wait_for(run.is_whole, 90), absent.name)
+    jobs = [job, run.save("tree", 14, 40, absent)]
+    run.expect_ends("P70", "jobs end across a renewal", jobs, 45)
+    run.invite(left_out.name)
+    replace([left_out])
+
+
 def renewal(run: Run) -> None:
     """All members renew in good time, under a saved job. Then two pairs of its keepers go."""
 

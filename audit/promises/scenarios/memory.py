@@ -4,9 +4,8 @@ import json
 import os
 import subprocess
 
-from audit.command import QUARRY
 from audit.promises.judge import Event
-from audit.promises.machines import Peer, each, wait_for
+from audit.promises.machines import QUARRY, Peer, each, wait_for
 from audit.promises.run import Run
 
 
