@@ -26,7 +26,7 @@ def parse() -> argparse.Namespace:
     local.add_argument("out", type=Path, help="a new folder")
     local.add_argument("--first-port", type=int, default=7600)
     local.add_argument("--no-load", action="store_true", help="only the scenarios' own jobs")
-    local.set_defaults(index=0, stretch=0.4, scenarios=["strike", "workers", "blackout"])
+    local.set_defaults(index=0, stretch=0.4, scenarios=["strike", "old_disks"])
     founding = commands.add_parser("found", help="write the plan that every machine needs")
     founding.add_argument("plan", type=Path, help="a new folder")
     founding.add_argument("sites", nargs="+", help="for each machine: HOST:PORT,HOST:PORT,...")
