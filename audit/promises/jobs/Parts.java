@@ -32,6 +32,8 @@ public record Parts(String kind, long seed, int size, int ms) implements Task<Ob
               });
       case "attempts" ->
           Step.all(size, i -> () -> Step.attempt(new Risky(mix(seed, i), 7, pace(i))));
+      case "fits" ->
+          Step.all(size, i -> () -> Step.attempt(new Fit(mix(seed, i), pace(i))));
       case "pages" -> Step.all(size, i -> new Page(mix(seed, i), pace(i)));
       case "ring" -> {
         List<Link> ring = new ArrayList<>();
@@ -71,6 +73,21 @@ public record Parts(String kind, long seed, int size, int ms) implements Task<Ob
   record Page(long seed, int ms) implements Task<String> {
     public Step<String> run() {
       return Step.done(String.format("%016x", burn(seed, ms)).repeat(8192));
+    }
+  }
+
+  static class Choice {
+    long[] best;
+  }
+
+  record Fitted(long[] low, long[] high, Choice choice) {}
+
+  /** A plain object in its value refers to an earlier part of that value. */
+  record Fit(long seed, int ms) implements Task<Fitted> {
+    public Step<Fitted> run() {
+      Choice choice = new Choice();
+      choice.best = new long[] {burn(seed, ms)};
+      return Step.done(new Fitted(choice.best, new long[] {0}, choice));
     }
   }
 
