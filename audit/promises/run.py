@@ -637,8 +637,11 @@ class Run:
     def check_lists(self) -> None:
         lists = {peer.name: peer.get("/v1/jobs?limit=10000")[1] for peer in self.live()}
         lists |= {who: self.command(self.any_peer(), who, "list")[1] for who in self.researchers}
+        # A sweep's command gives a resumption the name of the job that it resumes.
+        renamed = {job.id: job.name for job in self.jobs if job.is_table() and job.resumes}
         for member, body in lists.items():
             for entry in body.get("jobs", []):
+                entry["name"] = renamed.get(entry["id"], entry["name"])
                 self.write("listed", name=entry["name"], id=entry["id"])
             mine = {job.name for job in self.jobs if job.saved and job.member == member}
             missing = mine - {entry["name"] for entry in body.get("jobs", [])}
