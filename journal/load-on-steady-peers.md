@@ -33,6 +33,9 @@ Envelopes then bounce, senders look the laptop up again, and the laptop dials ag
 
 A board that is slow also gets up to 2 s before its stand-ins are told, which was not measured alone.
 
+**Slower reports have a price.** In `flood-search` on 1,100 peers, a small job started after 2.9 s at worst, against 1.0, until a new researcher was reported at once.
+The least share after 20 s is 0.80 to 0.83, against 0.88, though crews changed in those hours too.
+
 ## 30,000 peers
 
 The first 40 s of the ten-minute scenario, with its idle time before the first job cut to 40 s. Each run took 20 minutes on 7 cores, and was stopped there, so **no history was checked at this size.**

@@ -41,6 +41,9 @@ final class Listing implements Uplink.Source {
 
     boolean isBusy();
 
+    /** Whether it has tasks of a researcher of whom that tree has told nothing yet. */
+    boolean hasNewResearcher(int tree);
+
     boolean hasNewAddress();
 
     Usage usage();
@@ -189,6 +192,9 @@ final class Listing implements Uplink.Source {
 
   @Override
   public int periodMs() {
-    return subject.isBusy() ? busyPeriodMs : IDLE_PERIOD_MS;
+    if (!subject.isBusy()) {
+      return IDLE_PERIOD_MS;
+    }
+    return subject.hasNewResearcher(board.tree()) ? CensusPace.USUAL_MS : busyPeriodMs;
   }
 }

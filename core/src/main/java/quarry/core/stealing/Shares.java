@@ -126,6 +126,16 @@ final class Shares {
     }
   }
 
+  /** Whether a researcher has come here of whom that tree has told nothing yet. */
+  boolean hasNewcomer(int tree) {
+    for (Account account : accounts.values()) {
+      if (account.told[tree] == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   boolean isBusy() {
     return !accounts.isEmpty();
   }

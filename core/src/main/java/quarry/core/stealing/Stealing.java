@@ -430,6 +430,11 @@ public final class Stealing implements Finder {
     }
 
     @Override
+    public boolean hasNewResearcher(int tree) {
+      return shares.hasNewcomer(tree);
+    }
+
+    @Override
     public boolean hasNewAddress() {
       return env.clock().nowMs() < movedMs + NEW_ADDRESS_MS;
     }
