@@ -10,10 +10,12 @@
   <modules>
     <module>api</module>
     <module>model</module>
+    <module>contract</module>
     <module>runtime</module>
     <module>wasm</module>
     <module>core</module>
     <module>sim</module>
+    <module>client</module>
     <module>peer</module>
     <module>cli</module>
     <module>lab</module>
@@ -56,6 +58,11 @@
       </dependency>
       <dependency>
         <groupId>org.quarrycommons</groupId>
+        <artifactId>quarry-contract</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quarrycommons</groupId>
         <artifactId>quarry-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -72,6 +79,11 @@
       <dependency>
         <groupId>org.quarrycommons</groupId>
         <artifactId>quarry-sim</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quarrycommons</groupId>
+        <artifactId>quarry-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

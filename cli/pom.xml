@@ -15,6 +15,10 @@
       <artifactId>quarry-peer</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.quarrycommons</groupId>
+      <artifactId>quarry-runtime</artifactId>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
     </dependency>

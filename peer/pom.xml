@@ -17,11 +17,13 @@
   <dependencies>
     <dependency>
       <groupId>org.quarrycommons</groupId>
-      <artifactId>quarry-core</artifactId>
+      <artifactId>quarry-client</artifactId>
     </dependency>
+    <!-- A peer starts the runtime's processes. This scope keeps it from naming their classes. -->
     <dependency>
       <groupId>org.quarrycommons</groupId>
       <artifactId>quarry-runtime</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.quarrycommons</groupId>
@@ -35,14 +37,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcprov-jdk18on</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
       <groupId>org.conscrypt</groupId>

@@ -17,11 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>org.quarrycommons</groupId>
-      <artifactId>quarry-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.quarrycommons</groupId>
-      <artifactId>quarry-model</artifactId>
+      <artifactId>quarry-contract</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import quarry.core.Peer;
 import quarry.core.keepers.Keepers;
 import quarry.core.kernel.Workers;
+import quarry.peer.client.LocalPeer;
 import quarry.peer.disk.FilePayloadDisk;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.NativeSha256;
@@ -32,11 +33,11 @@ import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Suspends;
 import quarry.peer.volunteer.Volunteer;
 import quarry.peer.workers.ProcessWorkers;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.Runtimes;
 import quarry.wire.VolunteerStatus;
 
 /** A running peer: its parts from start to stop. */
-public final class Daemon implements AutoCloseable {
+public final class Daemon implements LocalPeer, AutoCloseable {
   private static final long HAND_OVER_SECONDS = 20;
 
   private static final long EXIT_SECONDS = HAND_OVER_SECONDS + 15;
@@ -110,7 +111,7 @@ public final class Daemon implements AutoCloseable {
         peer.usage()
             .reportFrom(() -> volunteer.status().getTotals().getCpuMicrosByResearcherMap()));
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
-      workers.warm(JobPackage.RUNTIME);
+      workers.warm(Runtimes.JAVA);
     }
     if (!options.alwaysWilling()) {
       Suspends.watch(hosted).ifPresent(parts::push);
@@ -177,6 +178,7 @@ public final class Daemon implements AutoCloseable {
   }
 
   /** Runs the action on the peer's thread, and does not wait. */
+  @Override
   public void execute(Consumer<Peer> action) {
     loop.execute(() -> action.accept(peer));
   }

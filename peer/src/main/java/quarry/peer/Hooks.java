@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import quarry.core.kernel.Env;
 import quarry.peer.net.LocalNetwork;
 import quarry.peer.workers.WorkerCommand;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.worker.InstalledRuntime;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
@@ -46,7 +46,7 @@ public interface Hooks {
 
   /** The runtimes that the peer has, by name. */
   default Map<String, WorkerCommand> runtimes() {
-    return JobPackage.runtimes().stream()
+    return InstalledRuntime.CURRENT.names().stream()
         .collect(Collectors.toMap(name -> name, _ -> WorkerCommand.BUILT_IN));
   }
 

@@ -68,7 +68,7 @@ class TranslationTest {
     assertThat(instance.burnt).isEqualTo(8 * 1_000_000 + 3);
   }
 
-  /** If this changes after a release, so must {@code Program.REVISION}. */
+  /** If this changes after a release, so must {@code Runtimes.REVISION}. */
   @Test
   void theRuntimeIsThatOfItsVersion() throws Exception {
     BareInstance instance = instance(Files.readString(Tools.JOBS.resolve("features.wat")));

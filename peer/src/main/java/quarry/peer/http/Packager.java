@@ -10,9 +10,9 @@ import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputPacker;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
-import quarry.runtime.inputs.JobInputs;
-import quarry.runtime.job.JobPackage;
-import quarry.runtime.job.Packaging;
+import quarry.runtime.job.PreparedJob;
+import quarry.runtime.worker.ChildProtocol;
+import quarry.runtime.worker.InstalledRuntime;
 import quarry.wire.PackagingReply;
 import quarry.wire.PackagingRequest;
 
@@ -25,17 +25,17 @@ final class Packager implements AutoCloseable {
   private final Stage starter;
 
   Packager(Path profile, Path cache) {
-    ProcessBuilder compile = ChildJvm.builder(Packaging.Compiler.class, JVM);
+    ProcessBuilder compile = ChildJvm.builder(InstalledRuntime.Role.COMPILER, JVM);
     compile.command().add(cache.toString());
     // Not in the temporary folder, which may be full.
     compile
         .command()
         .add(profile.toAbsolutePath().normalize().resolve(".quarry-upload").toString());
     compiler = new Stage("compiling", compile);
-    starter = new Stage("starting", ChildJvm.builder(Packaging.Starter.class, JVM));
+    starter = new Stage("starting", ChildJvm.builder(InstalledRuntime.Role.STARTER, JVM));
   }
 
-  JobPackage prepare(Upload upload, InputPacker packer, UploadRoom.Share share)
+  PreparedJob prepare(Upload upload, InputPacker packer, UploadRoom.Share share)
       throws IOException, InterruptedException {
     starter.warm();
     ByteString jar =
@@ -59,18 +59,13 @@ final class Packager implements AutoCloseable {
             .addAllColumns(upload.columns)
             .setRows(upload.rows)
             .build();
-    if (start.getSerializedSize() > Packaging.MAX_FRAME_BYTES) {
+    if (start.getSerializedSize() > ChildProtocol.MAX_PACKAGING_BYTES) {
       throw new Problem(
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
     PackagingReply.Root root = starter.call(start, inputs).getRoot();
     share.take(root.getTask().getBody().size() + root.getRowTasks().size());
-    if (!root.getRowTasks().isEmpty()) {
-      inputs = packer.add(JobInputs.LARGE_ROOT, root.getRowTasks()).pack(InputPacker.Progress.NONE);
-    }
-    return new JobPackage(
-            jar.toByteArray(), inputs, root.getTask(), root.getTitle(), root.getWorkTotal())
-        .withSmallRoot(packer);
+    return InstalledRuntime.CURRENT.assemble(jar.toByteArray(), root, inputs, packer);
   }
 
   private static List<PackagingRequest.File> files(Map<String, byte[]> files) {

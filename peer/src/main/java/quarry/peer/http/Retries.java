@@ -32,7 +32,7 @@ import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
-import quarry.runtime.codec.Names;
+import quarry.runtime.codec.Titles;
 import quarry.wire.JobRecord;
 import quarry.wire.Submission;
 
@@ -204,7 +204,7 @@ public final class Retries {
       // The same request may meet a later release, which may encode the root in other bytes.
       boolean isUpgraded = !body.getRuntime().equals(draft.body().getRuntime());
       body.clearRuntimeVersion().setRuntime(draft.body().getRuntime());
-      if (isUpgraded && Names.showsAll(body.getTitle())) {
+      if (isUpgraded && Titles.showsAll(body.getTitle())) {
         body.setRoot(draft.body().getRoot());
       }
       Ticket ticket = new Ticket(record, draft.chunks(), draft.inputs());

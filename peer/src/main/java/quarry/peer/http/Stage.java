@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.PayloadReader;
 import quarry.peer.http.Problem.Kind;
 import quarry.peer.workers.ChildJvm;
-import quarry.runtime.job.Packaging;
+import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
 import quarry.wire.PackagingReply;
 import quarry.wire.PackagingRequest;
 
-/** One of {@link Packaging}'s processes: started on demand, and ended when idle or too slow. */
+/** One of {@code Packaging}'s processes: started on demand, and ended when idle or too slow. */
 final class Stage implements AutoCloseable {
   private static final Duration TIME_LIMIT = Duration.ofSeconds(60);
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
@@ -83,7 +83,8 @@ final class Stage implements AutoCloseable {
       for (PackagingRequest next = request; ; ) {
         child.getOutputStream().write(Frames.of(next));
         child.getOutputStream().flush();
-        PackagingReply reply = PackagingReply.parseFrom(Frames.read(in, Packaging.MAX_FRAME_BYTES));
+        PackagingReply reply =
+            PackagingReply.parseFrom(Frames.read(in, ChildProtocol.MAX_PACKAGING_BYTES));
         if (!reply.hasWanted()) {
           return reply;
         }

@@ -13,7 +13,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.client.Ticket;
 import quarry.peer.http.Problem.Kind;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.PreparedJob;
 import quarry.wire.Submission;
 
 /** Takes a submission from its request to its keepers' receipts. */
@@ -94,7 +94,7 @@ final class Submitter implements AutoCloseable {
     return upload.options().draft(null, client);
   }
 
-  private JobPackage prepare(Upload upload, UploadRoom.Share share)
+  private PreparedJob prepare(Upload upload, UploadRoom.Share share)
       throws IOException, InterruptedException {
     try {
       return packager.prepare(upload, upload.inputs.packer(uploads, client), share);

@@ -11,8 +11,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.http.Problem.Kind;
 import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
-import quarry.runtime.job.JobPackage;
-import quarry.runtime.job.Packaging;
+import quarry.runtime.worker.InstalledRuntime;
 import quarry.wire.Failure;
 import quarry.wire.JobListing;
 import quarry.wire.PackagingRequest;
@@ -25,7 +24,8 @@ final class Tracer implements AutoCloseable {
   private final Stage stage =
       new Stage(
           "replaying",
-          ChildJvm.builder(Packaging.Starter.class, new ProcessWorkers.Options(1024, List.of())));
+          ChildJvm.builder(
+              InstalledRuntime.Role.STARTER, new ProcessWorkers.Options(1024, List.of())));
 
   String trace(Chain chain, GridClient client) throws IOException, InterruptedException {
     if (chain.state() != JobListing.State.FAILED || chain.outcome() == null) {
@@ -33,7 +33,7 @@ final class Tracer implements AutoCloseable {
     }
     Job job = chain.job();
     Failure failure = Objects.requireNonNull(client.whole(chain).outcome()).getFailure();
-    if (!failure.hasTask() || !JobPackage.runtimes().contains(job.runtime())) {
+    if (!failure.hasTask() || !InstalledRuntime.CURRENT.names().contains(job.runtime())) {
       throw new Problem(
           Kind.REFUSED,
           "the failed task was not kept, or is of another release; `quarry run` finds it again");

@@ -34,7 +34,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final Loop loop;
   private final Monitor monitor;
   private final Outbox outbox;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder = new FrameDecoder(DirectRoom::new);
   private @Nullable Reader reader;
   private boolean flushDue;
 

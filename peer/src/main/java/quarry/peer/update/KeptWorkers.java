@@ -15,6 +15,7 @@ import quarry.peer.keys.Profile;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.peer.workers.WorkerCommand;
 import quarry.runtime.worker.ClassPath;
+import quarry.runtime.worker.InstalledRuntime;
 import quarry.wire.WorkerFile;
 
 /**
@@ -47,7 +48,7 @@ public final class KeptWorkers implements Hooks {
             .ifPresent(this::keep);
       }
       // Loose classes, as in a test, are no release.
-      if (ClassPath.ofWorker().equals(ClassPath.of(KeptWorkers.class).toString())) {
+      if (InstalledRuntime.CURRENT.classPath().equals(ClassPath.of(KeptWorkers.class).toString())) {
         for (Map.Entry<String, WorkerCommand> own : Hooks.NONE.runtimes().entrySet()) {
           save(releases, own.getKey(), own.getValue());
         }

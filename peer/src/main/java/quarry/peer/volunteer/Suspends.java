@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.confine.NativeLibrary;
 import quarry.runtime.worker.ClassPath;
 
 /**
@@ -77,7 +79,7 @@ public final class Suspends implements AutoCloseable {
         "-XX:-UsePerfData",
         "-XX:+ErrorFileToStderr",
         "--enable-native-access=ALL-UNNAMED",
-        "--class-path=" + ClassPath.of(SleepMonitor.class),
+        "--class-path=" + ClassPath.ofAll(Stream.of(SleepMonitor.class, NativeLibrary.class)),
         SleepMonitor.class.getName());
   }
 

@@ -9,17 +9,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import quarry.peer.volunteer.Platform;
-import quarry.runtime.sandbox.support.Meter;
-import quarry.runtime.sandbox.support.TieBreaks;
 import quarry.runtime.worker.ClassPath;
-import quarry.runtime.worker.CompilerFlags;
 import quarry.runtime.worker.HeapTrimmer;
-import quarry.runtime.worker.Worker;
+import quarry.runtime.worker.InstalledRuntime;
 
 /** How a peer starts a JVM of the runtime's, which talks to it through its standard streams. */
 public final class ChildJvm {
   /** The exit status of {@code -XX:+ExitOnOutOfMemoryError}. */
   public static final int OUT_OF_MEMORY = 3;
+
+  private static final InstalledRuntime RUNTIME = InstalledRuntime.CURRENT;
 
   private static final List<String> JVM_FLAGS =
       List.of(
@@ -58,29 +57,28 @@ public final class ChildJvm {
     return command;
   }
 
-  public static ProcessBuilder builder(Class<?> main, ProcessWorkers.Options options) {
+  public static ProcessBuilder builder(InstalledRuntime.Role role, ProcessWorkers.Options options) {
     List<String> command = java();
     command.add("-Xmx" + options.heapMiB() + "m");
     command.addAll(HeapTrimmer.JVM_FLAGS);
-    command.addAll(Meter.JVM_FLAGS);
-    command.addAll(CompilerFlags.all());
+    command.addAll(RUNTIME.jvmFlags());
     command.addAll(JVM_FLAGS);
     command.addAll(options.jvmFlags());
-    command.addAll(List.of("-cp", ClassPath.ofWorker(), main.getName()));
+    command.addAll(List.of("-cp", RUNTIME.classPath(), RUNTIME.mainClass(role)));
     ProcessBuilder builder = new ProcessBuilder(command);
     // The peer's environment may hold secrets. The JVM needs the locale to find non-ASCII paths.
     builder.environment().keySet().retainAll(Set.of("SystemRoot", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
   }
 
-  /** With {@link TieBreaks} as its agent. */
+  /** With the runtime's agent, which makes hash tables repeatable. */
   static ProcessBuilder worker(ProcessWorkers.Options options) throws IOException {
-    Path program = ClassPath.of(TieBreaks.class);
-    boolean isBuild = program.equals(ClassPath.of(ChildJvm.class));
-    Path agent = isBuild ? program : TieBreaks.temporaryJar();
+    Path program = ClassPath.of(ChildJvm.class);
+    boolean isBuild = RUNTIME.classPath().equals(program.toString());
+    Path agent = isBuild ? program : RUNTIME.temporaryAgent();
     // The flag's path ends at its first "=", so the worker starts in the jar's folder.
     String name = String.valueOf(agent.getFileName());
-    ProcessBuilder builder = builder(Worker.class, options);
+    ProcessBuilder builder = builder(InstalledRuntime.Role.WORKER, options);
     builder.command().add(1, "-javaagent:" + name + (isBuild ? "" : "=" + name));
     if (Platform.current() == Platform.LINUX) {
       // The heap grows and shrinks with large arrays, and would take a fault for each 4 KB of them.

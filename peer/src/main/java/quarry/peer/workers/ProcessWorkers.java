@@ -16,8 +16,8 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Join;
 import quarry.peer.disk.PayloadFiles;
-import quarry.runtime.codec.Names;
-import quarry.runtime.worker.Worker;
+import quarry.runtime.codec.Titles;
+import quarry.runtime.worker.ChildProtocol;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -304,7 +304,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       ofRuntime.died(worker, death);
     }
     // The step that was to blame for these is cancelled or paused, or has reported its trouble.
-    boolean innocent = death.exitStatus() == Worker.STUCK || death.exitStatus() == Worker.SPOILT;
+    boolean innocent =
+        death.exitStatus() == ChildProtocol.STUCK || death.exitStatus() == ChildProtocol.SPOILT;
     if (alone && !innocent) {
       convict(steps.getFirst(), death);
     } else {
@@ -333,7 +334,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     if (death.exitStatus() == ChildJvm.OUT_OF_MEMORY) {
       appetites.measured(step.job, options.heapMiB());
       trouble =
-          (step.hungryTask.isEmpty() ? "a task" : Names.clip(step.hungryTask, MAX_NAME_CHARS))
+          (step.hungryTask.isEmpty() ? "a task" : Titles.clip(step.hungryTask, MAX_NAME_CHARS))
               + " needs more than the "
               + options.heapMiB()
               + " MiB of memory that this machine gives to jobs: make it smaller, or submit with"

@@ -13,10 +13,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
-import quarry.runtime.confine.Confinement;
+import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
-import quarry.runtime.worker.PeerFiles;
-import quarry.runtime.worker.Worker;
+import quarry.runtime.worker.InstalledRuntime;
 import quarry.wire.FromWorker;
 import quarry.wire.Payload;
 import quarry.wire.ToWorker;
@@ -61,7 +60,8 @@ final class WorkerPipe {
     payloads = new PayloadPipe(files, outbox);
     start =
         new WorkerStart(
-            files.folder().resolveSibling(""), Confinement.isOnTrial() ? CONFINEMENT_TRIAL : null);
+            files.folder().resolveSibling(""),
+            InstalledRuntime.CURRENT.isConfinementOnTrial() ? CONFINEMENT_TRIAL : null);
     reader = Thread.ofPlatform().name("worker-reader").daemon().start(this::live);
   }
 
@@ -100,7 +100,7 @@ final class WorkerPipe {
       words.addAll(List.of("nice", "-n", "19"));
     }
     ProcessBuilder builder = command.builder(options);
-    builder.environment().put(PeerFiles.FOLDER_VARIABLE, payloads.folder().toString());
+    builder.environment().put(ChildProtocol.PAYLOADS_VARIABLE, payloads.folder().toString());
     words.addAll(builder.command());
     Process started = start.start(builder.command(words));
     if (options.yields() && Windows.isThisSystem()) {
@@ -161,7 +161,7 @@ final class WorkerPipe {
     return switch (exitStatus) {
       case ChildJvm.OUT_OF_MEMORY ->
           "the worker ran out of its " + options.heapMiB() + " MiB of memory";
-      case Worker.STUCK -> "the worker was stopped because a step would not stop";
+      case ChildProtocol.STUCK -> "the worker was stopped because a step would not stop";
       default -> "the worker process ended with status " + exitStatus;
     };
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.keys.PrivateFiles;
-import quarry.runtime.worker.Worker;
+import quarry.runtime.worker.ChildProtocol;
 
 /**
  * Starts a worker, and lends it a scratch file on which to test its confinement.
@@ -43,11 +43,11 @@ final class WorkerStart {
       // The worker then reports that it could not test files.
     }
     try {
-      builder.environment().put(Worker.SCRATCH_VARIABLE, scratch.toString());
+      builder.environment().put(ChildProtocol.SCRATCH_VARIABLE, scratch.toString());
       Process worker = launch(builder);
       if (!speaks(worker, trial) && trial != null && !killed) {
         worker.destroyForcibly();
-        builder.environment().put(Worker.UNCONFINED_VARIABLE, "1");
+        builder.environment().put(ChildProtocol.UNCONFINED_VARIABLE, "1");
         worker = launch(builder);
         boolean _ = speaks(worker, null);
       }

@@ -24,7 +24,7 @@ class FrameDecoderTest {
   private static final int ROOM_BYTES = 40_000;
 
   private final Budget budget = new Budget(ROOM_BYTES);
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final FrameDecoder decoder = new FrameDecoder(DirectRoom::new);
 
   // Jazzer's agent would stay in the JVM, and slow the tests that run after this one.
   @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
@@ -39,7 +39,7 @@ class FrameDecoderTest {
   @EmptySource
   void anyBytesGiveFramesOrARefusalAndLeakNoMemory(byte[] bytes) {
     Budget room = new Budget(ROOM_BYTES);
-    FrameDecoder fresh = new FrameDecoder();
+    FrameDecoder fresh = new FrameDecoder(DirectRoom::new);
     fresh.allowLargeFrames(room);
     try {
       int decoded = feed(fresh, bytes).stream().mapToInt(Frame::getSerializedSize).sum();

@@ -17,7 +17,7 @@ import quarry.wire.Vote;
 
 class GlossaryTest {
   private final Glossary sender = new Glossary();
-  private final FrameDecoder receiver = new FrameDecoder();
+  private final FrameDecoder receiver = new FrameDecoder(DirectRoom::new);
   private final Random random = new Random(1);
 
   @BeforeEach

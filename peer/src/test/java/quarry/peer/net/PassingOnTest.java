@@ -28,7 +28,8 @@ class PassingOnTest {
     for (List<FieldDescriptor> place : places) {
       Message clean = at(Frame.getDescriptor(), place, UnknownFieldSet.getDefaultInstance());
       for (UnknownFieldSet junk : List.of(groups(3), padding())) {
-        Frame accepted = accept(new FrameDecoder(), at(Frame.getDescriptor(), place, junk));
+        Frame accepted =
+            accept(new FrameDecoder(DirectRoom::new), at(Frame.getDescriptor(), place, junk));
         assertThat(accepted.toByteString()).as("%s", place).isEqualTo(clean.toByteString());
       }
     }
@@ -48,7 +49,7 @@ class PassingOnTest {
       Frame.Builder told = Frame.newBuilder();
       told.getMessageBuilder().getKeepersBuilder().getTellBuilder().setProgress(progress);
       try {
-        accept(new FrameDecoder(), told.build());
+        accept(new FrameDecoder(DirectRoom::new), told.build());
       } catch (Malformed tooDeep) {
         break;
       }

@@ -18,9 +18,6 @@ import quarry.runtime.sandbox.support.Identity;
 final class Crates {
   static final int MIN_ELEMENTS = 256;
 
-  /** In place of a count of elements. */
-  static final int COUNT = -1;
-
   /** A collection's elements when it arrived or was packed. Null stands for no crate. */
   private record Known(List<@Nullable Object> elements, @Nullable Bulk crate, boolean packed) {}
 

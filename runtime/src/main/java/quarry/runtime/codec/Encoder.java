@@ -445,7 +445,7 @@ final class Encoder {
     try {
       Parts.addElements(value, parts);
     } catch (Throwable e) {
-      if (!TaskFailure.isTheJobs(e)) {
+      if (!Blame.isTheJobs(e)) {
         throw e;
       }
       noFace(value);

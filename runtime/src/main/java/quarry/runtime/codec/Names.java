@@ -3,13 +3,8 @@ package quarry.runtime.codec;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.JobRecord;
@@ -19,8 +14,6 @@ import quarry.runtime.sandbox.support.Shape;
 public final class Names {
   private static final int MAX_CHARS = 120;
   private static final int MAX_NUMBER_BITS = 400;
-  private static final Pattern RECORD = Pattern.compile("\\w+\\[(.*)]");
-  private static final Pattern PLAIN_COMPONENT = Pattern.compile("(\\w+)=([\\w.+-]*)");
 
   private Names() {}
 
@@ -28,33 +21,7 @@ public final class Names {
   public static String of(@Nullable Object value) {
     StringBuilder text = new StringBuilder();
     append(value, text);
-    return clip(text.toString(), MAX_CHARS);
-  }
-
-  /** Whether that text of a record shows all its components, each a number or a plain word. */
-  public static boolean showsAll(String text) {
-    Matcher record = RECORD.matcher(text);
-    if (!record.matches() || text.contains("...")) {
-      return false;
-    }
-    Set<String> names = new HashSet<>();
-    return Arrays.stream(record.group(1).split(", ", -1))
-        .map(PLAIN_COMPONENT::matcher)
-        .allMatch(it -> it.matches() && names.add(it.group(1)) && !it.group(2).equals("null"));
-  }
-
-  /** Protobuf would replace half of a surrogate pair, so none is left. */
-  public static String clip(String text, int maxChars) {
-    StringBuilder kept = new StringBuilder();
-    for (int i = 0; i < text.length(); ) {
-      if (kept.length() >= maxChars) {
-        return kept + "...";
-      }
-      int point = text.codePointAt(i);
-      i += Character.charCount(point);
-      kept.appendCodePoint(Character.getType(point) == Character.SURROGATE ? '?' : point);
-    }
-    return kept.toString();
+    return Titles.clip(text.toString(), MAX_CHARS);
   }
 
   /** Where a part of a value is, in brackets and after a space; or nothing, outside any record. */

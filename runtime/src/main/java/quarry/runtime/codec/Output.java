@@ -23,13 +23,9 @@ final class Output {
   static int textBytes(String text) {
     int bytes = 1;
     for (int i = 0; i < text.length(); i++) {
-      bytes += charBytes(text.charAt(i));
+      bytes += Tag.charBytes(text.charAt(i));
     }
     return bytes;
-  }
-
-  static int charBytes(int c) {
-    return c >= 0x800 ? 3 : c >= 0x80 || c == 0 ? 2 : 1;
   }
 
   /** The buffer, with room for that many more bytes. */
@@ -71,7 +67,7 @@ final class Output {
     ByteBuffer out = room(text.length() > Values.MAX_BYTES ? text.length() : textBytes(text));
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      switch (charBytes(c)) {
+      switch (Tag.charBytes(c)) {
         case 1 -> out.put((byte) c);
         case 2 -> out.put((byte) (0xC0 | (c >> 6))).put(sixBits(c));
         default -> out.put((byte) (0xE0 | (c >> 12))).put(sixBits(c >> 6)).put(sixBits(c));
@@ -106,7 +102,7 @@ final class Output {
 
   void crate(Bulk crate) {
     int bytes = Array.getLength(crate.array);
-    room(2 * Integer.BYTES).putInt(Crates.COUNT).putInt(bytes);
+    room(2 * Integer.BYTES).putInt(Tag.CRATE_COUNT).putInt(bytes);
     leaveOut(size(), bytes, () -> crate);
   }
 

@@ -50,7 +50,7 @@ record Rehashing(
     try {
       result = hashing.getAsBoolean();
     } catch (Throwable e) {
-      if (!TaskFailure.isTheJobs(e)) {
+      if (!Blame.isTheJobs(e)) {
         throw e;
       }
     }

@@ -114,7 +114,7 @@ public final class TaskCodec implements JobRecord.Copier {
 
   /** Passes that duty on to the packed task. Gives how many bytes that added. */
   public int passOnEnd(Parcel task) {
-    return task.markAsEndOf(Objects.requireNonNull(run.valueOf));
+    return task.markAsEndOf(Objects.requireNonNull(run.valueOf).index);
   }
 
   /** Ends a run. Throws {@link TaskFailure} if another task would miss what it has written. */

@@ -10,6 +10,7 @@ import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.codec.Titles;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.sandbox.support.Thrown;
@@ -35,7 +36,7 @@ final class Failures {
 
   static Failure.Builder of(Throwable thrown, @Nullable Object owner) {
     Failure.Builder failure = Failure.newBuilder().setKind(kind(thrown));
-    failure.setMessage(Names.clip(message(thrown), MAX_MESSAGE_CHARS));
+    failure.setMessage(Titles.clip(message(thrown), MAX_MESSAGE_CHARS));
     return owner == null ? failure : failure.addPath(Names.of(owner));
   }
 

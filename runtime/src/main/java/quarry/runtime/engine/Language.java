@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 
@@ -20,7 +21,7 @@ public interface Language {
     return ALL.stream().filter(language -> language.runs(code)).findFirst();
   }
 
-  /** What its jobs pin. It ends in {@link Program#VERSION}, since they share the engine. */
+  /** What its jobs pin. It ends in {@link Runtimes#VERSION}, since they share the engine. */
   String runtime();
 
   boolean runs(byte[] code);

@@ -16,18 +16,6 @@ import quarry.wire.Task;
 
 /** A job's loaded code and its inputs. Any number of steps may share it. */
 public record Program(JobCode code, Codec codec, JobInputs inputs, Memory memory) {
-  /** Changes whenever the encoding, the fuel or the limits do, for Java or any {@link Language}. */
-  public static final int REVISION = 4;
-
-  /**
-   * {@code 25.4} is revision 4 on JDK 25. Another feature release may sort with other comparisons,
-   * or know other characters.
-   */
-  public static final String VERSION = Runtime.version().feature() + "." + REVISION;
-
-  /** What a Java job pins. */
-  public static final String RUNTIME = "java-" + VERSION;
-
   private static final long SETUP_FUEL = 10_000 * Meter.FUEL_PER_MILLI;
 
   /** Call it on a step thread. The class initialisers may read the inputs. */

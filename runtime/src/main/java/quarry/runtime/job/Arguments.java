@@ -28,7 +28,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import quarry.api.Task;
-import quarry.runtime.codec.Names;
+import quarry.runtime.codec.Titles;
 
 /** Makes a job's root task from the words on a command line. */
 final class Arguments {
@@ -124,7 +124,7 @@ final class Arguments {
             + args.size()
             + (args.size() == 1 ? " argument" : " arguments")
             + " after --"
-            + (args.isEmpty() ? "" : ": " + Names.clip(String.join(" ", args), MAX_ECHOED_CHARS)));
+            + (args.isEmpty() ? "" : ": " + Titles.clip(String.join(" ", args), MAX_ECHOED_CHARS)));
   }
 
   static String reason(Throwable thrown) {

@@ -31,8 +31,9 @@ import quarry.wire.Task;
  */
 @SuppressWarnings("ArrayRecordComponent") // Up to 64 MiB, so it is shared instead of copied.
 public record JobPackage(
-    byte[] jar, InputData inputs, Task root, String title, double workTotal, byte[] wholeJar) {
-  public static final String RUNTIME = Program.RUNTIME;
+    byte[] jar, InputData inputs, Task root, String title, double workTotal, byte[] wholeJar)
+    implements PreparedJob {
+  public static final String RUNTIME = Runtimes.JAVA;
 
   public JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
     this(jar, inputs, root, title, workTotal, jar);
@@ -44,6 +45,7 @@ public record JobPackage(
   }
 
   /** The one of those that this job needs. */
+  @Override
   public String runtime() {
     return Language.of(jar).map(Language::runtime).orElse(RUNTIME);
   }

@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import quarry.model.inputs.InputData;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.HeapTrimmer;
 import quarry.wire.PackagingReply;
@@ -36,8 +37,6 @@ import quarry.wire.Payload;
  * javac nor job code. Each answers requests on its pipes until they close.
  */
 public final class Packaging {
-  public static final int MAX_FRAME_BYTES = 128 << 20;
-
   private static final int MAX_ROOT_BYTES = 100 << 20;
 
   private static final OutputStream OUT = new FileOutputStream(FileDescriptor.out);
@@ -89,7 +88,8 @@ public final class Packaging {
     });
     try {
       while (true) {
-        PackagingRequest request = PackagingRequest.parseFrom(Frames.read(in, MAX_FRAME_BYTES));
+        PackagingRequest request =
+            PackagingRequest.parseFrom(Frames.read(in, ChildProtocol.MAX_PACKAGING_BYTES));
         if (!request.getChunk().isEmpty()) {
           CHUNKS.add(request.getChunk());
         } else {

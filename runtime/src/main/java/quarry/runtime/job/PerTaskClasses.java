@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import quarry.runtime.codec.Names;
+import quarry.runtime.codec.Titles;
 import quarry.runtime.engine.Language;
 
 /** The classes that a jar's manifest marks, since their author cannot write {@code @PerTask}. */
@@ -49,7 +49,7 @@ final class PerTaskClasses {
     throw new RefusedJob(
         "cannot mark '%s' as per-task, since neither the job nor its libraries have that class; %s"
             .formatted(
-                Names.clip(name, MAX_QUOTED_CHARS),
+                Titles.clip(name, MAX_QUOTED_CHARS),
                 alike.isEmpty()
                     ? "give a class's name with its package"
                     : "did you mean " + alike.getFirst().replace('$', '.') + "?"));

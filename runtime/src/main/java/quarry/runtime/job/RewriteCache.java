@@ -17,7 +17,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Hasher;
-import quarry.runtime.engine.Program;
 import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
 
@@ -65,8 +64,7 @@ public final class RewriteCache implements Rewritten.Cache {
   private static String build() throws IOException {
     URL self = requireNonNull(Rewritten.class.getResource("Rewritten.class"));
     return "%s %s %d %s"
-        .formatted(
-            Program.RUNTIME, self, self.openConnection().getLastModified(), Runtime.version());
+        .formatted(Runtimes.JAVA, self, self.openConnection().getLastModified(), Runtime.version());
   }
 
   private static @Nullable Rewritten parse(byte @Nullable [] file) throws IOException {

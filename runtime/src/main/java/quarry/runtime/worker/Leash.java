@@ -138,7 +138,7 @@ final class Leash implements AutoCloseable {
     long wastedNanos = cpuNanos() - fromCpuNanos;
     if (wastedNanos > patienceNanos
         && wastedNanos > ALL.stream().mapToLong(Leash::atStakeNanos).sum()) {
-      Runtime.getRuntime().halt(Worker.STUCK);
+      Runtime.getRuntime().halt(ChildProtocol.STUCK);
     }
     SOON.execute(() -> watch(order, fromCpuNanos, patienceNanos));
   }

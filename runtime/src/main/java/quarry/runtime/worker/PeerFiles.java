@@ -19,9 +19,6 @@ import quarry.wire.ToWorker;
  * on only once it matches its checksum, so a file that has rotted, moved or gone is just not read.
  */
 public final class PeerFiles {
-  /** In a worker's environment. It may read files there by name, and cannot list them. */
-  public static final String FOLDER_VARIABLE = "QUARRY_PAYLOADS";
-
   private static final int MAX_NAMED = 8192;
 
   private final Path folder;

@@ -29,20 +29,6 @@ import quarry.wire.ToWorker;
  * itself it just exits: the peer starts another, and finds out which step was to blame.
  */
 public final class Worker {
-  /** The exit status after job code that was cancelled or paused would not stop. */
-  public static final int STUCK = 4;
-
-  /** The exit status after a stack overflow. */
-  public static final int SPOILT = 5;
-
-  /**
-   * In a worker's environment: an empty file beside the peer's keys, to test its confinement on.
-   */
-  public static final String SCRATCH_VARIABLE = "QUARRY_SCRATCH";
-
-  /** Is set after a worker could not start under a confinement that is on trial. */
-  public static final String UNCONFINED_VARIABLE = "QUARRY_UNCONFINED";
-
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final PayloadCache cache = new PayloadCache(Runtime.getRuntime().maxMemory() / 16);
@@ -71,7 +57,7 @@ public final class Worker {
     WorkerRun.prepare();
     HeapTrimmer.start();
     Optional<Path> folder =
-        Optional.ofNullable(System.getenv(PeerFiles.FOLDER_VARIABLE)).map(Path::of);
+        Optional.ofNullable(System.getenv(ChildProtocol.PAYLOADS_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
     String confinement = confine(folder.stream().toArray(Path[]::new));
     CountDownLatch warm = new CountDownLatch(1);
@@ -92,17 +78,17 @@ public final class Worker {
 
   private static String confine(Path... unlisted) throws IOException {
     Supplier<String> confine =
-        Confinement.isOnTrial() && System.getenv(UNCONFINED_VARIABLE) != null
+        Confinement.isOnTrial() && System.getenv(ChildProtocol.UNCONFINED_VARIABLE) != null
             ? () -> "nothing, since a confined worker did not start"
             : () -> Confinement.apply(unlisted);
-    String scratch = System.getenv(SCRATCH_VARIABLE);
+    String scratch = System.getenv(ChildProtocol.SCRATCH_VARIABLE);
     return scratch == null ? confine.get() : SelfTest.around(confine, Path.of(scratch));
   }
 
   /** An overflow can strike anywhere, and leave a class or a table that all jobs use half made. */
   static void endSpoilt(StackOverflowError error, Collection<WorkerRun> toBlame) {
     toBlame.forEach(run -> run.reportOverflow(MachineErrors.describe(error)));
-    Runtime.getRuntime().halt(SPOILT);
+    Runtime.getRuntime().halt(ChildProtocol.SPOILT);
   }
 
   /** The thread that reads an order runs it, so that no step waits for another to wake. */

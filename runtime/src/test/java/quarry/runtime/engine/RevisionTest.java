@@ -8,13 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.model.Hasher;
+import quarry.runtime.job.Runtimes;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.wire.Task;
 
 /**
  * Peers of one runtime version must agree to the bit, or they call each other liars. So whatever
- * changes these records needs a new {@link Program#REVISION}, and with it a new file. Only an edit
+ * changes these records needs a new {@link Runtimes#REVISION}, and with it a new file. Only an edit
  * to one of these jobs may change its line in the old one.
  */
 class RevisionTest {
@@ -46,7 +47,7 @@ class RevisionTest {
       var maze = TestJobs.resource("Maze", "" + seed);
       records.add("Maze " + seed + ": " + describe(TestJobs.load(maze), maze.root()));
     }
-    String name = "runtime-" + Program.RUNTIME + ".txt";
+    String name = "runtime-" + Runtimes.JAVA + ".txt";
     Path seen = Files.write(TestJobs.ROOT.resolve("runtime/target/" + name), records);
     Path pinned = TestJobs.ROOT.resolve("runtime/src/test/resources/" + name);
     assertThat(pinned).as("a new version's records are in %s", seen).exists();

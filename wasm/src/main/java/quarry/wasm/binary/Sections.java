@@ -8,7 +8,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import quarry.runtime.codec.Names;
+import quarry.runtime.codec.Titles;
 
 /** Reads and validates one module's sections. */
 final class Sections {
@@ -97,8 +97,8 @@ final class Sections {
   }
 
   private void imported(Cursor in) {
-    String from = Names.clip(in.name(), MAX_NAME_CHARS);
-    String name = Names.clip(in.name(), MAX_NAME_CHARS);
+    String from = Titles.clip(in.name(), MAX_NAME_CHARS);
+    String name = Titles.clip(in.name(), MAX_NAME_CHARS);
     BadModule.supports(in.u8() == 0, "imports other than functions, such as " + from + "." + name);
     Signature signature = in.oneOf(module.types, "type");
     module.imports.add(new WasmModule.Import(from, name, signature));
@@ -204,7 +204,7 @@ final class Sections {
         int id = in.u8();
         Cursor part = in.sized();
         if (id == 0) {
-          module.name = Names.clip(part.name().replaceFirst("\\.wasm$", ""), MAX_NAME_CHARS);
+          module.name = Titles.clip(part.name().replaceFirst("\\.wasm$", ""), MAX_NAME_CHARS);
         } else if (id == 1) {
           each(part, MAX_ENTRIES, "names", this::functionName);
         }
@@ -217,6 +217,6 @@ final class Sections {
   private void functionName(Cursor in) {
     int function = function(in);
     String name = RUST_HASH.matcher(in.name()).replaceFirst("");
-    module.functionNames.put(function, Names.clip(name, MAX_NAME_CHARS));
+    module.functionNames.put(function, Titles.clip(name, MAX_NAME_CHARS));
   }
 }

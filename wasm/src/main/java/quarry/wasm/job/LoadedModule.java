@@ -5,8 +5,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.codec.Names;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.codec.Titles;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.ForeignCode;
@@ -80,6 +80,7 @@ final class LoadedModule implements ForeignCode {
 
   @Override
   public String title(List<String> args) {
-    return Names.clip((linked.module.name + " " + String.join(" ", args)).strip(), MAX_TITLE_CHARS);
+    return Titles.clip(
+        (linked.module.name + " " + String.join(" ", args)).strip(), MAX_TITLE_CHARS);
   }
 }

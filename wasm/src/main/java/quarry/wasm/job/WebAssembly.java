@@ -3,7 +3,7 @@ package quarry.wasm.job;
 import java.io.IOException;
 import java.nio.file.Path;
 import quarry.runtime.engine.Language;
-import quarry.runtime.engine.Program;
+import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.worker.ClassPath;
@@ -14,7 +14,7 @@ import quarry.wasm.bridge.Call;
 public final class WebAssembly implements Language {
   @Override
   public String runtime() {
-    return "wasm-" + Program.VERSION;
+    return "wasm-" + Runtimes.VERSION;
   }
 
   @Override

@@ -52,7 +52,7 @@ final class Bulk {
 
   final Object array;
 
-  /** For a {@linkplain Crates crate}: what its bytes stand for. */
+  /** For a crate: what its bytes stand for. */
   volatile SoftReference<@Nullable List<@Nullable Object>> decoded = new SoftReference<>(null);
 
   private final List<Piece> pieces = new ArrayList<>();

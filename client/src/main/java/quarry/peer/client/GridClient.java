@@ -37,7 +37,6 @@ import quarry.model.PayloadReader;
 import quarry.model.Rope;
 import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputPacker;
-import quarry.peer.Daemon;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.wire.Blob;
@@ -82,7 +81,7 @@ public final class GridClient implements AutoCloseable {
   }
 
   /** Uses a peer in this process as its only gateway, which saves every handshake. */
-  public static GridClient inside(Profile profile, Daemon daemon) {
+  public static GridClient inside(Profile profile, LocalPeer daemon) {
     return new GridClient(
         profile, loop -> new OwnPeer(profile.identity(), daemon, loop), REMEMBERS);
   }

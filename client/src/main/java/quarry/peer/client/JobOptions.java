@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.PreparedJob;
 import quarry.wire.Submission;
 
 /**
@@ -40,7 +40,7 @@ public record JobOptions(
   }
 
   /** The job may be null if one is resumed. */
-  public Draft draft(@Nullable JobPackage job, GridClient client) throws IOException {
+  public Draft draft(@Nullable PreparedJob job, GridClient client) throws IOException {
     int f = Objects.requireNonNullElse(collusion, Draft.DEFAULT_COLLUSION);
     Draft draft = job == null ? null : Draft.of(job, "", f);
     if (resume != null) {
@@ -53,7 +53,7 @@ public record JobOptions(
    * As {@link #draft}, for a resumption that is signed already, whatever has become of its
    * ancestor. Without the job it has no chunks.
    */
-  public Draft draftAgain(@Nullable JobPackage job, Submission.Body signed) throws IOException {
+  public Draft draftAgain(@Nullable PreparedJob job, Submission.Body signed) throws IOException {
     Submission.Body body = Draft.unsigned(signed).build();
     if (job == null) {
       return appliedTo(new Draft(body, Map.of()));

@@ -1,5 +1,7 @@
 package quarry.runtime.codec;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +13,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.model.Values;
-import quarry.runtime.sandbox.support.Costs;
 
 /**
  * Makes a tree of a plain value that holds the objects of plain classes. Without a cycle, each is
@@ -97,7 +98,12 @@ final class Unfolding {
   }
 
   private static long bytesOfAtom(@Nullable Object atom) {
-    return atom instanceof String || atom instanceof Number ? Costs.bytes(atom) : 0;
+    return switch (atom) {
+      case String text -> text.length();
+      case BigInteger number -> number.bitLength() / 8;
+      case BigDecimal number -> Math.max(Long.BYTES, number.unscaledValue().bitLength() / 8);
+      case null, default -> 0;
+    };
   }
 
   private static Collection<?> partsOf(Object value) {

@@ -1,6 +1,5 @@
 package quarry.runtime.worker;
 
-import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -15,9 +14,6 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import quarry.api.Task;
-import quarry.model.Join;
-import quarry.runtime.engine.Language;
 
 /** Finds this program's own classes, whether they are in one jar, in several, or in folders. */
 public final class ClassPath {
@@ -54,10 +50,9 @@ public final class ClassPath {
     return bytes.toByteArray();
   }
 
-  public static String ofWorker() {
-    return Stream.<Class<?>>concat(
-            Stream.of(Worker.class, Task.class, Join.class, ByteString.class),
-            Language.ALL.stream().map(Object::getClass))
+  /** A class path that has all these classes. */
+  public static String ofAll(Stream<Class<?>> types) {
+    return types
         .map(type -> of(type).toString())
         .distinct()
         .collect(Collectors.joining(File.pathSeparator));

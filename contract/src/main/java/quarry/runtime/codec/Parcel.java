@@ -66,8 +66,8 @@ public final class Parcel {
   }
 
   /** Says of a task that its value is that of a shared task. Gives how many bytes that added. */
-  int markAsEndOf(JobType shared) {
-    ByteBuffer mark = ByteBuffer.allocate(3).put(Tag.ENDS_SHARED).putChar((char) shared.index);
+  int markAsEndOf(int sharedType) {
+    ByteBuffer mark = ByteBuffer.allocate(3).put(Tag.ENDS_SHARED).putChar((char) sharedType);
     return insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(mark.flip())))));
   }
 

@@ -8,7 +8,7 @@ import java.util.Map;
 import quarry.core.blobs.Chunks;
 import quarry.model.Hash;
 import quarry.model.inputs.InputData;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.PreparedJob;
 import quarry.wire.Blob;
 import quarry.wire.Submission;
 
@@ -22,7 +22,7 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
   }
 
   /** The name may be empty. */
-  public static Draft of(JobPackage job, String name, int collusion) {
+  public static Draft of(PreparedJob job, String name, int collusion) {
     Map<Hash, ByteString> chunks = new LinkedHashMap<>();
     Submission.Body.Builder body =
         Submission.Body.newBuilder()

@@ -13,7 +13,7 @@ final class Tag {
   static final byte TRUE = Values.TRUE_TAG;
   static final byte EMPTY_OPTIONAL = Values.EMPTY_OPTIONAL_TAG;
 
-  /** The list of a join's values, or any list in the style {@link Style#CONTENTS}. */
+  /** The list of a join's values, or any list in the style {@code Style.CONTENTS}. */
   static final byte LIST = Values.LIST_TAG;
 
   static final byte NULL = Attempts.NULL_TAG;
@@ -37,7 +37,7 @@ final class Tag {
   /** {@link #INT}, {@link #LONG} or {@link #DOUBLE}, then such a value or a null. */
   static final byte OPTIONAL_NUMBER = 17;
 
-  /** A count, then the elements in the order of their bytes. See {@link Style#CONTENTS}. */
+  /** A count, then the elements in the order of their bytes. See {@code Style.CONTENTS}. */
   static final byte SET = 18;
 
   /** A count, then keys and values in turn, in the order of the keys' bytes. */
@@ -73,16 +73,16 @@ final class Tag {
    */
   static final byte EARLIER = 28;
 
-  /** Four bytes of an object's number among the job's {@link Constants}. */
+  /** Four bytes of an object's number among the job's {@code Constants}. */
   static final byte COMPACT_CONSTANT = 29;
 
   /** The same, then the object's contents, for a reader without the job. */
   static final byte NAMED_CONSTANT = 30;
 
-  /** Precedes an object in a task that other tasks hold too. See {@link Watch}. */
+  /** Precedes an object in a task that other tasks hold too. See {@code Watch}. */
   static final byte WATCHED = 31;
 
-  /** Like {@link #WATCHED}, with eight bytes that say which object it is. See {@link Labels}. */
+  /** Like {@link #WATCHED}, with eight bytes that say which object it is. See {@code Labels}. */
   static final byte LABELLED = 33;
 
   /** Precedes a continuation: a count, and the numbers of the labels that it releases. */
@@ -99,7 +99,7 @@ final class Tag {
 
   /**
    * The first of a {@link #LIST} of two, which stands for its second: eight bytes of a label. See
-   * {@link SlotMark}.
+   * {@code SlotMark}.
    */
   static final byte SLOT = 39;
 
@@ -161,6 +161,9 @@ final class Tag {
           float.class,
           double.class);
 
+  /** In place of a count of elements: they follow as a crate, which is one array of bytes. */
+  static final int CRATE_COUNT = -1;
+
   private Tag() {}
 
   /** Whether the tag starts an object that {@link #EARLIER} counts. */
@@ -202,5 +205,10 @@ final class Tag {
       return 4;
     }
     return primitive == short.class || primitive == char.class ? 2 : 1;
+  }
+
+  /** How many bytes a string's character takes. */
+  static int charBytes(int c) {
+    return c >= 0x800 ? 3 : c >= 0x80 || c == 0 ? 2 : 1;
   }
 }

@@ -57,13 +57,13 @@ enum Kind {
   STORED_SORTED_KEYS(Layout.ELEMENTS, 1),
   STORED_VALUES(Layout.ELEMENTS, 0),
 
-  /** See {@link Wrappers}. */
+  /** See {@code Wrappers}. */
   WRAPPER(Layout.FIELDS, 0, false),
 
   /** A collection or map of a class of the job's, which goes like {@link #OWN_OBJECT}. */
   OWN_COLLECTION(Layout.FIELDS, 0, true),
 
-  /** The call that makes one of the {@link Views}, and what it shows. */
+  /** The call that makes one of the {@code Views}, and what it shows. */
   VIEW(Layout.FIELDS, 0, false),
   BITS(Layout.FIELDS, 0, true),
   STORED_SET_FROM_TREE(Layout.ELEMENTS, 1),
@@ -79,7 +79,7 @@ enum Kind {
   /** What {@code Function.identity}, {@code andThen}, {@code negate} and the like make. */
   COMBINATOR(Layout.FIELDS, 0, false),
 
-  /** The header is the comparator and the {@linkplain TreeShapes shape}. */
+  /** The header is the comparator and the shape (see {@code TreeShapes}). */
   TREE_SET(Layout.ELEMENTS, 2, true),
   TREE_MAP(Layout.PAIRS, 2, true),
 
@@ -98,7 +98,7 @@ enum Kind {
 
   /** What {@code Collectors.partitioningBy} makes. */
   PARTITION(Layout.PAIRS, 0, false),
-  /** One of the {@link Times}: its class and its text. */
+  /** One of the {@code Times}: its class and its text. */
   TIME(Layout.FIELDS, 1, false);
 
   /** What follows the header. */

@@ -360,7 +360,7 @@ abstract class Reader {
   }
 
   private @Nullable Object fromElements(Function<List<@Nullable Object>, @Nullable Object> build) {
-    if (in.remaining() < Integer.BYTES || in.getInt(in.position()) != Crates.COUNT) {
+    if (in.remaining() < Integer.BYTES || in.getInt(in.position()) != Tag.CRATE_COUNT) {
       return build.apply(elements());
     }
     in.getInt();
@@ -424,7 +424,7 @@ abstract class Reader {
         Malformed.unless((next & 0xC0) == 0x80, Tag.NOT_CANONICAL);
         c = (c << 6) | (next & 0x3F);
       }
-      Malformed.unless(Output.charBytes(c) == length, Tag.NOT_CANONICAL);
+      Malformed.unless(Tag.charBytes(c) == length, Tag.NOT_CANONICAL);
       text.append((char) c);
     }
     return new String(text); // A new object even if it is empty.

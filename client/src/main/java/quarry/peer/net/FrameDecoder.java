@@ -3,37 +3,63 @@ package quarry.peer.net;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
-import quarry.model.PayloadHash;
 import quarry.wire.Frame;
 
 /** Puts {@link Packets} together again. Throws {@link Malformed} as soon as a limit is broken. */
 final class FrameDecoder {
-  /** Room for a chunk of a payload and its wrapping. A longer frame's room grows as it comes. */
-  private static final int FIRST_ROOM_BYTES = PayloadHash.CHUNK_BYTES + Packets.MAX_BODY_BYTES;
+  /** Gathers the parts of one large frame. */
+  interface Room {
+    void add(ByteBuffer part);
 
-  /** Room for one request of an upload. */
-  private static final int MAX_SCRATCH_BYTES = PayloadHash.MAX_UNSPLIT_BYTES + FIRST_ROOM_BYTES;
+    int size();
 
-  private static final ThreadLocal<byte[]> SCRATCH =
-      ThreadLocal.withInitial(() -> new byte[FIRST_ROOM_BYTES]);
+    /** The whole frame, which is valid until {@link #release}. */
+    ByteString bytes();
 
+    void release();
+  }
+
+  private record HeapRoom(ByteBuffer frame) implements Room {
+    @Override
+    public void add(ByteBuffer part) {
+      frame.put(part);
+    }
+
+    @Override
+    public int size() {
+      return frame.position();
+    }
+
+    @Override
+    public ByteString bytes() {
+      return UnsafeByteOperations.unsafeWrap(frame.slice(0, size()));
+    }
+
+    @Override
+    public void release() {}
+  }
+
+  private final IntFunction<Room> rooms;
   private final Glossary glossary = new Glossary();
   private @Nullable Budget budget;
-  private @Nullable ByteBuf parts;
+  private @Nullable Room parts;
   private int missingBytes;
   private boolean skipping;
   private boolean forClient;
   private long latestWeight;
 
+  /** {@code rooms} makes room for a large frame of a given length. */
+  FrameDecoder(IntFunction<Room> rooms) {
+    this.rooms = rooms;
+  }
+
   static FrameDecoder forClient() {
-    FrameDecoder decoder = new FrameDecoder();
+    FrameDecoder decoder = new FrameDecoder(bytes -> new HeapRoom(ByteBuffer.allocate(bytes)));
     decoder.forClient = true;
     return decoder;
   }
@@ -89,7 +115,7 @@ final class FrameDecoder {
   /** Frees the memory of an unfinished frame. */
   void release() {
     if (budget != null && parts != null) {
-      budget.giveBack(parts.readableBytes());
+      budget.giveBack(parts.size());
       parts.release();
       parts = null;
     }
@@ -118,36 +144,17 @@ final class FrameDecoder {
       return null;
     }
     if (parts == null) {
-      parts = roomFor(length + missingBytes);
+      parts = rooms.apply(length + missingBytes);
     }
-    parts.writeBytes(body);
+    parts.add(body);
     if (missingBytes > 0) {
       return null;
     }
     try {
-      return parse(inHeap(parts));
+      return parse(parts.bytes());
     } finally {
       release();
     }
-  }
-
-  /** In a peer's heap the parts would be promoted while they wait for the last one. */
-  private ByteBuf roomFor(int frameBytes) {
-    return forClient
-        ? Unpooled.buffer(frameBytes)
-        : ByteBufAllocator.DEFAULT.directBuffer(Math.min(frameBytes, FIRST_ROOM_BYTES), frameBytes);
-  }
-
-  /** Protobuf parses only arrays, and copies out what it keeps. So one array serves for all. */
-  private static ByteString inHeap(ByteBuf frame) {
-    int size = frame.readableBytes();
-    if (frame.hasArray() || size > MAX_SCRATCH_BYTES) {
-      return UnsafeByteOperations.unsafeWrap(frame.nioBuffer());
-    } else if (size > SCRATCH.get().length) {
-      SCRATCH.set(new byte[MAX_SCRATCH_BYTES]);
-    }
-    frame.getBytes(0, SCRATCH.get(), 0, size);
-    return UnsafeByteOperations.unsafeWrap(SCRATCH.get(), 0, size);
   }
 
   private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {

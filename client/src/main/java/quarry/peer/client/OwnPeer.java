@@ -4,12 +4,11 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
-import quarry.peer.Daemon;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
 /** A gateway in the client's own process. It needs no witness, as it already holds the keys. */
-record OwnPeer(Identity client, Daemon daemon, Executor loop) implements Transport {
+record OwnPeer(Identity client, LocalPeer daemon, Executor loop) implements Transport {
   @Override
   public int count() {
     return 1;

@@ -3,7 +3,7 @@ package quarry.peer.client;
 import quarry.core.client.JobStatus;
 import quarry.core.identity.OwnerId;
 import quarry.core.keepers.Chain;
-import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.Runtimes;
 import quarry.wire.JobListing;
 import quarry.wire.Submission;
 
@@ -21,7 +21,7 @@ final class Resumption {
         chain.hasEnded() || ancestor.isStranded(),
         "that job is still running, and its keepers answer; cancel it first to resume it");
     require(
-        JobPackage.runtimes().contains(body.getRuntime()),
+        Runtimes.isCurrent(body.getRuntime()),
         "that job ran under another release or JDK, whose work this one cannot use; submit it anew");
     return Draft.unsigned(body)
         .setResumes(chain.id().bytes())
