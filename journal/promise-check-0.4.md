@@ -171,3 +171,46 @@ A refusal, which needs only the compiler, took 5.0 s after the blackout before. 
 
 The default line has no liar, and the only run with one came before the last changes to convictions. No run had laptops, over 13 peers or over 104 MiB of input.
 So crews, unlisted peers and the new relays (P65, P66) were never exercised, nor was a result as an input. I did not confirm that any graph was large enough to be lent in tiles. No other line of the audit's list was run.
+
+## The third check: sweeps, parts and plain classes
+
+**The problem.** The release gained attempts, finished parts, sweeps, WebAssembly, plain classes, updates and renewals. No fault test on real peers read a part. And there were two outside checks, of which CI ran neither.
+
+**What the check gained.** A model that had written none of the product added P71 to P78. No earlier entry has lost a word. The list's table of where the documents promise less has four more rows.
+
+- Ten kinds of job have parts. Two readers poll them by HTTP and by the command, also through a liar. The judge compares each part that is shown, and asks for those that an ended job owes.
+- One slow job or sweep always runs beside the load, since parts first show after five seconds. The sweep's command is killed or cancelled, and run again.
+- The older check's clients and judge are gone. Runs on loopback and on several machines use those of `audit.promises`. Its limit for an answer is 11 s where theirs was 10, and only `manners`, which they do not play, tries a stranger's cancel. Nobody else has read that change.
+
+Other work shared the nine cores, including my own builds and the short runs.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 3833a84a | `--seed 8370`, before the new load | 1,062 | 15,924 | **One answer took 22.2 s.** Twenty wrong values were the check's: it sent C jobs an empty input, and each gave that input's value |
+| f9cece55 | `--seed 30407 --peers 8 --no-load remote_renewal` | 10 | 106 | **One, my mistake:** with a member expired, seven cannot take a job |
+| f9cece55 | `audit local`, in a longer first form | 189 | 2,864 | **A done `ring` had no parts, twice. A sweep's answer took 12.9 s** on cores that were 99% busy |
+| 54e12c7d | `--seed 2180 --peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown attrition` | 556 | 14,565 | **`ring` nine times, and an answer of 11.3 s** through the liar, on full cores. Two more were the check's: it expected a resumed sweep to take a new name. All 4,403 parts were right |
+| c46c1a40 | `--seed 22993 --peers 10 --no-load remote_renewal` | 13 | 235 | None |
+| c46c1a40 | `audit local`, in 130 s | 69 | 1,173 | None |
+| c46c1a40 | two sites on loopback with `--mix parts`, one killed and started again | 55 | 1,162 | **Six answers of 12 to 16 s,** on four cores that another line also used. One planted violation went unnoticed, as it was planted in a cancelled job. That is mended |
+
+In the run with the liar, short jobs took up to 309 s across two blackouts and a rolling shutdown. Tests with a higher priority than the workers had the same cores then, so starvation is likely. That is not shown.
+The late answers on full cores were not traced further. `quarry sweep` does not seem to deduct its start from the ten seconds, as `submit` does.
+
+### An attempt changed a value (fixed)
+
+A sweep's row with a cycle printed oddly, in a trial beside the runs. An attempt only puts its tag before the encoded value, and a plain object's fields follow the whole value.
+So the attempt counted as one more object, and each reference from such a field reached the next one. A job got the array `{2}` for `{1}`, with no fault, under `run` too.
+No check between peers could have seen it. It was mended in e4375945, and the kind `fits` now has that shape.
+
+### The parts of an ended job (open)
+
+An ended job's parts are guessed from the encoding of its outcome. `EndedPartsTest` has both faults, as expected to fail.
+
+- A root with two joins in a row, whose last `then` throws, shows the second join's values as its parts. That breaks P68. If the second join's list is the job's value, it shows those too.
+- A done job has no parts if its tasks all hold one array or plain object. Its value is right. This is `ring`.
+
+### A cut link in mid-upload (as documented)
+
+The command's link was cut 1.7 s into a submission of 40 MiB, and it answered 20.5 s after that. A stall gets 12 s on top of the usual limit, so load is not the cause.
+The guarantees say "about 20 s", and the judge allows that size 21 s from the start. I changed neither, so `broken_uploads` can fail again with this draw.

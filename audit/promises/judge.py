@@ -184,7 +184,7 @@ def judge(record: list[Event]) -> list[tuple[str, str]]:
 
 def missed_plants(record: list[Event]) -> list[str]:
     """Plants one violation of each rule in turn, and returns the rules that did not notice."""
-    asked = {e["name"] for e in select(record, "cancel")}
+    asked = {e["name"] for e in select(record, "cancel", "cancelling")}
     acks = acknowledged(record)
     read = next(e for e in select(record, "read") if e["end"] and e["name"] in acks.keys() - asked)
     name = read["name"]
