@@ -77,6 +77,11 @@ One whole run had all the changes: `lab sim fleet --peers 1000 --duration 4m --w
 | An idle volunteer's MiB a day | 150 | 17 at the median, and 346 at p99 |
 | Peers on course for a cap | none | 591 of 846. Code is four fifths of all bytes |
 
+The [earlier run of 3,000](cost-0.4.md) was repeated, with all else that changed in those hours. Goodput while full went from 0.45 to 0.462, and repeated work, with the cancelling, from 8.6% to 7.9%.
+The worst wait was 1.6 s under load and 3.4 s while jobs were cancelled. Nothing was wrong, lost or late.
+
+`chaos-all` now gives some grids the real transport, with a liar as relay and registrar. 45 seeds of about 40 peers and five of 185 broke no promise, once a fault of the simulator's own was mended. One took 725 s after the healing, which was not traced.
+
 ## A campus that is cut off
 
 Scaled, at 1,000 peers, goodput fell from 0.49 to 0.39 for the two minutes of the cut, and was 0.44 a minute after it healed. **The target, to be back within a minute of the cut, is missed.** No core idles: both sides do the same subtrees.
