@@ -3,6 +3,7 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -15,6 +16,23 @@ class CancelledLoansTest {
   @Test
   void oneResearchersCancelsDoNotSlowTheNextOnesJob() {
     assertThat(tookMsAfter(12)).isLessThan(tookMsAfter(0) * 5 / 4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a job's debts outlast it", withExceptions = AssertionError.class)
+  void aJobThatFollowsACancelAtOnceWaitsNoLongerForCores() {
+    Grid grid = Grid.fast(1, new Fleet(8, 4, 4, 4, 1)).start();
+    Researcher researcher = grid.newResearcher(0);
+    var waits = grid.measureWaits();
+    // So many that one member holds two roots in a row.
+    for (int i = 0; i < 16; i++) {
+      Order order =
+          researcher.submit(JobSpec.of(Shape.COLUMNS, 96, 25_000).withDepth(1).withSalt(i), 1);
+      grid.world().runFor(13_000);
+      order.cancel();
+      grid.world().runFor(3_000);
+    }
+    assertThat(waits.spread(grid.world().nowUs()).max()).isLessThan(2);
   }
 
   private static long tookMsAfter(int cancels) {
