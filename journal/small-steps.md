@@ -57,7 +57,8 @@ In the better run, steps took 1,620 s of CPU for 778 s of plain time. The peers'
 No kind of message has over 13% of the count: keepers' messages together are 29%, and renewals 12%. So 0.46 needs most of all that to go, and no one change was found that would do it.
 
 On seed 5512, 546e2d86 gave 0.392 and this release 0.365. Checks and the peers cost about the same, but first runs took 888 s against 752, so the gap is most likely speculation in the games.
-An untested guess: what a trial step spawns is no longer speculative, so one trial starts a whole needless subtree. Four small simulated games with no trials did not show that.
+Trial steps were a wrong guess. Sixteen simulated games, each beside six trees on 16 peers, had 2,372 s of first runs with trials, 2,373 without, and 2,024 on 546e2d86. The cause is not known.
+Seed 81722 gave 0.367 and 0.359. Seed 81723 gave 0.385 and 0.297: at 44d97a1c its last job still [stalled](cost-0.4.md) for 24.6 s, and much of it then ran again. All are single pairs.
 
 ## What failed
 
