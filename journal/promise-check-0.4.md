@@ -193,6 +193,8 @@ Other work shared the nine cores, including my own builds and the short runs.
 | c46c1a40 | `--seed 22993 --peers 10 --no-load remote_renewal` | 13 | 235 | None |
 | c46c1a40 | `audit local`, in 130 s | 69 | 1,173 | None |
 | c46c1a40 | two sites on loopback with `--mix parts`, one killed and started again | 55 | 1,162 | **Six answers of 12 to 16 s,** on four cores that another line also used. One planted violation went unnoticed, as it was planted in a cancelled job. That is mended |
+| c46c1a40 | `--seed 19713 --laptops --mix data calm strike roam one_way blackout farewell stranded night` | 444 | 7,140 | None |
+| a89277b0 | `audit local --no-load`, on two cores in 88 s | 3 | 42 | None |
 
 In the run with the liar, short jobs took up to 309 s across two blackouts and a rolling shutdown. Tests with a higher priority than the workers had the same cores then, so starvation is likely. That is not shown.
 The late answers on full cores were not traced further. `quarry sweep` does not seem to deduct its start from the ten seconds, as `submit` does.
