@@ -15,7 +15,7 @@ import quarry.model.Hash;
 final class LendersCredit {
   private static final int MAX_JOBS = 16;
 
-  /** A job's debtors are avoided for so long after any loan of it was last here. */
+  /** A job's debtors are avoided for so long after one of them has lent a task of it again. */
   private static final long IN_FORCE_MS = 30_000;
 
   private static final long KEPT_MS = 600_000;
@@ -23,6 +23,7 @@ final class LendersCredit {
   private static final class Book {
     final Credit credit;
     long usedMs;
+    long inForceUntilMs = Long.MIN_VALUE;
 
     Book(Credit credit) {
       this.credit = credit;
@@ -37,19 +38,22 @@ final class LendersCredit {
     this.clock = clock;
   }
 
-  /** Puts the job's debts in force. */
   Credit in(Job job) {
+    return bookOf(job).credit;
+  }
+
+  private Book bookOf(Job job) {
     Book book = books.computeIfAbsent(job.id(), _ -> new Book(new Credit(clock)));
     book.usedMs = clock.nowMs();
     sweepLater();
-    return book.credit;
+    return book;
   }
 
   /** A thief does not know which job it would be lent, so this is the longest wait in force. */
   long waitMs(PeerId lender) {
     long waitMs = 0;
     for (Book book : books.values()) {
-      if (clock.nowMs() - book.usedMs < IN_FORCE_MS) {
+      if (clock.nowMs() < book.inForceUntilMs) {
         waitMs = Math.max(waitMs, book.credit.waitMs(lender));
       }
     }
@@ -59,8 +63,13 @@ final class LendersCredit {
   /** Whether the lender owes more in this job than its machine was known to. */
   boolean unmasks(Identity lender, Job job) {
     long knownMs = waitMs(lender.peer());
-    Credit credit = in(job);
-    return credit.unmasks(lender) || credit.waitMs(lender.peer()) > knownMs;
+    Book book = bookOf(job);
+    boolean isNew = book.credit.unmasks(lender);
+    long waitMs = book.credit.waitMs(lender.peer());
+    if (waitMs > 0) {
+      book.inForceUntilMs = clock.nowMs() + IN_FORCE_MS;
+    }
+    return isNew || waitMs > knownMs;
   }
 
   private void sweepLater() {

@@ -3,7 +3,6 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -19,7 +18,6 @@ class CancelledLoansTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a job's debts outlast it", withExceptions = AssertionError.class)
   void aJobThatFollowsACancelAtOnceWaitsNoLongerForCores() {
     Grid grid = Grid.fast(1, new Fleet(8, 4, 4, 4, 1)).start();
     Researcher researcher = grid.newResearcher(0);
