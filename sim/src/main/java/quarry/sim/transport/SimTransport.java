@@ -108,7 +108,13 @@ public final class SimTransport implements Network {
     } else if (to.equals(machine.id())) {
       clock.after(0, () -> deliver(machine.identity(), message));
     } else if (addressee == null || machine.world().network().passes(machine, addressee, message)) {
-      relaying.send(to, message);
+      for (long delayMs : machine.world().network().drawDelaysMs(machine)) {
+        if (delayMs == 0) {
+          relaying.send(to, message);
+        } else {
+          clock.after(delayMs, () -> relaying.send(to, message));
+        }
+      }
     }
   }
 

@@ -207,6 +207,15 @@ public final class SimNetwork {
     return true;
   }
 
+  /** How late the weather makes each copy of a message. There are none if it is lost. */
+  public long[] drawDelaysMs(Machine from) {
+    long[] delaysMs = new long[copies(from.lane.random)];
+    for (int i = 0; i < delaysMs.length; i++) {
+      delaysMs[i] = extraDelayUs(from.lane.random) / 1000;
+    }
+    return delaysMs;
+  }
+
   private int copies(RandomGenerator random) {
     if (weather.loss() > 0 && random.nextDouble() < weather.loss()) {
       return 0;
