@@ -2,8 +2,10 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -58,5 +60,44 @@ class DrawsTest {
     assertThat((double) batches[0])
         .as("an even share, and three standard deviations of a fair draw")
         .isLessThan(even + 3 * Math.sqrt(even));
+  }
+
+  /**
+   * The one above turns down most long batches that it wins, since it cannot start them at once.
+   */
+  @Test
+  @ExpectedToFail(value = "it checks a quarter more", withExceptions = AssertionError.class)
+  void norDoesOneThatAlsoTakesEveryBatchItWins() {
+    int peers = 12;
+    long[] verdicts = new long[2];
+    for (int seed = 1; seed <= 2 * SEEDS; seed++) {
+      Grid grid = Grid.fast(seed, Fleet.uniform(peers));
+      var eager = grid.hosts().getLast().machine();
+      grid.forEveryHost(host ->
+          host.machine()
+              .wrap(env ->
+                  env.withNetwork((to, message) -> {
+                    Message.Builder told = message.toBuilder();
+                    var check = message.getWork().getCheck();
+                    if (host.machine().equals(eager) && check.getWaitMs() > 0) {
+                      told.getWorkBuilder().getCheckBuilder().setWaitMs(0);
+                    } else if (to.equals(eager.id()) && check.hasRequest()) {
+                      told.getWorkBuilder().getCheckBuilder().getRequestBuilder().clearMaxWaitMs();
+                    }
+                    env.network().send(to, told.build());
+                  })));
+      grid.world()
+          .network()
+          .filter((from, to, message) -> {
+            if (message.getWork().getCheck().hasVerdict() && !to.equals(eager)) {
+              verdicts[from.equals(eager) ? 0 : 1]++;
+            }
+            return true;
+          });
+      grid.start().newResearcher(0).submit(JobSpec.of(Shape.WIDE, 600, 2000), 1);
+      assertThat(grid.finish(3_600_000)).isTrue();
+    }
+    double even = (double) (verdicts[0] + verdicts[1]) / (peers - 1);
+    assertThat((double) verdicts[0]).isLessThan(even + 3 * Math.sqrt(even));
   }
 }
