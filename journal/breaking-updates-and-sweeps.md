@@ -23,7 +23,7 @@ Several new calls have a flat price for unbounded work. `hasNextLine` on a line 
 | A module of 3 KB that recurses with 480 operands waiting | A real stack overflow ended the shared worker. A small job beside it took 6.6 s in place of 1.3 | The frame's estimate counts operands. `TranslationTest`, whose first draft used constants and did not fail |
 | Fourteen jobs of long tasks, each cancelled after 13 s | From the sixth on, up to three of five peers sat idle throughout | [Balances for each job](bugs/cancels-put-honest-lenders-in-debt.md) |
 
-**The last is only partly mended.** One cancel still charges a lender 12 s for each of a thief's cores, for the next 30 s. In one of seven such jobs idle peers waited 7 s; `CancelledLoansTest` has the expected failure.
+**The last took two fixes.** After the first, one cancel still charged a lender 12 s for each of a thief's cores, for the next 30 s. In one of seven such jobs idle peers waited 7 s; `CancelledLoansTest` has that case, and the second fix was run only in the simulator.
 In one job of repeated `any` searches with long losers, a peer was idle for the last 17 s of 100. Debt within the job is the likely cause, but that was not shown.
 
 ## What held

@@ -1,0 +1,48 @@
+# A second reading of 0.4.0's changed tests and protocols
+
+A model that wrote none of the changes read the diff of every existing test from f38066eb to a615b88c, and most of that of `core` and of the peer's network, disk and updates.
+It found no wrong answer and no loss. All figures are simulated. Nobody else has read the reader's own changes.
+
+## Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `chaos-all` | Some seeds have lines, on which bad weather did nothing | **Weaker; restored.** Messages are lost, repeated and delayed there too. Seeds 1, 5, 9, 13, 17 and 21 of 40 peers pass |
+| `OutbreakTest`, five tests | No faulty machine sat on the first panel | **Weaker; strengthened.** Two may again, too few to split it. Nine cases also passed once with no such filter |
+| `RefusalTest`, `SubstitutesTest` | `identityHashCode` is allowed, and any value passed | **Weaker; strengthened.** `RepeatabilityTest` now compares it across JVMs and steps |
+| `DrawsTest` | Three seeds for two | Stricter, and its bound holds on ten. But its liar was always weak: see below |
+| `OutbreakTest`, the withheld item | The lie comes earlier | As strict: it still fails with the old `Quarantine`, as do the two other new cases |
+| `EndlessChecksTest` | An eviction is forced; one more case | As strict: the unforced run stays, with the same limit |
+| `InputsOnDemandTest` | The lower bound is 160 bytes less; one more case | As strict: that is rounding, and the upper bound is the same |
+| `NeedlessTasksTest`, `InputSharesTest` | Expected failures must now pass | Stricter. The second passes on its own seed, and two others are expected to fail |
+| `PayloadFilesTest`, `OperatingTest`, `DeckTest`, `UpdateTest` | More is asserted | Stricter |
+| `PayloadTransferTest` | The damage keeps the CRC | As strict: false bytes would not otherwise reach the receiver |
+| `ForgettingTest` | `Credit` may outlast a job | Within its rule: a cache of fixed size |
+| `SignedBodiesTest`, the runtime's pinned hashes | Pinned again | Sound for unreleased versions. Fields were only added, and tasks, steps and fuel are the same |
+| Ten cases of the corpus | No longer refused for their classes | Stricter: they must give plain Java's value |
+| `PageTest` | Clicks are a second apart | As strict: quicker ones have two tests of their own |
+| `AllowListTest`, `ProbeSource`, `ScriptTest` | Leave out stand-ins, clocks and `fleet` | Only new things are left out |
+| `CrewsTest`, much code | Twice the time of its first form | Loosened after it failed. It is new, and now shows only a quarter of a share |
+| `ProfileTest`, new cases | A mean for a maximum; two miscounts in five | Loosened after they failed. The strict count is an expected failure; nothing holds the maximum |
+| `scripts/mixed-grid` | Follows `submit --retry` | Sound: answers are still compared. It does not show that jobs are saved in 10 s |
+| `audit/test_judge.py` | Deleted with its judge | The other judge has rules for the same faults, but is tested with only one planted violation of each |
+| The rest | Names, arguments, moves and added cases | No assertion is weaker |
+
+## Protocols
+
+| Suspicion | Result |
+|---|---|
+| Cancels put honest lenders in debt | **True, and [mended](bugs/cancels-put-honest-lenders-in-debt.md).** Pauses, splits and games did not slow a job, on two seeds each |
+| A checker raises its odds by claiming no wait | **True, and open.** If it also takes every batch that it wins, it gives 1.23 times its share of verdicts on 600 leaves of 2 s, as it did before these changes. The cause was not found. `DrawsTest` has the expected failure |
+| A pool of three makes that worse | No: 1.04 on seven seeds. I first counted requests and saw 1.25, but that liar turned most of them down |
+| Quick second checkers favour whoever is never late | No: 1.04 of its share, and 1.02 before |
+| Speed was bought with audits | Not by the rules of the draw. At f = 0, four shapes had 22, 6, 33 and 32% of their items audited, and 24, 6, 33 and 34% before. Quick rounds make a quarter fewer items |
+| A false report gets a graph untiled | Not in 16 runs. A holder that withholds results makes a graph of 4 s take up to 49 s, and 64 s before |
+| A relay that drops under a quarter stays | Not if it drops blindly: `SimTransportTest` has the case |
+
+## Only read, and not tested
+
+- A relay can tell the question for a receipt from other envelopes. If it spares that and drops under a quarter, or repeats old envelopes, it is not found.
+- A member can have every gateway survey usage, which costs 384 questions each, every three minutes.
+- A worker passes a chunk on only after its CRC, which the peer took of hashed bytes. That stops rot, and no other member writes there.
+- A finished part needs certified graphs from the root down. A publication needs the charter's key.
