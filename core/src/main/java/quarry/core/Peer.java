@@ -9,8 +9,8 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
+import quarry.core.keepers.KeeperLimits;
 import quarry.core.keepers.Keepers;
-import quarry.core.keepers.Limits;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
@@ -44,10 +44,10 @@ public final class Peer {
 
   /** Simulated peers share one {@code rosters}, and so the memory of their member lists. */
   public Peer(Env env, Rosters rosters) {
-    this(env, rosters, Defences.DEFAULT, Limits.DEFAULT);
+    this(env, rosters, Defences.DEFAULT, KeeperLimits.DEFAULT);
   }
 
-  public Peer(Env env, Rosters rosters, Defences defences, Limits limits) {
+  public Peer(Env env, Rosters rosters, Defences defences, KeeperLimits keeperLimits) {
     this.env = env;
     membership = new Membership(env, rosters);
     Env joined = env.withNetwork(membership.network());
@@ -56,7 +56,8 @@ public final class Peer {
     work =
         new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.members(), work.workload());
-    keepers = new Keepers(joined, membership.members(), blobs, payloads, work.roots(), limits);
+    keepers =
+        new Keepers(joined, membership.members(), blobs, payloads, work.roots(), keeperLimits);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
     usage = new UsageSurvey(joined, membership.members());

@@ -16,7 +16,7 @@ import quarry.cli.grid.LocalGrid;
 import quarry.cli.grid.PeerCommand;
 import quarry.core.identity.Certificates;
 import quarry.core.job.Job;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.lab.drills.Drill;
 import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;
@@ -152,7 +152,8 @@ final class SetupOptions {
   }
 
   private int keepers() {
-    return Shape.of(Certificates.newCharter(new Hash(0, 0, 0, 0), "").build(), collusion).size();
+    return FaultTolerance.of(Certificates.newCharter(new Hash(0, 0, 0, 0), "").build(), collusion)
+        .size();
   }
 
   Setup setup() {

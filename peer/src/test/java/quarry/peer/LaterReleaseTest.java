@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.identity.Additions;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.core.keepers.Statements;
 import quarry.core.kernel.Protocols;
 import quarry.model.Hash;
@@ -71,7 +71,7 @@ class LaterReleaseTest {
 
   @BeforeEach
   void found() throws IOException {
-    Shape shape = Shape.forOwners(PEERS);
+    FaultTolerance shape = FaultTolerance.forOwners(PEERS);
     operator =
         Cooperative.create(
             folder,

@@ -11,8 +11,8 @@ import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
-import quarry.core.members.Standing;
 import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -34,7 +34,7 @@ public final class Script {
   public final Env env =
       grid.hosts().getFirst().machine().env().withNetwork((to, it) -> sent.add(new Sent(to, it)));
   public final Members members = peer.membership().members();
-  public final Standing standing = new Standing(env, members);
+  public final Eligibility standing = new Eligibility(env, members);
   public final Job job = job(0, 1, 0);
 
   public static Task task(String name, int depth) {

@@ -5,7 +5,7 @@ import java.util.List;
 import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.peer.client.JobTimes;
 import quarry.wire.Progress;
 
@@ -79,7 +79,7 @@ final class ProgressText {
   }
 
   private static String keepers(JobStatus status) {
-    Shape shape = status.chain().committee().shape();
+    FaultTolerance shape = status.chain().committee().shape();
     if (status.keepersCatchingUp() > 0) {
       return "%d of %d answer, %d of them still catching up; a decision needs %d votes"
           .formatted(

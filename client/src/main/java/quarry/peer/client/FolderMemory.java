@@ -20,7 +20,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.core.client.Answer;
-import quarry.core.client.Memory;
+import quarry.core.client.ProfileMemory;
 import quarry.model.Hash;
 import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.Presence;
@@ -28,7 +28,7 @@ import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
 
 /** A profile's memory of ends and names: a folder with one file for each key. */
-public final class FolderMemory implements Memory {
+public final class FolderMemory implements ProfileMemory {
   public static final String FOLDER_NAME = "seen";
 
   private static final Duration LIMIT = Duration.ofSeconds(2);

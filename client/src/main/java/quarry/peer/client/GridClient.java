@@ -23,8 +23,8 @@ import quarry.core.client.Client;
 import quarry.core.client.FinishedParts;
 import quarry.core.client.JobData;
 import quarry.core.client.JobStatus;
-import quarry.core.client.Memory;
 import quarry.core.client.NotFinal;
+import quarry.core.client.ProfileMemory;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.OwnerId;
@@ -90,10 +90,16 @@ public final class GridClient implements AutoCloseable {
     self = profile.identity().owner();
     recentInputs = new RecentInputs(profile.folder());
     connections = transport.apply(loop);
-    Memory memory = remembers ? new FolderMemory(profile.folder(), loop) : Memory.NONE;
+    ProfileMemory profileMemory =
+        remembers ? new FolderMemory(profile.folder(), loop) : ProfileMemory.NONE;
     client =
         new Client(
-            profile.signer(), profile.trust(), connections, memory, loop, new SecureRandom());
+            profile.signer(),
+            profile.trust(),
+            connections,
+            profileMemory,
+            loop,
+            new SecureRandom());
   }
 
   /** Dials the two gateways that a submission needs, while the caller compiles the job. */

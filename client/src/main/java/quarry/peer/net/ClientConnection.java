@@ -27,7 +27,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import quarry.core.identity.Identity;
 import quarry.core.kernel.Protocols;
-import quarry.core.kernel.Trickle;
+import quarry.core.kernel.SlowSenderDetector;
 import quarry.model.Malformed;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -50,7 +50,7 @@ public final class ClientConnection implements AutoCloseable {
   private final OutputStream out;
   private final Identity server;
   private final FrameDecoder decoder = FrameDecoder.forClient();
-  private final Trickle trickle = new Trickle();
+  private final SlowSenderDetector slowSenderDetector = new SlowSenderDetector();
   private final AtomicLong lastId = new AtomicLong();
   private final AtomicLong packetsRead = new AtomicLong();
   private final Map<Long, CompletableFuture<ClientReply>> calls = new ConcurrentHashMap<>();
@@ -166,8 +166,8 @@ public final class ClientConnection implements AutoCloseable {
   }
 
   public boolean sendsSlowly() {
-    synchronized (trickle) {
-      return trickle.isSlow(nowMs());
+    synchronized (slowSenderDetector) {
+      return slowSenderDetector.isSlow(nowMs());
     }
   }
 
@@ -256,8 +256,8 @@ public final class ClientConnection implements AutoCloseable {
         in.readFully(body);
         packetsRead.incrementAndGet();
         Frame frame = decoder.accept(header, ByteBuffer.wrap(body));
-        synchronized (trickle) {
-          trickle.note(decoder.missingBytes(), nowMs());
+        synchronized (slowSenderDetector) {
+          slowSenderDetector.note(decoder.missingBytes(), nowMs());
         }
         if (frame != null) {
           return frame;

@@ -41,7 +41,7 @@ public final class BlobStore implements Blobs {
   private final Pins pins;
 
   /** The least recently used come first. */
-  private final Map<Hash, Holding> holdings = new LinkedHashMap<>();
+  private final Map<Hash, JobChunks> holdings = new LinkedHashMap<>();
 
   private boolean sweeping;
 
@@ -102,7 +102,7 @@ public final class BlobStore implements Blobs {
 
   /** How much a fetch of the job's blobs still lacks, or 0 if none has begun. */
   public long missingBytes(Hash job) {
-    Holding holding = holdings.get(job);
+    JobChunks holding = holdings.get(job);
     return holding == null ? 0 : payloads.missingBytes(holding.chunks);
   }
 
@@ -129,7 +129,7 @@ public final class BlobStore implements Blobs {
       env.clock().after(0, () -> done.accept(Result.STORED));
       return;
     }
-    Holding holding;
+    JobChunks holding;
     try {
       holding = holdingOf(job);
     } catch (Malformed e) {
@@ -137,7 +137,7 @@ public final class BlobStore implements Blobs {
       env.clock().after(0, () -> done.accept(Result.UNAVAILABLE));
       return;
     }
-    holding.waiters.add(new Holding.Waiter(use, done));
+    holding.waiters.add(new JobChunks.Waiter(use, done));
     if (holding.fetch == null) {
       holding.fetch = payloads.fetchFiles(job.id(), holding.chunks, sources, _ -> fetched(holding));
     } else {
@@ -147,7 +147,7 @@ public final class BlobStore implements Blobs {
 
   /** Gives the job's fetch one more source, if it is under way. */
   public void addSource(Hash job, PeerId peer) {
-    Holding holding = holdings.get(job);
+    JobChunks holding = holdings.get(job);
     if (holding != null) {
       payloads.addSources(holding.chunks, List.of(peer));
     }
@@ -155,7 +155,7 @@ public final class BlobStore implements Blobs {
 
   @Override
   public boolean has(Job job) {
-    Holding holding = holdings.get(job.id());
+    JobChunks holding = holdings.get(job.id());
     try {
       List<Payload> chunks = holding != null ? holding.chunks : Chunks.payloads(job.blobs());
       return chunks.stream().allMatch(payloads::isHere);
@@ -175,15 +175,15 @@ public final class BlobStore implements Blobs {
     payloads.evictSpareFiles();
   }
 
-  private void fetched(Holding holding) {
+  private void fetched(JobChunks holding) {
     Result result =
         payloads.missingBytes(holding.chunks) == 0
             ? Result.STORED
             : payloads.lackedRoomFor(holding.chunks) ? Result.DISK_FULL : Result.UNAVAILABLE;
     stopFetching(holding);
-    List<Holding.Waiter> waiters = List.copyOf(holding.waiters);
+    List<JobChunks.Waiter> waiters = List.copyOf(holding.waiters);
     holding.waiters.clear();
-    for (Holding.Waiter waiter : waiters) {
+    for (JobChunks.Waiter waiter : waiters) {
       if (result == Result.STORED && waiter.use() == Use.KEEPING) {
         pin(holding, waiter.done());
       } else {
@@ -198,7 +198,7 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  private void pin(Holding holding, Consumer<Result> done) {
+  private void pin(JobChunks holding, Consumer<Result> done) {
     holding.pinning++;
     holding.wantsPin = true;
     pins.add(
@@ -223,11 +223,11 @@ public final class BlobStore implements Blobs {
     if (use == Use.KEEPING) {
       pins.release(job);
     }
-    Holding holding = holdings.get(job);
+    JobChunks holding = holdings.get(job);
     if (holding == null) {
       return;
     }
-    for (Holding.Waiter waiter : holding.waiters) {
+    for (JobChunks.Waiter waiter : holding.waiters) {
       if (waiter.use() == use) {
         env.clock().after(0, () -> waiter.done().accept(Result.UNAVAILABLE));
       }
@@ -241,33 +241,33 @@ public final class BlobStore implements Blobs {
     dropIfIdle(holding);
   }
 
-  private static void stopFetching(Holding holding) {
+  private static void stopFetching(JobChunks holding) {
     if (holding.fetch != null) {
       holding.fetch.release();
       holding.fetch = null;
     }
   }
 
-  private Holding holdingOf(Job job) {
-    Holding holding = holdings.remove(job.id());
+  private JobChunks holdingOf(Job job) {
+    JobChunks holding = holdings.remove(job.id());
     if (holding == null) {
       Chunks.check(job.body());
       List<Payload> chunks = Chunks.payloads(job.blobs());
-      holding = new Holding(job.id(), chunks, payloads.holdFiles(job.id(), chunks));
+      holding = new JobChunks(job.id(), chunks, payloads.holdFiles(job.id(), chunks));
     }
     holdings.put(job.id(), holding);
     return holding;
   }
 
-  private Holding uploading(Job job) {
-    Holding holding = holdingOf(job);
+  private JobChunks uploading(Job job) {
+    JobChunks holding = holdingOf(job);
     holding.uploadingUntilMs = env.clock().nowMs() + UPLOAD_MS;
     trimUploads(MAX_UPLOAD_BYTES, MAX_UPLOADS);
     sweepLater();
     return holding;
   }
 
-  private boolean isUploading(Holding holding) {
+  private boolean isUploading(JobChunks holding) {
     return env.clock().nowMs() < holding.uploadingUntilMs;
   }
 
@@ -290,7 +290,7 @@ public final class BlobStore implements Blobs {
   private void trimUploads(long maxBytes, int maxJobs) {
     long bytes = 0;
     int jobs = 0;
-    for (Holding holding : List.copyOf(holdings.values()).reversed()) {
+    for (JobChunks holding : List.copyOf(holdings.values()).reversed()) {
       if (!holding.isInUse()) {
         bytes += holding.bytes;
         if (++jobs > maxJobs || bytes > maxBytes) {
@@ -301,7 +301,7 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  private void dropIfIdle(Holding holding) {
+  private void dropIfIdle(JobChunks holding) {
     if (!holding.isInUse() && !isUploading(holding) && holdings.remove(holding.job, holding)) {
       holding.hold.release();
     }

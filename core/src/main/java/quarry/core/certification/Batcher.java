@@ -12,13 +12,13 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
-import quarry.core.checks.Question;
-import quarry.core.checks.Screening;
-import quarry.core.cores.Account;
+import quarry.core.checks.PendingClaim;
+import quarry.core.checks.SelfTest;
+import quarry.core.cores.JobQueue;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Hints;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
 import quarry.core.graph.Prover;
@@ -31,7 +31,7 @@ import quarry.wire.Progress;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
 public final class Batcher implements Prover {
-  /** About the {@link Own#weight} of a certified fact. */
+  /** About the {@link OwnEvidence#weight} of a certified fact. */
   private static final long FACT_MICROS = 1_000;
 
   /** With a spawn that is a crumb too, they must still fold into one item. */
@@ -60,17 +60,17 @@ public final class Batcher implements Prover {
   }
 
   private final Env env;
-  private final Account account;
+  private final JobQueue jobQueue;
   private final TaskGraph graph;
   private final Certifier certifier;
-  private final Screening screening;
-  private final BiFunction<Certified, Own, Certified> stamp;
+  private final SelfTest selfTest;
+  private final BiFunction<Certified, OwnEvidence, Certified> stamp;
   private final BiConsumer<Node, String> unproven;
 
   /** In the order in which they finished. */
-  private final LinkedHashMap<Node, Own> queue = new LinkedHashMap<>();
+  private final LinkedHashMap<Node, OwnEvidence> queue = new LinkedHashMap<>();
 
-  private final Map<Node, Question> asked = new HashMap<>();
+  private final Map<Node, PendingClaim> asked = new HashMap<>();
   private final Map<Node, Crumbs> crumbs = new HashMap<>();
 
   /** Where each shortcut ends that is on its way to a certificate. */
@@ -92,38 +92,38 @@ public final class Batcher implements Prover {
    */
   public Batcher(
       Env env,
-      Account account,
+      JobQueue jobQueue,
       TaskGraph graph,
       Certifier certifier,
-      Screening screening,
-      BiFunction<Certified, Own, Certified> stamp,
+      SelfTest selfTest,
+      BiFunction<Certified, OwnEvidence, Certified> stamp,
       BiConsumer<Node, String> unproven) {
     this.env = env;
-    this.account = account;
+    this.jobQueue = jobQueue;
     this.graph = graph;
     this.certifier = certifier;
-    this.screening = screening;
+    this.selfTest = selfTest;
     this.stamp = stamp;
     this.unproven = unproven;
   }
 
   @Override
   public void prove(Node node) {
-    if (!(node.sound() instanceof Own own)) {
+    if (!(node.sound() instanceof OwnEvidence ownEvidence)) {
       return;
     }
     Node parent = node.parent();
-    if (own.weight() >= (node.isInTile() ? MOST_CRUMBS_MICROS / 3 : Timings.CRUMB_MICROS)
+    if (ownEvidence.weight() >= (node.isInTile() ? MOST_CRUMBS_MICROS / 3 : Timings.CRUMB_MICROS)
         || (node.isRoot() && node.root().isOneStep())) {
-      enqueue(node, own);
-    } else if (own.fact().hasGraph()) {
+      enqueue(node, ownEvidence);
+    } else if (ownEvidence.fact().hasGraph()) {
       return;
     } else if (parent == null || !node.isFoldable()) {
-      enqueue(node, own);
+      enqueue(node, ownEvidence);
     } else {
       Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
       siblings.lastMs = env.clock().nowMs();
-      siblings.weight += siblings.nodes.add(node) ? own.weight() : 0;
+      siblings.weight += siblings.nodes.add(node) ? ownEvidence.weight() : 0;
       if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
         crumbs.remove(parent);
         siblings.nodes.forEach(this::enqueue);
@@ -138,14 +138,14 @@ public final class Batcher implements Prover {
 
   @Override
   public void withdraw(Node node) {
-    Own queued = queue.remove(node);
+    OwnEvidence queued = queue.remove(node);
     queuedWeight -= queued == null ? 0 : queued.weight();
     crumbs.remove(node);
     lastLinks.remove(node);
     unscreened.remove(node);
-    Question question = asked.remove(node);
-    if (question != null) {
-      question.withdraw();
+    PendingClaim pendingClaim = asked.remove(node);
+    if (pendingClaim != null) {
+      pendingClaim.withdraw();
     }
   }
 
@@ -173,7 +173,7 @@ public final class Batcher implements Prover {
       if (lastLink != null && lastLink != node.parent()) {
         coveredUpTo.put(node, lastLink);
       } else if (node.isOpen() && !node.root().isOneStep()) {
-        Folding.Shortcut smaller = Folding.compacted(account.job(), node, this::has);
+        Folding.Shortcut smaller = Folding.compacted(jobQueue.job(), node, this::has);
         boolean isOld = env.clock().nowMs() - node.bornMs() > Timings.OPEN_SPAWN_MS;
         if (isOld && smaller == null) {
           certifyIdleParts(node);
@@ -198,7 +198,7 @@ public final class Batcher implements Prover {
    * @param isHungry whether other peers are waiting for work
    */
   public void flush(boolean isBusy, boolean isHungry) {
-    while (!unscreened.isEmpty() && screening.admit(account.job())) {
+    while (!unscreened.isEmpty() && selfTest.admit(jobQueue.job())) {
       unscreened.pollFirstEntry().getValue().run();
     }
     boolean isUnhurried = isUnhurried();
@@ -207,11 +207,11 @@ public final class Batcher implements Prover {
     }
     isHungry &= !isUnhurried;
     long fullMicros =
-        account.job().collusion() == 0
+        jobQueue.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
             : isHungry
                 ? Timings.SMALL_BATCH_MICROS
-                : Timings.BATCH_MICROS * account.stretch(env.clock().nowMs()) / 2
+                : Timings.BATCH_MICROS * jobQueue.stretch(env.clock().nowMs()) / 2
                     + Timings.BATCH_MICROS / 2;
     if (!queue.isEmpty()) {
       // The next step here is likely to use the last one's value, which this batch's checker makes.
@@ -220,8 +220,8 @@ public final class Batcher implements Prover {
     }
     while (!queue.isEmpty()
         && (due || queuedWeight >= fullMicros || awaited || !isBusy)
-        && !certifier.isFull(account)) {
-      certifier.certify(account.job(), cut(fullMicros), isHungry);
+        && !certifier.isFull(jobQueue)) {
+      certifier.certify(jobQueue.job(), cut(fullMicros), isHungry);
     }
   }
 
@@ -257,7 +257,7 @@ public final class Batcher implements Prover {
   private boolean awaitsMoreLoans() {
     long leftMs = queuedSinceMs + UNHURRIED_MS - env.clock().nowMs();
     boolean awaits =
-        leftMs > 0 && (account.job().collusion() == 0 || queuedWeight < UNHURRIED_MICROS);
+        leftMs > 0 && (jobQueue.job().collusion() == 0 || queuedWeight < UNHURRIED_MICROS);
     if (awaits && !isTimed) {
       isTimed = true;
       env.clock().after(leftMs, () -> isTimed = false);
@@ -266,16 +266,17 @@ public final class Batcher implements Prover {
   }
 
   private static boolean isCrumb(Node node) {
-    return node.sound() instanceof Own own && own.weight() < Timings.CRUMB_MICROS;
+    return node.sound() instanceof OwnEvidence ownEvidence
+        && ownEvidence.weight() < Timings.CRUMB_MICROS;
   }
 
   private void enqueue(Node node) {
-    if (!node.isDropped() && !node.isVouched() && node.sound() instanceof Own own) {
-      enqueue(node, own);
+    if (!node.isDropped() && !node.isVouched() && node.sound() instanceof OwnEvidence ownEvidence) {
+      enqueue(node, ownEvidence);
     }
   }
 
-  private void enqueue(Node node, Own own) {
+  private void enqueue(Node node, OwnEvidence ownEvidence) {
     if (queue.isEmpty()) {
       due = false;
       awaited = false;
@@ -283,45 +284,49 @@ public final class Batcher implements Prover {
       queuedSinceMs = env.clock().nowMs();
     }
     if (!has(node)) {
-      queue.put(node, own);
-      queuedWeight += own.weight();
+      queue.put(node, ownEvidence);
+      queuedWeight += ownEvidence.weight();
     }
     // Once a root is finished, its lender is waiting for nothing but checks.
     awaited |= node.root().node().outcome() != null || node.root().isOneStep();
   }
 
-  private List<Question> cut(long fullMicros) {
-    List<Question> questions = new ArrayList<>();
+  private List<PendingClaim> cut(long fullMicros) {
+    List<PendingClaim> questions = new ArrayList<>();
     long weight = 0;
     while (!queue.isEmpty() && weight < fullMicros && questions.size() < Certifier.MAX_ITEMS) {
-      Map.Entry<Node, Own> next = queue.pollFirstEntry();
+      Map.Entry<Node, OwnEvidence> next = queue.pollFirstEntry();
       Node node = next.getKey();
-      Own own = next.getValue();
-      weight += own.weight();
+      OwnEvidence ownEvidence = next.getValue();
+      weight += ownEvidence.weight();
       long askedMs = env.clock().nowMs();
-      Question question =
-          Question.of(
-              account.job(),
-              own,
+      PendingClaim pendingClaim =
+          PendingClaim.of(
+              jobQueue.job(),
+              ownEvidence,
               node.root().node().id(),
               env.clock().wallMs(),
-              (fact, cost) -> settled(node, own, fact, cost, askedMs));
-      asked.put(node, question);
-      questions.add(question);
+              (fact, cost) -> settled(node, ownEvidence, fact, cost, askedMs));
+      asked.put(node, pendingClaim);
+      questions.add(pendingClaim);
     }
     queuedWeight -= weight;
     return questions;
   }
 
   private void settled(
-      Node node, Own own, @Nullable Certified fact, Progress.Builder cost, long askedMs) {
-    if (fact != null && !screening.admit(account.job())) {
-      unscreened.put(node, () -> settled(node, own, fact, cost, askedMs));
+      Node node,
+      OwnEvidence ownEvidence,
+      @Nullable Certified fact,
+      Progress.Builder cost,
+      long askedMs) {
+    if (fact != null && !selfTest.admit(jobQueue.job())) {
+      unscreened.put(node, () -> settled(node, ownEvidence, fact, cost, askedMs));
       return;
     }
-    Question question = Objects.requireNonNull(asked.remove(node));
+    PendingClaim pendingClaim = Objects.requireNonNull(asked.remove(node));
     lastLinks.remove(node);
-    if (node.isRoot() && own.fact().hasOutcome()) {
+    if (node.isRoot() && ownEvidence.fact().hasOutcome()) {
       cost.getWaitsBuilder()
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
       node.spent(cost, env.clock().nowMs());
@@ -329,9 +334,9 @@ public final class Batcher implements Prover {
       node.root().add(cost, env.clock().nowMs());
     }
     if (fact == null) {
-      unproven.accept(node, question.whyUnproven());
+      unproven.accept(node, pendingClaim.whyUnproven());
     } else {
-      graph.acceptProof(node, own, stamp.apply(fact, own));
+      graph.acceptProof(node, ownEvidence, stamp.apply(fact, ownEvidence));
     }
   }
 }

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Account;
-import quarry.core.cores.Library;
+import quarry.core.cores.JobQueue;
+import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
@@ -19,7 +19,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Standing;
+import quarry.core.members.Eligibility;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Crew;
 import quarry.model.Hash;
@@ -47,30 +47,30 @@ public final class Certifier {
   private static final int MAX_BATCHES = 12;
 
   final Env env;
-  final Standing standing;
-  final Scrutiny scrutiny;
+  final Eligibility standing;
+  final VoteThreshold scrutiny;
   final Payloads payloads;
-  final Decks decks;
+  final CheckerDraws decks;
   final GridSize gridSize;
-  final Discords discords;
+  final NondeterminismReports discords;
   final ItemTimes itemTimes;
   final VerdictTimes verdictTimes = new VerdictTimes();
-  final Dissents dissents;
+  final DissentingVotes dissents;
   final LieProofs lies;
   final Scheduler scheduler;
-  final Library library;
-  private final Map<Long, Inquiry> inquiries = new LinkedHashMap<>();
+  final LoadedJobs library;
+  private final Map<Long, VoteCollector> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private int disputes;
   private int inCrews;
 
   public Certifier(
       Env env,
-      Standing standing,
+      Eligibility standing,
       Scheduler scheduler,
-      Library library,
+      LoadedJobs library,
       Payloads payloads,
-      Scrutiny scrutiny,
+      VoteThreshold scrutiny,
       LieProofs lies) {
     this.env = env;
     this.standing = standing;
@@ -81,13 +81,13 @@ public final class Certifier {
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
     dissents =
-        new Dissents(
+        new DissentingVotes(
             env,
             standing.members(),
             basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     gridSize = new GridSize(env.clock(), standing.members());
-    decks = new Decks(env, standing.members());
-    discords = new Discords(env, standing.members());
+    decks = new CheckerDraws(env, standing.members());
+    discords = new NondeterminismReports(env, standing.members());
   }
 
   /** The listener hears of each lie that is proven here. */
@@ -105,10 +105,15 @@ public final class Certifier {
   }
 
   /** Questions that need no other vote are settled before this returns. */
-  public void certify(Job job, List<Question> questions, boolean awaited) {
-    questions.forEach(question -> itemTimes.ran(job, question.item.getCpuMicros() / 1000));
-    questions.forEach(question -> question.whenWithdrawn(() -> pursueDissent(job, question)));
-    start(job, questions, awaited ? Inquiry.Purpose.AWAITED : Inquiry.Purpose.ROUTINE, env.self());
+  public void certify(Job job, List<PendingClaim> questions, boolean awaited) {
+    questions.forEach(pendingClaim -> itemTimes.ran(job, pendingClaim.item.getCpuMicros() / 1000));
+    questions.forEach(
+        pendingClaim -> pendingClaim.whenWithdrawn(() -> pursueDissent(job, pendingClaim)));
+    start(
+        job,
+        questions,
+        awaited ? VoteCollector.Purpose.AWAITED : VoteCollector.Purpose.ROUTINE,
+        env.self());
   }
 
   /** Whether to start no more first runs until checks come back. */
@@ -117,25 +122,25 @@ public final class Certifier {
   }
 
   /** A small job is not held up by the checks of large ones. */
-  public boolean isFarAhead(Account account) {
+  public boolean isFarAhead(JobQueue account) {
     return isSmall(account) ? isFull(account) : isFarAheadFor(account);
   }
 
   /** Whether the job's next batch must wait for earlier ones. */
-  public boolean isFull(Account account) {
+  public boolean isFull(JobQueue account) {
     return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES, account);
   }
 
-  public boolean isChecking(Account account) {
+  public boolean isChecking(JobQueue account) {
     return inquiries.values().stream().anyMatch(inquiry -> inquiry.account == account);
   }
 
   /** Why one of the job's batches has waited far longer than it takes, or empty. */
-  public String waitReason(Account account) {
-    for (Inquiry inquiry : inquiries.values()) {
+  public String waitReason(JobQueue account) {
+    for (VoteCollector inquiry : inquiries.values()) {
       long waitedMs = env.clock().nowMs() - inquiry.sinceMs;
       if (inquiry.account == account
-          && inquiry.purpose != Inquiry.Purpose.DISPUTE
+          && inquiry.purpose != VoteCollector.Purpose.DISPUTE
           && waitedMs > Timings.EXPLAIN_MS + (inquiry.hasChecker() ? inquiry.micros / 1000 : 0)) {
         if (inquiry.isUnfetched()) {
           return "finished work waits for checkers that can fetch its data, and have room for it";
@@ -152,7 +157,7 @@ public final class Certifier {
   }
 
   public void receive(Identity from, CheckMessage message) {
-    Inquiry inquiry = inquiries.get(message.getInquiry());
+    VoteCollector inquiry = inquiries.get(message.getInquiry());
     if (inquiry == null && message.hasStillWanted()) {
       WorkMessages.send(env, from.peer(), message.toBuilder().setWithdraw(true));
     } else if (inquiry != null) {
@@ -163,7 +168,7 @@ public final class Certifier {
   /** Someone has been shunned, which may end a dispute. */
   public void doubt() {
     dissents.dropSettled();
-    List.copyOf(inquiries.values()).forEach(Inquiry::advance);
+    List.copyOf(inquiries.values()).forEach(VoteCollector::advance);
   }
 
   public void unreachable(PeerId peer) {
@@ -184,11 +189,11 @@ public final class Certifier {
       Runnable over) {
     Identity accused = Facts.signerOf(vote);
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
-      Question question =
-          new Question(job, item, found, Items.payloads(item), (_, _) -> over.run());
-      question.isSpecimen = isSpecimen;
-      question.record(accused, mask, vote);
-      start(job, List.of(question), Inquiry.Purpose.DISPUTE, accused);
+      PendingClaim pendingClaim =
+          new PendingClaim(job, item, found, Items.payloads(item), (_, _) -> over.run());
+      pendingClaim.isSpecimen = isSpecimen;
+      pendingClaim.record(accused, mask, vote);
+      start(job, List.of(pendingClaim), VoteCollector.Purpose.DISPUTE, accused);
     } else {
       over.run();
     }
@@ -214,7 +219,7 @@ public final class Certifier {
    * A backup often overtakes a task whose voters differ. That dissent may be the only sign of a bug
    * that has won elsewhere in the job, so a panel still judges it, and can fail no job.
    */
-  private void pursueDissent(Job job, Question withdrawn) {
+  private void pursueDissent(Job job, PendingClaim withdrawn) {
     withdrawn.against(withdrawn.ownAnswer).stream()
         .filter(ballot -> job.reliesOn(ballot.voter(), env.trust()))
         .findFirst()
@@ -223,12 +228,12 @@ public final class Certifier {
                 job, withdrawn.item, withdrawn.own, other.mask(), other.vote(), true, () -> {}));
   }
 
-  void convict(Job job, Question question, Hash answer, List<Vote> votes) {
-    for (Question.Ballot lie : question.against(answer)) {
+  void convict(Job job, PendingClaim pendingClaim, Hash answer, List<Vote> votes) {
+    for (PendingClaim.Ballot lie : pendingClaim.against(answer)) {
       LieProof proof =
           lies.expose(
-              Facts.basis(job, question.item),
-              question.taskId,
+              Facts.basis(job, pendingClaim.item),
+              pendingClaim.taskId,
               answer,
               votes,
               lie.mask(),
@@ -237,31 +242,31 @@ public final class Certifier {
         onProof.accept(
             Specimen.newBuilder()
                 .setSubmission(job.submission())
-                .setItem(question.item)
+                .setItem(pendingClaim.item)
                 .setProof(proof)
                 .build());
       }
     }
   }
 
-  void carried(Job job, Question question, Hash answer, List<Vote> votes) {
+  void carried(Job job, PendingClaim pendingClaim, Hash answer, List<Vote> votes) {
     Fact fact =
-        question.answer(answer).toBuilder()
+        pendingClaim.answer(answer).toBuilder()
             .addAllVotes(votes)
-            .setContested(!question.against(answer).isEmpty())
+            .setContested(!pendingClaim.against(answer).isEmpty())
             .build();
-    question.settle(Certified.verify(job, fact, env.trust().signatures()));
+    pendingClaim.settle(Certified.verify(job, fact, env.trust().signatures()));
   }
 
-  void closed(Inquiry inquiry) {
+  void closed(VoteCollector inquiry) {
     inquiries.remove(inquiry.id);
     tally(inquiry, -1);
     library.close(inquiry.account.job());
     scheduler.close(inquiry.account);
   }
 
-  void start(Job job, List<Question> questions, Inquiry.Purpose purpose, Identity party) {
-    Inquiry inquiry = new Inquiry(this, scheduler.open(job), questions, purpose);
+  void start(Job job, List<PendingClaim> questions, VoteCollector.Purpose purpose, Identity party) {
+    VoteCollector inquiry = new VoteCollector(this, scheduler.open(job), questions, purpose);
     // Checkers fetch the job's blobs from this peer.
     library.open(job, env.self().peer(), _ -> {});
     inquiries.put(inquiry.id, inquiry);
@@ -269,16 +274,16 @@ public final class Certifier {
     inquiry.start(List.of(env.self(), party));
   }
 
-  private void tally(Inquiry inquiry, int sign) {
+  private void tally(VoteCollector inquiry, int sign) {
     inCrews += inquiry.isInCrew ? sign : 0;
-    disputes += inquiry.purpose == Inquiry.Purpose.DISPUTE ? sign : 0;
+    disputes += inquiry.purpose == VoteCollector.Purpose.DISPUTE ? sign : 0;
   }
 
   boolean isGridFull() {
     return scheduler.idleSlots() == 0;
   }
 
-  private boolean isFarAheadFor(@Nullable Account account) {
+  private boolean isFarAheadFor(@Nullable JobQueue account) {
     return isOver(MAX_BATCHES, account)
         || (isOver(waitsForCrews() ? AHEAD_BATCHES_IN_CREWS : AHEAD_BATCHES, account)
             && inTheWayOf(account).mapToLong(inquiry -> inquiry.micros).sum()
@@ -289,19 +294,19 @@ public final class Certifier {
     return 2 * inCrews > inquiries.size();
   }
 
-  private boolean isOver(int batchesPerSlot, @Nullable Account account) {
+  private boolean isOver(int batchesPerSlot, @Nullable JobQueue account) {
     long most = (long) batchesPerSlot * Math.max(1, scheduler.slots().count());
     return inquiries.size() > most && inTheWayOf(account).count() > most;
   }
 
   /** A job that finds no checkers holds only itself back. */
-  private Stream<Inquiry> inTheWayOf(@Nullable Account account) {
+  private Stream<VoteCollector> inTheWayOf(@Nullable JobQueue account) {
     return inquiries.values().stream()
-        .filter(it -> it.purpose != Inquiry.Purpose.DISPUTE)
+        .filter(it -> it.purpose != VoteCollector.Purpose.DISPUTE)
         .filter(it -> it.account == account || !it.isStranded());
   }
 
-  private boolean isSmall(Account account) {
+  private boolean isSmall(JobQueue account) {
     return scheduler.slots().hasHeadStart(account.job().owner(), account.attainedMicros());
   }
 }

@@ -14,11 +14,11 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
-import quarry.core.cores.Account;
-import quarry.core.cores.Library;
+import quarry.core.cores.JobQueue;
+import quarry.core.cores.LoadedJobs;
+import quarry.core.cores.QueuedStep;
 import quarry.core.cores.Scheduler;
 import quarry.core.cores.Slots;
-import quarry.core.cores.Turn;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -83,12 +83,12 @@ public final class Checker {
   private final Env env;
   private final Scheduler scheduler;
   private final Slots slots;
-  private final Library library;
+  private final LoadedJobs loadedJobs;
   private final Certifier certifier;
-  private final Rations rations;
-  private final Overruns overruns;
-  private final Overstays overstays;
-  private final Leftovers leftovers;
+  private final CheckQuotas checkQuotas;
+  private final LongCheckSteps longCheckSteps;
+  private final MemoryHeavyChecks memoryHeavyChecks;
+  private final SpareCheckCapacity spareCheckCapacity;
   private final Backlog<Batch> backlog;
   private final Listener listener;
   private final Consumer<Job> forsaken;
@@ -104,7 +104,7 @@ public final class Checker {
   public Checker(
       Env env,
       Scheduler scheduler,
-      Library library,
+      LoadedJobs loadedJobs,
       Certifier certifier,
       Listener listener,
       Consumer<Job> forsaken) {
@@ -112,14 +112,14 @@ public final class Checker {
     this.forsaken = forsaken;
     this.env = env;
     this.scheduler = scheduler;
-    this.library = library;
+    this.loadedJobs = loadedJobs;
     this.certifier = certifier;
     slots = scheduler.slots();
     backlog = new Backlog<>(slots, batches.values());
-    rations = new Rations(env.clock(), certifier.standing.members(), slots);
-    overruns = new Overruns(env.clock(), scheduler, rations);
-    overstays = new Overstays(env, scheduler);
-    leftovers = new Leftovers(env, scheduler, rations);
+    checkQuotas = new CheckQuotas(env.clock(), certifier.standing.members(), slots);
+    longCheckSteps = new LongCheckSteps(env.clock(), scheduler, checkQuotas);
+    memoryHeavyChecks = new MemoryHeavyChecks(env, scheduler);
+    spareCheckCapacity = new SpareCheckCapacity(env, scheduler, checkQuotas);
   }
 
   public void receive(Identity from, CheckMessage message) {
@@ -155,18 +155,18 @@ public final class Checker {
 
   boolean hasRoomFor(Identity from, Job job, long bytes) {
     return hasRoomFor(from, job.collusion(), bytes)
-        && overstays.delayMs(from.owner(), job) == 0
-        && (rations.delayMs(from.owner()) == 0 || env.workers().hasRoom(job));
+        && memoryHeavyChecks.delayMs(from.owner(), job) == 0
+        && (checkQuotas.delayMs(from.owner()) == 0 || env.workers().hasRoom(job));
   }
 
   private boolean hasRoomFor(Identity from, int collusion, long bytes) {
     return env.trust().reliesOn(from)
-        && (rations.delayMs(from.owner()) == 0 || hasLeftoversFor(from.owner(), 0))
+        && (checkQuotas.delayMs(from.owner()) == 0 || hasLeftoversFor(from.owner(), 0))
         && backlog.hasRoomFor(from.owner(), collusion, bytes);
   }
 
   private boolean hasLeftoversFor(OwnerId owner, long micros) {
-    return leftovers.areFor(owner, micros, () -> turnsOf(owner));
+    return spareCheckCapacity.areFor(owner, micros, () -> turnsOf(owner));
   }
 
   private void bid(Identity from, Key key, CheckMessage.Ask ask) {
@@ -200,7 +200,7 @@ public final class Checker {
     int count = request.getEntriesCount();
     Malformed.unless(
         count > 0 && count <= Certifier.MAX_ITEMS, "a check has no items, or too many");
-    Job job = library.admit(request.getSubmission());
+    Job job = loadedJobs.admit(request.getSubmission());
     long bytes = Weight.of(request);
     if (job == null
         || !job.reliesOn(from, env.trust())
@@ -223,15 +223,15 @@ public final class Checker {
       return;
     }
     // Its signatures are verified on the peer's own thread, whatever becomes of it.
-    rations.charge(from.owner(), bytes / BYTES_PER_MICRO);
-    leftovers.requested(from.owner(), bytes);
+    checkQuotas.charge(from.owner(), bytes / BYTES_PER_MICRO);
+    spareCheckCapacity.requested(from.owner(), bytes);
     Batch batch = new Batch(key, from, job, request, bytes);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     batches.put(key, batch);
     batch.askLater();
-    library.open(job, from.peer(), batch::begin);
+    loadedJobs.open(job, from.peer(), batch::begin);
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
     }
@@ -261,7 +261,7 @@ public final class Checker {
 
   /** Takes the owner's steps out of the queue, if they must wait. */
   private void ration(OwnerId owner) {
-    if (rations.delayMs(owner) == 0 && !overruns.has(owner)) {
+    if (checkQuotas.delayMs(owner) == 0 && !longCheckSteps.has(owner)) {
       return;
     }
     for (Batch batch : List.copyOf(batches.values())) {
@@ -295,7 +295,7 @@ public final class Checker {
     final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
     final Map<Evaluation, Clock.Timer> held = new LinkedHashMap<>(0);
     final Set<Evaluation> followers = new HashSet<>(0);
-    final Account account;
+    final JobQueue account;
     final long bytes;
 
     /**
@@ -328,7 +328,8 @@ public final class Checker {
       CopyRoom room = CopyRoom.ofChecker(request.getSerializedSize());
       for (CheckMessage.Request.Entry entry : request.getEntriesList()) {
         claims.add(Facts.claimOf(from, job, entry, env.trust().signatures()));
-        CheckItem item = key.isAudit() ? Witness.withSpareFuel(entry.getItem()) : entry.getItem();
+        CheckItem item =
+            key.isAudit() ? BatchAuditor.withSpareFuel(entry.getItem()) : entry.getItem();
         Evaluation evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
         evaluation.claimedMicros = microsOf(entry);
         evaluations.add(evaluation);
@@ -393,13 +394,13 @@ public final class Checker {
       }
       for (Evaluation evaluation : evaluations) {
         if (evaluation.turn != null) {
-          leftovers.review(owner, evaluation.turn);
-          prepaidMicros += overruns.review(owner, evaluation.turn);
-          overstays.review(
+          spareCheckCapacity.review(owner, evaluation.turn);
+          prepaidMicros += longCheckSteps.review(owner, evaluation.turn);
+          memoryHeavyChecks.review(
               owner, job, evaluation.turn, evictions, micros -> evicted(evaluation, micros));
         }
       }
-      if (overruns.has(owner)) {
+      if (longCheckSteps.has(owner)) {
         ration(owner);
       }
     }
@@ -449,10 +450,12 @@ public final class Checker {
       }
       // Many short items are a long check, which has no claim to the express lane.
       long expectedMicros = Math.max(micros, microsLeft - evaluation.cpuMicros);
-      Turn turn = new Turn(account, Turn.Kind.CHECK, order, expectedMicros, payloads, evaluation);
+      QueuedStep turn =
+          new QueuedStep(
+              account, QueuedStep.Kind.CHECK, order, expectedMicros, payloads, evaluation);
       if (delayMs > 0) {
         hasUsedLeftovers = true;
-        leftovers.confine(
+        spareCheckCapacity.confine(
             job,
             turn,
             () -> {
@@ -469,7 +472,7 @@ public final class Checker {
           && hasLeftoversFor(owner, micros)
           && env.workers().hasRoom(job)
           && turnsOf(owner) < env.workers().stepsThatFit(job)
-          && overstays.delayMs(owner, job) == 0;
+          && memoryHeavyChecks.delayMs(owner, job) == 0;
     }
 
     @Override
@@ -487,8 +490,8 @@ public final class Checker {
       // A step also pays for the slots that its memory has kept from the job's other steps.
       long roomMicros = stepMicros * slots.count() / env.workers().stepsThatFit(job);
       long micros = Math.max(stepMicros, roomMicros) - paidMicros;
-      rations.charge(
-          owner, certifier.decks.isInCrewOf(job) ? micros / Rations.CREW_FACTOR : micros);
+      checkQuotas.charge(
+          owner, certifier.decks.isInCrewOf(job) ? micros / CheckQuotas.CREW_FACTOR : micros);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */
@@ -539,17 +542,17 @@ public final class Checker {
     private boolean settleUp(Evaluation evaluation, @Nullable Fact fact) {
       Hash claimed = claims.get(evaluations.indexOf(evaluation)).mask();
       if (fact != null && claimed.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
-        rations.confirmed(from, evaluation.cpuMicros);
+        checkQuotas.confirmed(from, evaluation.cpuMicros);
         return false;
       }
       return evaluation.lacks == null
           && evaluation.trouble.isEmpty()
-          && rations.refuted(from, evaluation.cpuMicros);
+          && checkQuotas.refuted(from, evaluation.cpuMicros);
     }
 
     /** Takes a step that has not started out of the queue, until its owner has time again. */
     void holdBack(Evaluation evaluation) {
-      Turn turn = evaluation.turn;
+      QueuedStep turn = evaluation.turn;
       if (turn != null && !turn.isRunning()) {
         scheduler.cancel(turn);
         evaluation.queue();
@@ -557,17 +560,17 @@ public final class Checker {
     }
 
     long delayMs() {
-      return Math.max(overstays.delayMs(owner, job), delayForCoresMs());
+      return Math.max(memoryHeavyChecks.delayMs(owner, job), delayForCoresMs());
     }
 
     private long delayForCoresMs() {
-      if (overruns.has(owner)) {
+      if (longCheckSteps.has(owner)) {
         // Its slot may count as free, and the owner's next steps would pile up behind it.
         return Math.max(
-            rations.delayMs(owner), stepsOf(owner) < slots.count() ? 0 : Timings.TICK_MS);
+            checkQuotas.delayMs(owner), stepsOf(owner) < slots.count() ? 0 : Timings.TICK_MS);
       }
       return usedMicros == 0 || hasUsedLeftovers || usedMicros - longestMicros > GRACE_MICROS
-          ? rations.delayMs(owner)
+          ? checkQuotas.delayMs(owner)
           : 0;
     }
 
@@ -580,7 +583,7 @@ public final class Checker {
       if (batches.remove(key, this)) {
         asking.cancel();
         for (Evaluation evaluation : evaluations) {
-          Turn turn = evaluation.turn;
+          QueuedStep turn = evaluation.turn;
           if (turn != null) {
             // Or an owner could have every core for nothing, by withdrawing just before the end.
             long micros = 1000 * turn.ranMs(env.clock().nowMs());
@@ -590,9 +593,9 @@ public final class Checker {
           }
         }
         if (agreed < evaluations.size() && longestMicros >= Timings.LONG_CHECK_MICROS) {
-          rations.forfeit(owner);
+          checkQuotas.forfeit(owner);
         }
-        library.close(job);
+        loadedJobs.close(job);
         scheduler.close(account);
         if (!hasCalledPanel) {
           key.over(false);

@@ -2,10 +2,10 @@ package quarry.core.checks;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Turn;
+import quarry.core.cores.QueuedStep;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Derivation;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Timings;
@@ -18,7 +18,7 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /** A checker's run of one item: the steps that its {@link Derivation} asks for, one at a time. */
-final class Evaluation implements Turn.Errand {
+final class Evaluation implements QueuedStep.Errand {
   /** The batch that the item is in. */
   interface Within {
     /** Queues a step, which is expected to take at most so long, now or when it is allowed to. */
@@ -45,7 +45,7 @@ final class Evaluation implements Turn.Errand {
 
   long cpuMicros;
   long bytesFetched;
-  @Nullable Turn turn;
+  @Nullable QueuedStep turn;
 
   /** What this machine could not get, if that is why nothing was found. */
   @Nullable Payload lacks;
@@ -68,7 +68,7 @@ final class Evaluation implements Turn.Errand {
     fuelLeft =
         Math.min(
             item.getFuel(),
-            (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * Own.MAX_FUEL_PER_MICRO);
+            (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * OwnEvidence.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     derivation.limitCopies(room);
     Items.verify(job, item, signatures).forEach(derivation::know);

@@ -177,7 +177,7 @@ final class Specimens {
     long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
     long lapseMs =
         specimen.getAlarmsCount() > 0 && !specimen.hasSecondVote()
-            ? Alarms.lapseMs(job)
+            ? UntestedVoterAlarms.lapseMs(job)
             : Long.MAX_VALUE;
     long untilMs =
         conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
@@ -192,7 +192,8 @@ final class Specimens {
       verifySecondVote(verified, conviction);
     } else if (verified.isOutbreak()) {
       Malformed.unless(
-          Alarms.areEnough(job, specimen.getAlarmsList(), env), "an alarm needs two members");
+          UntestedVoterAlarms.areEnough(job, specimen.getAlarmsList(), env),
+          "an alarm needs two members");
     }
     return verified;
   }

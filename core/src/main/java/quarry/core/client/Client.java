@@ -40,7 +40,7 @@ import quarry.wire.Submission;
  * otherwise. {@link Chain#verify} checks an exported result with no grid at all.
  */
 public final class Client {
-  public static final long PART_PATIENCE_MS = 2 * Errand.PATIENCE_MS;
+  public static final long PART_PATIENCE_MS = 2 * GatewayRetry.PATIENCE_MS;
 
   private static final long PART_LIMIT_MS = 60_000;
   private static final long CANCEL_WAIT_MS = 6_000;
@@ -50,41 +50,41 @@ public final class Client {
 
   private final Signer signer;
   private final Trust trust;
-  private final Rotation rotation;
+  private final GatewayRotation gatewayRotation;
   private final Clock clock;
   private final Dates dates;
   private final RandomGenerator random;
   private final SeenEnds ends;
   private final GivenNames names;
-  private long saveLimitMs = Errand.LIMIT_MS;
+  private long saveLimitMs = GatewayRetry.LIMIT_MS;
 
-  /** A client with no {@link Memory}, which reports only what the grid says now. */
+  /** A client with no {@link ProfileMemory}, which reports only what the grid says now. */
   public Client(
       Signer signer, Trust trust, Gateways gateways, Clock clock, RandomGenerator random) {
-    this(signer, trust, gateways, Memory.NONE, clock, random);
+    this(signer, trust, gateways, ProfileMemory.NONE, clock, random);
   }
 
   public Client(
       Signer signer,
       Trust trust,
       Gateways gateways,
-      Memory memory,
+      ProfileMemory profileMemory,
       Clock clock,
       RandomGenerator random) {
     this.signer = signer;
     this.trust = trust;
-    this.rotation = new Rotation(gateways, clock);
+    this.gatewayRotation = new GatewayRotation(gateways, clock);
     this.clock = clock;
     this.dates = new Dates(clock);
     this.random = random;
-    names = new GivenNames(memory, trust);
-    ends = new SeenEnds(memory, trust, rotation, this::askGrid);
+    names = new GivenNames(profileMemory, trust);
+    ends = new SeenEnds(profileMemory, trust, gatewayRotation, this::askGrid);
   }
 
   /** Takes the time that the user has already waited out of later submissions' 10 seconds. */
   public void deduct(long waitedMs) {
-    long leftMs = Errand.LIMIT_MS + STARTING_ALLOWANCE_MS - waitedMs;
-    saveLimitMs = Math.clamp(leftMs, SHORTEST_SAVE_MS, Errand.LIMIT_MS);
+    long leftMs = GatewayRetry.LIMIT_MS + STARTING_ALLOWANCE_MS - waitedMs;
+    saveLimitMs = Math.clamp(leftMs, SHORTEST_SAVE_MS, GatewayRetry.LIMIT_MS);
   }
 
   /**
@@ -160,7 +160,7 @@ public final class Client {
             failed.accept(result.failure());
           }
         };
-    new Reservation(rotation, trust, request, reserved).reserve(saveLimitMs);
+    new Reservation(gatewayRotation, trust, request, reserved).reserve(saveLimitMs);
   }
 
   /** Sends the same signed job again. However often that is done, it is one job. */
@@ -175,7 +175,7 @@ public final class Client {
   /** What comes on top of that limit, if a job's data has to be fetched and then sent again. */
   public static long roundTripMs(Job job) {
     long bytes = job.blobBytes() + job.inputBytes();
-    return bytes > Chunks.CHUNK_BYTES ? 2 * bytes / Uplink.USUAL_BYTES_PER_MS : 0;
+    return bytes > Chunks.CHUNK_BYTES ? 2 * bytes / RequestSizer.USUAL_BYTES_PER_MS : 0;
   }
 
   /** Where the job stands now. Any member may ask. */
@@ -234,10 +234,10 @@ public final class Client {
     var glance = Glance.newBuilder().setSubmission(job.submission()).setTaskId(taskId.bytes());
     ask(
         ClientRequest.newBuilder().setGlance(glance).build(),
-        Errand.LIMIT_MS,
-        Errand.PATIENCE_MS,
+        GatewayRetry.LIMIT_MS,
+        GatewayRetry.PATIENCE_MS,
         reply -> {
-          Errand.expect(reply, reply.hasSeen());
+          GatewayRetry.expect(reply, reply.hasSeen());
           return reply.getSeen();
         },
         done);
@@ -251,7 +251,7 @@ public final class Client {
   }
 
   private void list(ListPart first, Consumer<Answer<List<JobListing>>> done) {
-    new JobList(rotation, trust, signer.identity().owner(), done).read(first);
+    new JobList(gatewayRotation, trust, signer.identity().owner(), done).read(first);
   }
 
   /**
@@ -297,10 +297,10 @@ public final class Client {
   private void askForPeers(ClientRequest.ListPeers page, Consumer<Answer<ClientReply.Peers>> done) {
     ask(
         ClientRequest.newBuilder().setListPeers(page).build(),
-        Errand.LIMIT_MS,
-        Errand.PATIENCE_MS,
+        GatewayRetry.LIMIT_MS,
+        GatewayRetry.PATIENCE_MS,
         reply -> {
-          Errand.expect(reply, reply.hasPeers());
+          GatewayRetry.expect(reply, reply.hasPeers());
           return reply.getPeers();
         },
         done);
@@ -312,10 +312,10 @@ public final class Client {
         ClientRequest.newBuilder()
             .setGetArrears(ClientRequest.GetArrears.newBuilder().setPeerKey(peer.bytes()))
             .build(),
-        Errand.LIMIT_MS,
-        Errand.PATIENCE_MS,
+        GatewayRetry.LIMIT_MS,
+        GatewayRetry.PATIENCE_MS,
         reply -> {
-          Errand.expect(reply, reply.hasArrears());
+          GatewayRetry.expect(reply, reply.hasArrears());
           return reply.getArrears();
         },
         done);
@@ -325,10 +325,10 @@ public final class Client {
   public void usage(Consumer<Answer<GridUsage>> done) {
     ask(
         ClientRequest.newBuilder().setGetUsage(ClientRequest.GetUsage.getDefaultInstance()).build(),
-        Errand.LIMIT_MS,
-        Errand.PATIENCE_MS,
+        GatewayRetry.LIMIT_MS,
+        GatewayRetry.PATIENCE_MS,
         reply -> {
-          Errand.expect(reply, reply.hasUsage());
+          GatewayRetry.expect(reply, reply.hasUsage());
           return reply.getUsage();
         },
         done);
@@ -338,10 +338,10 @@ public final class Client {
   public void lies(Consumer<Answer<List<Conviction>>> done) {
     ask(
         ClientRequest.newBuilder().setListLies(ClientRequest.ListLies.getDefaultInstance()).build(),
-        Errand.LIMIT_MS,
-        Errand.PATIENCE_MS,
+        GatewayRetry.LIMIT_MS,
+        GatewayRetry.PATIENCE_MS,
         reply -> {
-          Errand.expect(reply, reply.hasLies());
+          GatewayRetry.expect(reply, reply.hasLies());
           return reply.getLies().getProofsList().stream()
               .map(proof -> Conviction.verify(proof, trust))
               .toList();
@@ -362,9 +362,9 @@ public final class Client {
                     .setHash(hash.bytes()))
             .build(),
         60_000,
-        Errand.PATIENCE_MS + Math.min(roundTripMs(job), 13_000),
+        GatewayRetry.PATIENCE_MS + Math.min(roundTripMs(job), 13_000),
         reply -> {
-          Errand.expect(reply, reply.hasChunk());
+          GatewayRetry.expect(reply, reply.hasChunk());
           Malformed.unless(Chunks.hash(reply.getChunk()).equals(hash), "a peer sent other bytes");
           return reply.getChunk();
         },
@@ -413,7 +413,7 @@ public final class Client {
         ClientRequest.newBuilder().setGetPart(get).build(),
         part,
         index,
-        Errand.LIMIT_MS,
+        GatewayRetry.LIMIT_MS,
         patienceMs,
         done);
   }
@@ -443,7 +443,7 @@ public final class Client {
         limitMs,
         patienceMs,
         reply -> {
-          Errand.expect(reply, reply.hasChunk());
+          GatewayRetry.expect(reply, reply.hasChunk());
           Malformed.unless(
               Parts.matches(part, reply.getChunk().asReadOnlyByteBuffer(), index),
               "a peer sent other bytes");
@@ -453,7 +453,7 @@ public final class Client {
   }
 
   private void save(
-      JobRecord record, JobData chunks, Consumer<Saving> begin, Consumer<Submitted> done) {
+      JobRecord record, JobData chunks, Consumer<SaveRequest> begin, Consumer<Submitted> done) {
     Chain chain;
     try {
       chain = Chain.verify(record, trust.signatures());
@@ -469,7 +469,7 @@ public final class Client {
             done.accept(outcome);
           }
         };
-    begin.accept(new Saving(rotation, trust, dates, chain, chunks, remember));
+    begin.accept(new SaveRequest(gatewayRotation, trust, dates, chain, chunks, remember));
   }
 
   private void refuse(Malformed why, Consumer<Submitted> done) {
@@ -487,7 +487,8 @@ public final class Client {
 
   private void askGrid(
       ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done) {
-    new Following(rotation, trust, signer.identity().owner(), request, waitMs, done).start(limitMs);
+    new JobPoller(gatewayRotation, trust, signer.identity().owner(), request, waitMs, done)
+        .start(limitMs);
   }
 
   private static String mistyped(String id) {
@@ -535,7 +536,7 @@ public final class Client {
       long patienceMs,
       Function<ClientReply, T> reader,
       Consumer<Answer<T>> done) {
-    new Errand<Answer<T>>(rotation, done) {
+    new GatewayRetry<Answer<T>>(gatewayRotation, done) {
       @Override
       void attempt(int gateway) {
         this.ask(
@@ -544,7 +545,7 @@ public final class Client {
             patienceMs,
             reply -> {
               T value = reader.apply(reply);
-              rotation.prefer(gateway);
+              gatewayRotation.prefer(gateway);
               finish(new Answer.Got<>(value));
             });
       }

@@ -4,7 +4,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.keepers.Committee;
-import quarry.core.keepers.Tokens;
+import quarry.core.keepers.SeatTokens;
 import quarry.core.kernel.Clock;
 import quarry.wire.Charter;
 
@@ -34,7 +34,7 @@ final class Dates {
         committee.peers().stream()
             .mapToInt(committee::seatOf)
             .filter(seat -> seat >= 0)
-            .mapToLong(seat -> Tokens.issuedMs(committee.token(seat), charter));
+            .mapToLong(seat -> SeatTokens.issuedMs(committee.token(seat), charter));
     long ownMs = clock.wallMs();
     long[] all = LongStream.concat(theirs, LongStream.of(ownMs)).sorted().toArray();
     long agreedMs = Math.clamp(ownMs, all[(all.length - 1) / 2], all[all.length / 2]);

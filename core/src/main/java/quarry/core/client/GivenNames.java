@@ -17,11 +17,11 @@ import quarry.wire.JobCard;
  * while, so the profile remembers the card of the newest job that it saved or found by each name.
  */
 final class GivenNames {
-  private final Memory memory;
+  private final ProfileMemory profileMemory;
   private final Trust trust;
 
-  GivenNames(Memory memory, Trust trust) {
-    this.memory = memory;
+  GivenNames(ProfileMemory profileMemory, Trust trust) {
+    this.profileMemory = profileMemory;
     this.trust = trust;
   }
 
@@ -37,7 +37,7 @@ final class GivenNames {
   /** The newer of the offered card and the remembered one, or the default card if neither is. */
   void newest(String name, @Nullable JobCard offered, Consumer<Answer<JobCard>> done) {
     Hash key = Hasher.of("name 1").add(ByteString.copyFromUtf8(name)).hash();
-    memory.read(key, read -> read.then(done, stored -> settle(key, stored, offered, done)));
+    profileMemory.read(key, read -> read.then(done, stored -> settle(key, stored, offered, done)));
   }
 
   private void settle(
@@ -48,7 +48,7 @@ final class GivenNames {
       return;
     }
     ByteString value = offered.toByteString();
-    memory.compareAndSet(
+    profileMemory.compareAndSet(
         key,
         stored,
         value,

@@ -13,22 +13,26 @@ import quarry.wire.ListPart;
 
 /** Gets a researcher's jobs, the newest first, one part of the list after another. */
 final class JobList {
-  private final Rotation rotation;
+  private final GatewayRotation gatewayRotation;
   private final Trust trust;
   private final OwnerId self;
   private final Consumer<Answer<List<JobListing>>> done;
   private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
 
-  JobList(Rotation rotation, Trust trust, OwnerId self, Consumer<Answer<List<JobListing>>> done) {
-    this.rotation = rotation;
+  JobList(
+      GatewayRotation gatewayRotation,
+      Trust trust,
+      OwnerId self,
+      Consumer<Answer<List<JobListing>>> done) {
+    this.gatewayRotation = gatewayRotation;
     this.trust = trust;
     this.self = self;
     this.done = done;
   }
 
   void read(ListPart part) {
-    new Listing(rotation, trust, self, part, listings, answer -> heard(part, answer))
-        .start(Errand.LIMIT_MS);
+    new JobListFetch(gatewayRotation, trust, self, part, listings, answer -> heard(part, answer))
+        .start(GatewayRetry.LIMIT_MS);
   }
 
   private void heard(ListPart part, Answer<Integer> answer) {

@@ -93,7 +93,7 @@ public record JobStatus(
    */
   public String bestSoFar() {
     return chain.outcome() == null && notFinal == null
-        ? Errand.plain(progress.getBest().getText())
+        ? GatewayRetry.plain(progress.getBest().getText())
         : "";
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.core.job.Electorate;
 import quarry.core.keepers.Committee;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.core.keepers.Statements;
 import quarry.core.kernel.Clock;
 import quarry.model.Malformed;
@@ -24,7 +24,7 @@ import quarry.wire.ClientRequest;
  * Gets a first committee. Nothing is signed yet, so "busy" is true whatever a gateway does. One
  * gateway proposes, and b others must nominate the same keepers: a liar cannot seat its friends.
  */
-final class Reservation extends Errand<Reservation.Result> {
+final class Reservation extends GatewayRetry<Reservation.Result> {
   private static final long RESERVE_LIMIT_MS = 5_000;
 
   /** A hearing may run past that limit, if it leaves this long to save the job. */
@@ -51,7 +51,7 @@ final class Reservation extends Errand<Reservation.Result> {
   private long hearingsUntilMs;
 
   Reservation(
-      Rotation rotation, Trust trust, ClientRequest.Reserve request, Consumer<Result> done) {
+      GatewayRotation rotation, Trust trust, ClientRequest.Reserve request, Consumer<Result> done) {
     super(rotation, done);
     this.trust = trust;
     this.request = request;
@@ -106,8 +106,8 @@ final class Reservation extends Errand<Reservation.Result> {
     throw unexpected(reply);
   }
 
-  private Shape shape() {
-    return Shape.of(trust.charter().getBody(), request.getCollusion());
+  private FaultTolerance shape() {
+    return FaultTolerance.of(trust.charter().getBody(), request.getCollusion());
   }
 
   private Committee verify(ClientReply.Reserved reserved) {
@@ -116,7 +116,8 @@ final class Reservation extends Errand<Reservation.Result> {
         new Committee(reserved.getSeating(), trust.signatures())
             .drawnFrom(Electorate.asOf(clock.wallMs()));
     // Only a spare seat may be vacant, and it is the last.
-    int signers = shape().size() + (committee.shape().spare() == Shape.Spare.SEATED ? 1 : 0);
+    int signers =
+        shape().size() + (committee.shape().spare() == FaultTolerance.Spare.SEATED ? 1 : 0);
     Malformed.unless(
         committee.shape().withoutSpare().equals(shape())
             && reserved.getSignaturesCount() == signers,

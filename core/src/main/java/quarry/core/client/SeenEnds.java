@@ -37,23 +37,24 @@ final class SeenEnds {
         ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done);
   }
 
-  private final Memory memory;
+  private final ProfileMemory profileMemory;
   private final Trust trust;
-  private final Rotation rotation;
+  private final GatewayRotation gatewayRotation;
   private final Clock clock;
   private final Question grid;
 
-  SeenEnds(Memory memory, Trust trust, Rotation rotation, Question grid) {
-    this.memory = memory;
+  SeenEnds(
+      ProfileMemory profileMemory, Trust trust, GatewayRotation gatewayRotation, Question grid) {
+    this.profileMemory = profileMemory;
     this.trust = trust;
-    this.rotation = rotation;
-    this.clock = rotation.clock();
+    this.gatewayRotation = gatewayRotation;
+    this.clock = gatewayRotation.clock();
     this.grid = grid;
   }
 
   void follow(ClientRequest.Find request, long waitMs, Consumer<Answer<JobStatus>> done) {
     Hash id = Hash.from(request.getJobId());
-    memory.read(
+    profileMemory.read(
         id,
         read ->
             read.then(
@@ -61,7 +62,8 @@ final class SeenEnds {
                 stored -> {
                   Chain seen = decode(id, stored);
                   if (seen == null) {
-                    grid.ask(request, waitMs, Errand.LIMIT_MS, it -> note(id, stored, it, done));
+                    grid.ask(
+                        request, waitMs, GatewayRetry.LIMIT_MS, it -> note(id, stored, it, done));
                   } else {
                     // A cancellation would give keepers that forgot this end another one.
                     ClientRequest.Find.Builder look = request.toBuilder();
@@ -75,7 +77,7 @@ final class SeenEnds {
 
   /** The listings, each with the state that was seen. A list's states are unverified anyway. */
   void correct(List<JobListing> listings, Consumer<Answer<List<JobListing>>> done) {
-    memory.read(
+    profileMemory.read(
         listings.stream().map(SeenEnds::idOf).toList(),
         1,
         read -> {
@@ -102,9 +104,9 @@ final class SeenEnds {
           }
         };
     if (answer instanceof Answer.Got<JobStatus>(JobStatus status) && status.chain().hasEnded()) {
-      memory.compareAndSet(id, stored, encode(status.chain()), compare);
+      profileMemory.compareAndSet(id, stored, encode(status.chain()), compare);
     } else {
-      memory.read(id, compare);
+      profileMemory.read(id, compare);
     }
   }
 
@@ -136,7 +138,7 @@ final class SeenEnds {
 
   /** It waits for the gateways, since a command exits as soon as it has its answer. */
   private void handBack(Chain seen, Runnable then) {
-    int count = Math.min(GATEWAYS_TOLD, rotation.count());
+    int count = Math.min(GATEWAYS_TOLD, gatewayRotation.count());
     if (count == 0) {
       then.run();
       return;
@@ -145,7 +147,7 @@ final class SeenEnds {
     boolean[] hasAnswered = new boolean[count];
     int[] awaited = {count};
     // A gateway that says "running" has just lost its place to the next.
-    int first = rotation.preferred() + rotation.count() - 1;
+    int first = gatewayRotation.preferred() + gatewayRotation.count() - 1;
     for (int i = 0; i < count; i++) {
       int place = i;
       Consumer<@Nullable ClientReply> over =
@@ -157,8 +159,9 @@ final class SeenEnds {
               }
             }
           };
-      int gateway = (first + i) % rotation.count();
-      rotation.ask(gateway, request, Errand.PATIENCE_MS, over::accept, _ -> over.accept(null));
+      int gateway = (first + i) % gatewayRotation.count();
+      gatewayRotation.ask(
+          gateway, request, GatewayRetry.PATIENCE_MS, over::accept, _ -> over.accept(null));
     }
   }
 

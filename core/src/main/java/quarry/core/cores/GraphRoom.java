@@ -18,14 +18,14 @@ final class GraphRoom {
   private GraphRoom() {}
 
   /** A researcher may take two thirds of what the others leave. */
-  static boolean fits(Collection<Account> accounts, Account asker, long bytes) {
+  static boolean fits(Collection<JobQueue> accounts, JobQueue asker, long bytes) {
     long own = bytes;
     long others = 0;
-    for (Account account : accounts) {
-      if (account.job.owner().equals(asker.job.owner())) {
-        own += account.graphBytes.getAsLong();
+    for (JobQueue jobQueue : accounts) {
+      if (jobQueue.job.owner().equals(asker.job.owner())) {
+        own += jobQueue.graphBytes.getAsLong();
       } else {
-        others += account.graphBytes.getAsLong();
+        others += jobQueue.graphBytes.getAsLong();
       }
     }
     boolean fitsSpare =

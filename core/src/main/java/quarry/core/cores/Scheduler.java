@@ -21,8 +21,8 @@ import quarry.wire.StepReport;
 
 /**
  * The one run queue, for steps and checks. No core idles while there is something that it may run.
- * Small jobs go first, then each {@link Turn.Kind} in order, and ordinary turns by researcher and
- * then by job.
+ * Small jobs go first, then each {@link QueuedStep.Kind} in order, and ordinary turns by researcher
+ * and then by job.
  */
 public final class Scheduler {
   /** How far into one job's queue to look for a turn that can start. */
@@ -35,11 +35,11 @@ public final class Scheduler {
   private final Payloads payloads;
   private final Runnable settle;
   private final Slots slots;
-  private final Memory memory;
-  private final Obstacles obstacles;
-  private final Map<Hash, Account> accounts = new LinkedHashMap<>();
+  private final HeapBudget heapBudget;
+  private final NoCoreReasons obstacles;
+  private final Map<Hash, JobQueue> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
-  private Predicate<Account> isThrottled = _ -> false;
+  private Predicate<JobQueue> isThrottled = _ -> false;
   private InputFetcher inputFetcher;
   private long serial;
   private int fetching;
@@ -51,11 +51,12 @@ public final class Scheduler {
     this.settle = settle;
     inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
     slots = new Slots(env.clock(), env.workers());
-    memory = new Memory(env.workers(), env.clock(), slots);
-    obstacles = new Obstacles(slots, memory, env.workers(), account -> isThrottled.test(account));
+    heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
+    obstacles =
+        new NoCoreReasons(slots, heapBudget, env.workers(), account -> isThrottled.test(account));
   }
 
-  public Obstacles obstacles() {
+  public NoCoreReasons obstacles() {
     return obstacles;
   }
 
@@ -73,20 +74,20 @@ public final class Scheduler {
   }
 
   /** Holds back the ordinary turns of the accounts that pass the test. */
-  public void throttleBy(Predicate<Account> isThrottled) {
+  public void throttleBy(Predicate<JobQueue> isThrottled) {
     this.isThrottled = isThrottled;
   }
 
   /** Pair it with {@link #close}, once the account has no turns. */
-  public Account open(Job job) {
-    Account account = accounts.computeIfAbsent(job.id(), _ -> newAccount(job));
+  public JobQueue open(Job job) {
+    JobQueue account = accounts.computeIfAbsent(job.id(), _ -> newAccount(job));
     account.users++;
     return account;
   }
 
-  private Account newAccount(Job job) {
-    Account account = new Account(job, env.clock().nowMs());
-    for (Account other : accounts.values()) {
+  private JobQueue newAccount(Job job) {
+    JobQueue account = new JobQueue(job, env.clock().nowMs());
+    for (JobQueue other : accounts.values()) {
       if (other.job.owner().equals(job.owner())) {
         account.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
         other.isLatest &= other.job.body().getCreatedMs() >= job.body().getCreatedMs();
@@ -95,10 +96,10 @@ public final class Scheduler {
     return account;
   }
 
-  public void close(Account account) {
+  public void close(JobQueue account) {
     if (--account.users == 0) {
       accounts.remove(account.job.id());
-      memory.closed(account);
+      heapBudget.closed(account);
     }
   }
 
@@ -109,104 +110,104 @@ public final class Scheduler {
 
   /** The busy slots that a loan of the job would get at once. None if another job's step waits. */
   public int slotsYieldingTo(Hash job) {
-    for (Account other : accounts.values()) {
+    for (JobQueue other : accounts.values()) {
       if (!other.queue.isEmpty() && (other.hasOwnTurns() || !other.job.id().equals(job))) {
         return 0;
       }
     }
-    Account account = accounts.get(job);
+    JobQueue account = accounts.get(job);
     return account == null ? 0 : slots.checksYieldingTo(account);
   }
 
   /** The most that a job may declare, if its step is to start now. */
   public int freeMib() {
-    return memory.freeMib();
+    return heapBudget.freeMib();
   }
 
   /** Whether the job may open a graph that takes so much of this peer's own heap. */
-  public boolean hasRoomForGraph(Account account, long bytes) {
+  public boolean hasRoomForGraph(JobQueue account, long bytes) {
     return GraphRoom.fits(accounts.values(), account, bytes);
   }
 
   /** This machine could not do a task of the job, and asks for no more for a while. */
-  public void cramp(Account account) {
-    memory.cramp(account);
+  public void cramp(JobQueue account) {
+    heapBudget.cramp(account);
   }
 
   /** Those of the jobs here that have no room for another step. */
   public List<Job> withoutRoom() {
-    return memory.withoutRoom(accounts.values());
+    return heapBudget.withoutRoom(accounts.values());
   }
 
   /** Whether the job's next step waits for memory, and is the first to get it. */
-  public boolean isMakingRoomFor(Account account) {
-    return memory.isKeptFor(account);
+  public boolean isMakingRoomFor(JobQueue account) {
+    return heapBudget.isKeptFor(account);
   }
 
   /** Whether the job's next step waits for memory, and is not. */
-  public boolean isCrowdedOut(Account account) {
-    return !memory.admits(account) && !memory.isKeptFor(account);
+  public boolean isCrowdedOut(JobQueue account) {
+    return !heapBudget.admits(account) && !heapBudget.isKeptFor(account);
   }
 
-  public Turn queue(Turn turn) {
-    turn.serial = serial++;
-    if (!turn.errand.isMovable() && lacksPayloads(turn)) {
-      fetch(turn);
+  public QueuedStep queue(QueuedStep queuedStep) {
+    queuedStep.serial = serial++;
+    if (!queuedStep.errand.isMovable() && lacksPayloads(queuedStep)) {
+      fetch(queuedStep);
     } else {
-      turn.account.queue.add(turn);
+      queuedStep.account.queue.add(queuedStep);
     }
-    return turn;
+    return queuedStep;
   }
 
   /** Starts a queued turn whose step the worker has begun, unless its memory is another's. */
-  public void carryOn(Turn turn) {
-    if (turn.account.queue.contains(turn)
-        && !lacksPayloads(turn)
-        && !memory.isKeptFrom(turn.account)) {
-      turn.account.queue.remove(turn);
-      start(turn);
+  public void carryOn(QueuedStep queuedStep) {
+    if (queuedStep.account.queue.contains(queuedStep)
+        && !lacksPayloads(queuedStep)
+        && !heapBudget.isKeptFrom(queuedStep.account)) {
+      queuedStep.account.queue.remove(queuedStep);
+      start(queuedStep);
     }
   }
 
   /** Pauses a running step and frees its slot, or lets it go on. */
-  public void setResting(Turn turn, boolean resting) {
-    turn.resting = resting;
+  public void setResting(QueuedStep queuedStep, boolean resting) {
+    queuedStep.resting = resting;
   }
 
   /**
    * Frees a running step's slot and leaves it only a core that nothing else wants, or ends that.
    */
-  public void setSpare(Turn turn, boolean spare) {
-    turn.spare = spare;
+  public void setSpare(QueuedStep queuedStep, boolean spare) {
+    queuedStep.spare = spare;
   }
 
   /**
    * Has a running step cancelled once another lacks memory, and then says how long it ran. Null
    * ends that.
    */
-  public void setEvictable(Turn turn, @Nullable LongConsumer evictedAfterMicros) {
-    turn.evicted = evictedAfterMicros;
+  public void setEvictable(QueuedStep queuedStep, @Nullable LongConsumer evictedAfterMicros) {
+    queuedStep.evicted = evictedAfterMicros;
   }
 
-  public void cancel(Turn turn) {
-    turn.account.queue.remove(turn);
-    if (turn.step != null) {
-      turn.step.cancel();
+  public void cancel(QueuedStep queuedStep) {
+    queuedStep.account.queue.remove(queuedStep);
+    if (queuedStep.step != null) {
+      queuedStep.step.cancel();
     }
-    end(turn);
+    end(queuedStep);
   }
 
   /** Starts all that can start. Every event ends with this, mostly in cold caches: hence loops. */
   public void fill() {
     evict();
-    for (Turn next = next(); next != null; next = next()) {
+    for (QueuedStep next = next(); next != null; next = next()) {
       next.account.queue.remove(next);
       if (lacksPayloads(next)) {
         fetch(next);
       } else {
         if (slots.free() == 0) {
           next.express = slots.fitsExpress(next.expectedMicros);
-          next.favoured = next.kind == Turn.Kind.CHECK || slots.outranksAny(next.account);
+          next.favoured = next.kind == QueuedStep.Kind.CHECK || slots.outranksAny(next.account);
           if (!next.express && next.errand.isAwaited()) {
             slots.pauseCheckOf(next.account);
           }
@@ -218,63 +219,67 @@ public final class Scheduler {
   }
 
   private void evict() {
-    for (Turn step; (step = memory.toEvict(accounts.values(), this::firstOf)) != null; ) {
+    for (QueuedStep step; (step = heapBudget.toEvict(accounts.values(), this::firstOf)) != null; ) {
       long micros = 1000 * step.ranMs(env.clock().nowMs());
       cancel(step);
       Objects.requireNonNull(step.evicted).accept(micros);
     }
   }
 
-  private @Nullable Turn next() {
-    memory.review(accounts.values(), this::firstOf, this::compare);
+  private @Nullable QueuedStep next() {
+    heapBudget.review(accounts.values(), this::firstOf, this::compare);
     boolean free = slots.free() > 0;
-    Turn best = null;
-    for (Account account : accounts.values()) {
-      Turn turn = account.queue.isEmpty() ? null : next(account, free);
-      if (turn != null && (best == null || compare(turn, best) < 0)) {
-        best = turn;
+    QueuedStep best = null;
+    for (JobQueue account : accounts.values()) {
+      QueuedStep queuedStep = account.queue.isEmpty() ? null : next(account, free);
+      if (queuedStep != null && (best == null || compare(queuedStep, best) < 0)) {
+        best = queuedStep;
       }
     }
     return best;
   }
 
   /** The queue is not empty. */
-  private @Nullable Turn firstOf(Account account) {
-    Turn turn = account.queue.first();
-    return turn.kind == Turn.Kind.ORDINARY && isThrottled.test(account) ? null : turn;
+  private @Nullable QueuedStep firstOf(JobQueue account) {
+    QueuedStep queuedStep = account.queue.first();
+    return queuedStep.kind == QueuedStep.Kind.ORDINARY && isThrottled.test(account)
+        ? null
+        : queuedStep;
   }
 
-  private @Nullable Turn next(Account account, boolean free) {
-    if (!memory.admits(account)) {
+  private @Nullable QueuedStep next(JobQueue account, boolean free) {
+    if (!heapBudget.admits(account)) {
       return null;
     }
     boolean hasSlot = free || slots.yieldsTo(account);
     int looked = 0;
-    for (Turn turn : account.queue) {
+    for (QueuedStep queuedStep : account.queue) {
       if (looked++ == LOOKAHEAD
-          || (turn.kind == Turn.Kind.ORDINARY && (!hasSlot || isThrottled.test(account)))) {
+          || (queuedStep.kind == QueuedStep.Kind.ORDINARY
+              && (!hasSlot || isThrottled.test(account)))) {
         break;
       }
       boolean hasCore =
           free
-              || (turn.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
-              || (turn.errand.overtakes() && slots.yieldsToOvertaker(account))
-              || (slots.fitsExpress(turn.expectedMicros) && turn.errand.mayRunBeside())
+              || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
+              || (queuedStep.errand.overtakes() && slots.yieldsToOvertaker(account))
+              || (slots.fitsExpress(queuedStep.expectedMicros) && queuedStep.errand.mayRunBeside())
               || ((hasSlot
-                      || (turn.kind == Turn.Kind.CHECK && slots.yieldsToCheck(turn.expectedMicros)))
-                  && (turn.spare || turn.errand.mayDisplace()));
+                      || (queuedStep.kind == QueuedStep.Kind.CHECK
+                          && slots.yieldsToCheck(queuedStep.expectedMicros)))
+                  && (queuedStep.spare || queuedStep.errand.mayDisplace()));
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
-      boolean mayFetch = account.fetching < slots.count() && !memory.isCramped(account);
-      if (hasCore && turn.errand.mayStart() && (mayFetch || !lacksPayloads(turn))) {
-        return turn;
+      boolean mayFetch = account.fetching < slots.count() && !heapBudget.isCramped(account);
+      if (hasCore && queuedStep.errand.mayStart() && (mayFetch || !lacksPayloads(queuedStep))) {
+        return queuedStep;
       }
     }
     return null;
   }
 
-  private int compare(Turn one, Turn other) {
-    Account a = one.account;
-    Account b = other.account;
+  private int compare(QueuedStep one, QueuedStep other) {
+    JobQueue a = one.account;
+    JobQueue b = other.account;
     boolean areSiblings = a.job.owner().equals(b.job.owner());
     int byJob =
         !areSiblings
@@ -286,134 +291,139 @@ public final class Scheduler {
       return byJob;
     } else if (slots.isSmall(a) || slots.isSmall(b)) {
       return slots.isSmall(a) == slots.isSmall(b) ? byJob : slots.isSmall(a) ? -1 : 1;
-    } else if (one.kind != Turn.Kind.ORDINARY || other.kind != Turn.Kind.ORDINARY) {
-      return Turn.IN_ORDER.compare(one, other);
+    } else if (one.kind != QueuedStep.Kind.ORDINARY || other.kind != QueuedStep.Kind.ORDINARY) {
+      return QueuedStep.IN_ORDER.compare(one, other);
     }
     int byResearcher =
         Long.compare(rank.applyAsLong(a.job.owner()), rank.applyAsLong(b.job.owner()));
     return byResearcher != 0 ? byResearcher : byJob;
   }
 
-  private boolean lacksPayloads(Turn turn) {
-    return turn.hold == null
-        && !turn.payloads.isEmpty()
-        && payloads.missingBytes(turn.payloads) > 0;
+  private boolean lacksPayloads(QueuedStep queuedStep) {
+    return queuedStep.hold == null
+        && !queuedStep.payloads.isEmpty()
+        && payloads.missingBytes(queuedStep.payloads) > 0;
   }
 
-  private void fetch(Turn turn) {
-    setFetching(turn, true);
-    turn.errand.fetching();
-    turn.hold =
+  private void fetch(QueuedStep queuedStep) {
+    setFetching(queuedStep, true);
+    queuedStep.errand.fetching();
+    queuedStep.hold =
         payloads.fetch(
-            turn.account.job,
-            turn.payloads,
+            queuedStep.account.job,
+            queuedStep.payloads,
             fetched -> {
-              setFetching(turn, false);
+              setFetching(queuedStep, false);
               if (fetched.missing().isEmpty()) {
-                turn.account.queue.add(turn);
+                queuedStep.account.queue.add(queuedStep);
               } else {
-                end(turn);
+                end(queuedStep);
                 if (payloads.lackedRoomFor(fetched.missing())) {
-                  memory.cramp(turn.account);
+                  heapBudget.cramp(queuedStep.account);
                 }
               }
-              turn.errand.fetched(fetched);
+              queuedStep.errand.fetched(fetched);
               settle.run();
             });
   }
 
-  private void start(Turn turn) {
-    Job job = turn.account.job;
-    if (turn.hold == null && !turn.payloads.isEmpty()) {
-      turn.hold = payloads.hold(job, turn.payloads);
+  private void start(QueuedStep queuedStep) {
+    Job job = queuedStep.account.job;
+    if (queuedStep.hold == null && !queuedStep.payloads.isEmpty()) {
+      queuedStep.hold = payloads.hold(job, queuedStep.payloads);
     }
-    slots.add(turn);
-    memory.started(turn.account);
-    StepOrder order = turn.account.leads().addTo(turn.errand.start());
-    turn.started(
-        env.workers().run(job, order, report -> stepped(turn, order, timed(turn, report))),
+    slots.add(queuedStep);
+    heapBudget.started(queuedStep.account);
+    StepOrder order = queuedStep.account.leads().addTo(queuedStep.errand.start());
+    queuedStep.started(
+        env.workers()
+            .run(job, order, report -> stepped(queuedStep, order, timed(queuedStep, report))),
         env.clock().nowMs());
     if (job.inputBytes() > 0) {
-      supplyInputs(turn, order);
+      supplyInputs(queuedStep, order);
     }
   }
 
-  private void supplyInputs(Turn turn, StepOrder order) {
-    Workers.Step step = Objects.requireNonNull(turn.step);
+  private void supplyInputs(QueuedStep queuedStep, StepOrder order) {
+    Workers.Step step = Objects.requireNonNull(queuedStep.step);
     StepInputs.Listener listener =
         new StepInputs.Listener() {
           @Override
           public void waits(boolean waits) {
-            turn.awaitsInput = waits;
+            queuedStep.awaitsInput = waits;
             settle.run();
           }
 
           @Override
           public long ranMs() {
-            return turn.ranMs(env.clock().nowMs());
+            return queuedStep.ranMs(env.clock().nowMs());
           }
 
           @Override
           public void lacks(String trouble) {
             step.cancel();
-            stepped(turn, order, timed(turn, StepReport.newBuilder().setTrouble(trouble).build()));
+            stepped(
+                queuedStep,
+                order,
+                timed(queuedStep, StepReport.newBuilder().setTrouble(trouble).build()));
           }
         };
-    turn.inputs = new StepInputs(env, payloads, inputFetcher, turn.account.job.id(), listener);
-    step.supplyFrom(turn.inputs);
+    queuedStep.inputs =
+        new StepInputs(env, payloads, inputFetcher, queuedStep.account.job.id(), listener);
+    step.supplyFrom(queuedStep.inputs);
   }
 
   /** A worker that dies reports no time, and its job must pay for the core all the same. */
-  private StepReport timed(Turn turn, StepReport report) {
-    long micros = Math.max(report.getCpuMicros(), 1000 * turn.ranMs(env.clock().nowMs()));
+  private StepReport timed(QueuedStep queuedStep, StepReport report) {
+    long micros = Math.max(report.getCpuMicros(), 1000 * queuedStep.ranMs(env.clock().nowMs()));
     return report.hasTrouble() ? report.toBuilder().setCpuMicros(micros).build() : report;
   }
 
-  private void stepped(Turn turn, StepOrder order, StepReport report) {
-    turn.account.leads().stepped(order, report);
-    if (turn.kind != Turn.Kind.CHECK) {
+  private void stepped(QueuedStep queuedStep, StepOrder order, StepReport report) {
+    queuedStep.account.leads().stepped(order, report);
+    if (queuedStep.kind != QueuedStep.Kind.CHECK) {
       if (report.hasGraph() && !order.getTask().getTile()) {
-        turn.account.briefLoansOwed = BRIEF_LOANS;
-      } else if (report.hasOutcome() && turn.errand.isAwaited()) {
-        turn.account.briefLoansOwed = Math.max(0, turn.account.briefLoansOwed - 1);
+        queuedStep.account.briefLoansOwed = BRIEF_LOANS;
+      } else if (report.hasOutcome() && queuedStep.errand.isAwaited()) {
+        queuedStep.account.briefLoansOwed = Math.max(0, queuedStep.account.briefLoansOwed - 1);
       }
-      turn.account.longestStepMs =
-          Math.max(turn.account.longestStepMs, report.getCpuMicros() / 1000);
+      queuedStep.account.longestStepMs =
+          Math.max(queuedStep.account.longestStepMs, report.getCpuMicros() / 1000);
     }
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
     // Until those who need them have said so.
-    Payloads.Hold hold = payloads.hold(turn.account.job, made);
-    end(turn);
+    Payloads.Hold hold = payloads.hold(queuedStep.account.job, made);
+    end(queuedStep);
     if (report.hasTrouble()) {
-      memory.cramp(turn.account);
+      heapBudget.cramp(queuedStep.account);
     }
-    slots.charge(turn.account, report.getCpuMicros());
+    slots.charge(queuedStep.account, report.getCpuMicros());
     try {
-      turn.errand.done(report);
+      queuedStep.errand.done(report);
       settle.run();
     } finally {
       hold.release();
     }
   }
 
-  private void end(Turn turn) {
-    slots.remove(turn);
-    setFetching(turn, false);
-    turn.step = null;
-    if (turn.inputs != null) {
-      turn.inputs.close();
-      turn.inputs = null;
+  private void end(QueuedStep queuedStep) {
+    slots.remove(queuedStep);
+    setFetching(queuedStep, false);
+    queuedStep.step = null;
+    if (queuedStep.inputs != null) {
+      queuedStep.inputs.close();
+      queuedStep.inputs = null;
     }
-    if (turn.hold != null) {
-      turn.hold.release();
-      turn.hold = null;
+    if (queuedStep.hold != null) {
+      queuedStep.hold.release();
+      queuedStep.hold = null;
     }
   }
 
-  private void setFetching(Turn turn, boolean now) {
-    int change = Boolean.compare(now, turn.fetching);
-    turn.fetching = now;
-    turn.account.fetching += change;
+  private void setFetching(QueuedStep queuedStep, boolean now) {
+    int change = Boolean.compare(now, queuedStep.fetching);
+    queuedStep.fetching = now;
+    queuedStep.account.fetching += change;
     fetching += change;
   }
 }

@@ -46,7 +46,7 @@ public final class Slots {
   private final Clock clock;
   private final Workers workers;
   private final HeadStarts headStarts;
-  private final List<Turn> steps = new ArrayList<>();
+  private final List<QueuedStep> steps = new ArrayList<>();
   private Predicate<OwnerId> isRich = _ -> false;
   private int count;
   private long firstTurnsPaidMs = Long.MIN_VALUE;
@@ -77,7 +77,7 @@ public final class Slots {
   /** An express step that turns out to be long needs a slot. */
   public int free() {
     int free = count;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       boolean beside = step.express && 1000 * step.ranMs(clock.nowMs()) <= Timings.EXPRESS_MICROS;
       free -= beside || rests(step) || step.spare ? 0 : 1;
     }
@@ -85,9 +85,9 @@ public final class Slots {
   }
 
   /** Whose step each busy slot runs. */
-  public List<Account> running() {
-    List<Account> running = new ArrayList<>();
-    for (Turn step : steps) {
+  public List<JobQueue> running() {
+    List<JobQueue> running = new ArrayList<>();
+    for (QueuedStep step : steps) {
       if (!step.paused && running.size() < count) {
         running.add(step.account);
       }
@@ -101,7 +101,7 @@ public final class Slots {
       return 0;
     }
     long nowMs = clock.nowMs();
-    List<Turn> rivals = steps.stream().filter(step -> !step.spare).toList();
+    List<QueuedStep> rivals = steps.stream().filter(step -> !step.spare).toList();
     return 1
         + rivals.stream()
             .mapToLong(step -> step.ranMs(nowMs))
@@ -140,7 +140,7 @@ public final class Slots {
     });
   }
 
-  public boolean yieldsTo(Account account) {
+  public boolean yieldsTo(JobQueue account) {
     if (isFullOf(account)) {
       return false;
     }
@@ -155,32 +155,32 @@ public final class Slots {
   }
 
   /** For how long the oldest of the job's steps here has had a core; 0 if there is none. */
-  public long longestRunMs(Account account) {
+  public long longestRunMs(JobQueue account) {
     long longestMs = 0;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       longestMs = Math.max(longestMs, step.account == account ? step.ranMs(clock.nowMs()) : 0);
     }
     return longestMs;
   }
 
   /** How many busy slots an awaited step of the job would get at once. */
-  public int checksYieldingTo(Account account) {
+  public int checksYieldingTo(JobQueue account) {
     int checks = 0;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       checks += givesWay(step, account) ? 1 : 0;
     }
     return Math.clamp(MAX_STEPS_PER_SLOT * count - steps.size(), 0, checks);
   }
 
-  void pauseCheckOf(Account account) {
+  void pauseCheckOf(JobQueue account) {
     steps.stream()
         .filter(step -> givesWay(step, account))
         .min(Comparator.comparingLong(this::delayMs))
         .ifPresent(check -> check.gaveWay = true);
   }
 
-  private boolean givesWay(Turn step, Account account) {
-    return step.kind == Turn.Kind.CHECK
+  private boolean givesWay(QueuedStep step, JobQueue account) {
+    return step.kind == QueuedStep.Kind.CHECK
         && step.account == account
         && account.briefLoansOwed == 0
         && !((step.paused && steps.size() > count)
@@ -194,7 +194,7 @@ public final class Slots {
   }
 
   /** A check's order is when its batch would have ended, had it started on arrival. */
-  private long delayMs(Turn check) {
+  private long delayMs(QueuedStep check) {
     long nowMs = clock.nowMs();
     return nowMs + Math.max(0, check.expectedMicros / 1000 - check.ranMs(nowMs)) - check.order;
   }
@@ -202,7 +202,7 @@ public final class Slots {
   boolean fitsExpress(long micros) {
     boolean fits =
         count > 0 && micros <= Timings.EXPRESS_MICROS && steps.size() <= MAX_STEPS_PER_SLOT * count;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       fits &= !step.express;
     }
     return fits;
@@ -213,13 +213,13 @@ public final class Slots {
     return yields(step -> step.ranMs(clock.nowMs()) > longMs);
   }
 
-  boolean yieldsToOvertaker(Account account) {
+  boolean yieldsToOvertaker(JobQueue account) {
     return yields(
         step -> step.account == account && step.ranMs(clock.nowMs()) >= Timings.OVERLONG_MS);
   }
 
   /** Whether a running step is of a lower priority than the account's job, and its researcher's. */
-  boolean outranksAny(Account account) {
+  boolean outranksAny(JobQueue account) {
     return steps.stream()
         .map(step -> step.account)
         .anyMatch(
@@ -227,19 +227,19 @@ public final class Slots {
   }
 
   /** Whether the job's next step must wait for the memory of one of its own. */
-  boolean isFullOf(Account account) {
+  boolean isFullOf(JobQueue account) {
     return !workers.hasRoom(account.job)
         && steps.stream().anyMatch(step -> step.account == account);
   }
 
   /** Whether so many of the job's steps wait for inputs that more would only share their link. */
-  boolean isStarved(Account account) {
+  boolean isStarved(JobQueue account) {
     return account.job.inputBytes() > 0 && awaitingInput(account::equals) > count;
   }
 
-  private int awaitingInput(Predicate<Account> whose) {
+  private int awaitingInput(Predicate<JobQueue> whose) {
     int waiting = 0;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       waiting += step.awaitsInput && whose.test(step.account) ? 1 : 0;
     }
     return waiting;
@@ -251,8 +251,8 @@ public final class Slots {
   }
 
   /** One of the steps that keep their memory only until another needs it. */
-  @Nullable Turn evictable() {
-    for (Turn step : steps) {
+  @Nullable QueuedStep evictable() {
+    for (QueuedStep step : steps) {
       if (step.evicted != null) {
         return step;
       }
@@ -265,7 +265,7 @@ public final class Slots {
     isShortOfMemory = isShort;
   }
 
-  void add(Turn step) {
+  void add(QueuedStep step) {
     steps.add(step);
     if (step.express && expressPaidMs >= clock.nowMs() + EXPRESS_DEBT_MS) {
       // It starts as soon, but another step pauses for it.
@@ -276,7 +276,7 @@ public final class Slots {
     }
   }
 
-  void remove(Turn step) {
+  void remove(QueuedStep step) {
     if (step.step != null && !step.gaveWay) {
       steps.stream().filter(it -> it.gaveWay).findFirst().ifPresent(check -> check.gaveWay = false);
     }
@@ -293,7 +293,7 @@ public final class Slots {
     return lastStepMs;
   }
 
-  void charge(Account account, long micros) {
+  void charge(JobQueue account, long micros) {
     lastStepMs = micros > Timings.EXPRESS_MICROS ? micros / 1000 : lastStepMs;
     if (hasHeadStart(account.job.owner(), account.attainedMicros())) {
       headStarts.charge(account.job.owner(), micros);
@@ -306,7 +306,7 @@ public final class Slots {
     boolean crowded = steps.size() > count;
     if (crowded) {
       steps.sort(
-          Comparator.<Turn, Boolean>comparing(step -> step.spare)
+          Comparator.<QueuedStep, Boolean>comparing(step -> step.spare)
               .thenComparing(step -> step.gaveWay && step.rank(nowMs) >= 0)
               .thenComparingLong(step ->
                   goesFirst(step, nowMs)
@@ -314,7 +314,7 @@ public final class Slots {
                       : step.rank(nowMs)));
     }
     int active = 0;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       if (!crowded) {
         leaveExpress(step);
       }
@@ -330,21 +330,21 @@ public final class Slots {
    * A small job's step has its first turn at once, or it would wait behind two paused steps, which
    * are always owed every turn. That is rationed, so that they can make the time up.
    */
-  private boolean goesFirst(Turn step, long nowMs) {
+  private boolean goesFirst(QueuedStep step, long nowMs) {
     return step.ranMs(nowMs) < Timings.TURN_MS
         && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
         && isSmall(step.account);
   }
 
-  boolean isSmall(Account account) {
+  boolean isSmall(JobQueue account) {
     return hasHeadStart(account.job.owner(), account.attainedMicros());
   }
 
-  private boolean rests(Turn step) {
+  private boolean rests(QueuedStep step) {
     return step.awaitsInput || (step.resting && !isShortOfMemory);
   }
 
-  private void leaveExpress(Turn step) {
+  private void leaveExpress(QueuedStep step) {
     if (step.express) {
       long nowMs = clock.nowMs();
       step.express = false;
@@ -354,9 +354,9 @@ public final class Slots {
     }
   }
 
-  private boolean yields(Predicate<Turn> givesWay) {
+  private boolean yields(Predicate<QueuedStep> givesWay) {
     int rivals = 0;
-    for (Turn step : steps) {
+    for (QueuedStep step : steps) {
       rivals += step.express || rests(step) || step.spare || givesWay.test(step) ? 0 : 1;
     }
     return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;

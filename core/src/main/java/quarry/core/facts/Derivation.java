@@ -131,7 +131,9 @@ public final class Derivation {
       return result.setOutcome(fact.getOutcome()).build();
     }
     boolean asSpawned = tails.size() == 1 && !resolvedAny;
-    return result.setGraph(asSpawned ? fact.getGraph() : Residue.of(List.copyOf(tails))).build();
+    return result
+        .setGraph(asSpawned ? fact.getGraph() : RemainingGraph.of(List.copyOf(tails)))
+        .build();
   }
 
   private void proceed(Frame frame, Join join) {
@@ -208,7 +210,7 @@ public final class Derivation {
         return null;
       }
       int v = next.getKey();
-      return new Frame(next.getValue(), v, isTail && Residue.isTail(open.graph(), v), false);
+      return new Frame(next.getValue(), v, isTail && RemainingGraph.isTail(open.graph(), v), false);
     }
 
     @Override

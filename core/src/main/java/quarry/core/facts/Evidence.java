@@ -6,8 +6,8 @@ import quarry.wire.Fact;
 import quarry.wire.Outcome;
 
 /**
- * Why a peer believes what a task comes to. Only {@link Own} can be signed, and that is built only
- * from {@link Sound} evidence, so nothing signed ever rests on a hint.
+ * Why a peer believes what a task comes to. Only {@link OwnEvidence} can be signed, and that is
+ * built only from {@link Sound} evidence, so nothing signed ever rests on a hint.
  */
 public sealed interface Evidence permits Evidence.Hinted, Evidence.Sound {
   /** The task's outcome or graph. */
@@ -25,5 +25,5 @@ public sealed interface Evidence permits Evidence.Hinted, Evidence.Sound {
   }
 
   /** What this peer ran itself, or enough people have signed. */
-  sealed interface Sound extends Evidence permits Own, Certified {}
+  sealed interface Sound extends Evidence permits OwnEvidence, Certified {}
 }

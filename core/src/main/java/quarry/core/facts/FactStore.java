@@ -141,7 +141,9 @@ public final class FactStore {
     }
     Graph offered = spawn.fact().getGraph();
     Graph held = task.fact.fact().getGraph();
-    return rank >= task.rank ? !Residue.isBehind(offered, held) : Residue.isBehind(held, offered);
+    return rank >= task.rank
+        ? !RemainingGraph.isBehind(offered, held)
+        : RemainingGraph.isBehind(held, offered);
   }
 
   public void addCut(long taskId, ByteString cut, int rank) {

@@ -22,7 +22,7 @@ public final class KnownVoters {
 
   void add(Job job, Certified fact) {
     for (Identity voter : fact.voters()) {
-      people.put(new Key(job.scope(), Sources.entryOf(voter)), voter.person());
+      people.put(new Key(job.scope(), FactSources.entryOf(voter)), voter.person());
     }
   }
 

@@ -146,7 +146,7 @@ public final class LieProofs {
     boolean news = !env.trust().isShunned(charge.liar());
     convictions.put(charge, conviction);
     countByResearcher.merge(charge.researcher(), 1, Integer::sum);
-    byShortName.put(Sources.shortName(charge.liar()), charge.liar());
+    byShortName.put(FactSources.shortName(charge.liar()), charge.liar());
     env.trust().setCaught(charge.liar(), charge.researcher(), true);
     reviewLater();
     if (news) {
@@ -189,7 +189,7 @@ public final class LieProofs {
             charge.researcher(), (_, count) -> count == 1 ? null : count - 1);
         env.trust().setCaught(charge.liar(), charge.researcher(), false);
         if (!env.trust().isCaught(charge.liar())) {
-          byShortName.remove(Sources.shortName(charge.liar()));
+          byShortName.remove(FactSources.shortName(charge.liar()));
         }
       }
     }

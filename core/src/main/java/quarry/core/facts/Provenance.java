@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import quarry.core.job.Job;
-import quarry.core.members.Standing;
+import quarry.core.members.Eligibility;
 import quarry.wire.Fact;
 import quarry.wire.Motion;
 
@@ -16,14 +16,14 @@ import quarry.wire.Motion;
  */
 public final class Provenance {
   private final LieProofs lies;
-  private final Standing standing;
+  private final Eligibility eligibility;
   private final boolean redo;
   private final KnownVoters knownVoters = new KnownVoters();
   private Predicate<Job> hasOutbreak = _ -> false;
 
-  public Provenance(Standing standing, LieProofs lies, Defences defences) {
+  public Provenance(Eligibility eligibility, LieProofs lies, Defences defences) {
     redo = defences.redo();
-    this.standing = standing;
+    this.eligibility = eligibility;
     this.lies = lies;
   }
 
@@ -37,8 +37,8 @@ public final class Provenance {
   }
 
   /**
-   * The fact with the {@link Sources} and marks of those that it was built on, in place of any it
-   * had. In an outbreak, its host must have passed the specimen.
+   * The fact with the {@link FactSources} and marks of those that it was built on, in place of any
+   * it had. In an outbreak, its host must have passed the specimen.
    */
   public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
     List<Fact> parts = builtOn.stream().map(Certified::fact).toList();
@@ -48,9 +48,9 @@ public final class Provenance {
             .setContested(
                 fact.fact().getContested() || parts.stream().anyMatch(Fact::getContested));
     if (job.collusion() == 0) {
-      notes.addAllSources(Sources.uncheckedHosts(job, parts));
+      notes.addAllSources(FactSources.uncheckedHosts(job, parts));
     } else {
-      notes.addAllVotersBelow(Sources.voters(parts));
+      notes.addAllVotersBelow(FactSources.voters(parts));
       knownVoters.add(job, fact);
       builtOn.forEach(part -> knownVoters.add(job, part));
     }
@@ -62,9 +62,9 @@ public final class Provenance {
    * part with no voter who is known to be free of a bug that has broken out.
    */
   public boolean isDiscredited(Job job, Fact fact) {
-    return (!Facts.isSeconded(job, fact) && !standing.isAlone())
+    return (!Facts.isSeconded(job, fact) && !eligibility.isAlone())
         || (redo && !fact.getScreened() && hasOutbreak.test(job))
-        || (redo && lies.hasAny() && !Sources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
+        || (redo && lies.hasAny() && !FactSources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
   }
 
   /**
@@ -77,10 +77,10 @@ public final class Provenance {
       return List.of();
     }
     List<Conviction> proofs =
-        Sources.liarsInvolved(job, result, shunnedIn(job)).stream()
+        FactSources.liarsInvolved(job, result, shunnedIn(job)).stream()
             .flatMap(liar ->
                 lies.convictions().stream()
-                    .filter(conviction -> Sources.shortName(conviction.liar().owner()) == liar)
+                    .filter(conviction -> FactSources.shortName(conviction.liar().owner()) == liar)
                     .max(Comparator.comparingLong(Conviction::foundMs))
                     .stream())
             .sorted(Comparator.comparingLong(Conviction::foundMs).reversed())

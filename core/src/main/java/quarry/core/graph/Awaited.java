@@ -2,7 +2,7 @@ package quarry.core.graph;
 
 import java.util.List;
 import java.util.Set;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Vertex;
@@ -13,8 +13,8 @@ final class Awaited {
 
   static void addTo(Set<Payload> payloads, Node node) {
     Branches branches = node.branches;
-    if (node.sound() instanceof Own own) {
-      payloads.addAll(own.payloads());
+    if (node.sound() instanceof OwnEvidence ownEvidence) {
+      payloads.addAll(ownEvidence.payloads());
     } else if (node.sound() == null) {
       payloads.addAll(node.task.getPayloadsList());
     }

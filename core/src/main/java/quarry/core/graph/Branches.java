@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.tiles.Tile;
 import quarry.model.Join;
 import quarry.model.Malformed;
@@ -78,7 +78,7 @@ final class Branches implements Join.Listener {
     this.node = node;
     this.spawn = spawn;
     this.path = path;
-    cut = spawn instanceof Own own ? own.cuts().get(node.id) : null;
+    cut = spawn instanceof OwnEvidence own ? own.cuts().get(node.id) : null;
     graph = spawn.fact().getGraph();
     edges = new Edge[graph.getVerticesCount()];
     long spawned = 0;

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.job.Job;
 import quarry.core.kernel.Timings;
 
@@ -19,10 +19,10 @@ public final class Folding {
   private static final int MIN_COMPACTED_LINKS = 8;
 
   /** A smaller graph for a node, and the last of its tails that has gone into that. */
-  public record Shortcut(Own claim, Node lastLink) {}
+  public record Shortcut(OwnEvidence claim, Node lastLink) {}
 
   private final Predicate<Node> isAsked;
-  private final Own.Parts parts = new Own.Parts();
+  private final OwnEvidence.Parts parts = new OwnEvidence.Parts();
   private long ownWeight;
 
   /** What the settled tasks take in their graphs. */
@@ -36,7 +36,7 @@ public final class Folding {
   }
 
   /** The outcome of a joined node, if all that it rests on is certified, or own and small. */
-  static @Nullable Own outcome(Job job, Branches branches, Predicate<Node> isAsked) {
+  static @Nullable OwnEvidence outcome(Job job, Branches branches, Predicate<Node> isAsked) {
     Folding folding = new Folding(isAsked);
     for (int i = 0; i <= branches.last(); i++) {
       Edge edge = branches.edge((branches.blocker + i) % (branches.last() + 1));
@@ -48,8 +48,8 @@ public final class Folding {
     if (!folding.add(branches)) {
       return null;
     }
-    Own own = folding.parts.derive(job, branches.node.task);
-    return own.fact().hasOutcome() ? own : null;
+    OwnEvidence ownEvidence = folding.parts.derive(job, branches.node.task);
+    return ownEvidence.fact().hasOutcome() ? ownEvidence : null;
   }
 
   /**
@@ -86,8 +86,10 @@ public final class Folding {
     if (!pays) {
       return null;
     }
-    Own own = folding.parts.derive(job, top.task);
-    return own.fact().getGraph().equals(top.branches.graph()) ? null : new Shortcut(own, last.node);
+    OwnEvidence ownEvidence = folding.parts.derive(job, top.task);
+    return ownEvidence.fact().getGraph().equals(top.branches.graph())
+        ? null
+        : new Shortcut(ownEvidence, last.node);
   }
 
   /** Most nodes have a few children and no open tail, and are passed over at once. */
@@ -117,7 +119,9 @@ public final class Folding {
   private boolean isSettled(Edge edge) {
     Node child = edge.child;
     return (child.evidence instanceof Certified
-            || (child.evidence instanceof Own && child.isFoldable() && !isAsked.test(child)))
+            || (child.evidence instanceof OwnEvidence
+                && child.isFoldable()
+                && !isAsked.test(child)))
         && Objects.equals(child.outcome, edge.told);
   }
 
@@ -128,16 +132,16 @@ public final class Folding {
     }
     parts.add(spawn);
     spawnBytes = spawnBytes < 0 ? parts.bytes() : spawnBytes;
-    ownWeight += spawn instanceof Own own ? own.weight() : 0;
+    ownWeight += spawn instanceof OwnEvidence ownEvidence ? ownEvidence.weight() : 0;
     for (Edge edge : branches.edges()) {
       if (ownWeight > Timings.BATCH_MICROS || isFull()) {
         return false;
-      } else if (edge.child.evidence instanceof Own check && edge.child.isVouched()) {
+      } else if (edge.child.evidence instanceof OwnEvidence check && edge.child.isVouched()) {
         parts.addWitness(branches.node.id, edge.vertex, check);
       } else if (edge.child.evidence instanceof Evidence.Sound sound && isSettled(edge)) {
         parts.add(sound);
         freedBytes += edge.child.task.getBody().size();
-        ownWeight += sound instanceof Own own ? own.weight() : 0;
+        ownWeight += sound instanceof OwnEvidence ownEvidence ? ownEvidence.weight() : 0;
       }
     }
     return ownWeight <= Timings.BATCH_MICROS;

@@ -9,8 +9,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Evidence;
-import quarry.core.facts.Own;
-import quarry.core.facts.Residue;
+import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.RemainingGraph;
 import quarry.model.Hash;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
@@ -129,7 +129,7 @@ public final class Node {
 
   /** Whether it is a check that has accepted its input. It is then proved within its parent. */
   public boolean isVouched() {
-    return kind == Vertex.Kind.CHECK && evidence instanceof Own own && own.isVouched();
+    return kind == Vertex.Kind.CHECK && evidence instanceof OwnEvidence own && own.isVouched();
   }
 
   public boolean isStored() {
@@ -275,7 +275,7 @@ public final class Node {
   /** Whether it is all that its parent still waits for. */
   public boolean isTail() {
     return !parents.isEmpty()
-        && Residue.isTail(parents.getFirst().from.graph(), parents.getFirst().vertex);
+        && RemainingGraph.isTail(parents.getFirst().from.graph(), parents.getFirst().vertex);
   }
 
   /** Whether it can be checked as a part of its one parent, and needs no certificate of its own. */

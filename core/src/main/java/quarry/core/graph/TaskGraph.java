@@ -18,7 +18,7 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
@@ -192,7 +192,7 @@ public final class TaskGraph {
    * Takes the certificate of this peer's own claim. A smaller graph is passed over if the tasks
    * that it leaves have been folded away meanwhile, since they would all run again.
    */
-  public void acceptProof(Node node, Own claim, Certified fact) {
+  public void acceptProof(Node node, OwnEvidence claim, Certified fact) {
     List<Task> left = new ArrayList<>();
     if (node.outcome != null
         && node.branches != null
@@ -485,8 +485,9 @@ public final class TaskGraph {
 
   private void settle(Node node, Evidence.Sound evidence) {
     Outcome outcome = evidence.fact().getOutcome();
-    if (node.evidence instanceof Own own && !outcome.equals(node.outcome)) {
-      node.root.add(Progress.newBuilder().setReworkCpuMicros(own.cpuMicros()), clock.nowMs());
+    if (node.evidence instanceof OwnEvidence ownEvidence && !outcome.equals(node.outcome)) {
+      node.root.add(
+          Progress.newBuilder().setReworkCpuMicros(ownEvidence.cpuMicros()), clock.nowMs());
     }
     placer().withdraw(node, false);
     prover().withdraw(node);
@@ -502,7 +503,7 @@ public final class TaskGraph {
     node.outcome = outcome;
     name(outcome.getPayloadsList());
     node.evidence = evidence;
-    if (evidence instanceof Own) {
+    if (evidence instanceof OwnEvidence) {
       offerProof(node);
     }
     on(node, () -> fold(node));
@@ -546,15 +547,15 @@ public final class TaskGraph {
 
   private void fold(Node node) {
     if (node.outcome != null && node.branches != null && !prover().isAsked(node)) {
-      Own own = Folding.outcome(job, node.branches, prover()::isAsked);
-      if (own != null) {
-        settle(node, own);
+      OwnEvidence ownEvidence = Folding.outcome(job, node.branches, prover()::isAsked);
+      if (ownEvidence != null) {
+        settle(node, ownEvidence);
       }
     }
   }
 
   private void offerProof(Node node) {
-    if (node.wanted && node.sound() instanceof Own && !node.isVouched()) {
+    if (node.wanted && node.sound() instanceof OwnEvidence && !node.isVouched()) {
       prover().prove(node);
     }
   }

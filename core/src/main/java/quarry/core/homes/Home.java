@@ -10,7 +10,7 @@ import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Allowance;
+import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -39,48 +39,48 @@ public final class Home {
 
   private final Env env;
   private final Provenance provenance;
-  private final Rows rows;
-  private final Allowance allowance;
+  private final LedgerStore ledgerStore;
+  private final ByteQuota byteQuota;
   private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
 
   public Home(Env env, Provenance provenance) {
     this.env = env;
     this.provenance = provenance;
-    rows = new Rows(env);
-    allowance = new Allowance(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
+    ledgerStore = new LedgerStore(env);
+    byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
   }
 
   public void start() {
-    rows.load();
+    ledgerStore.load();
   }
 
   /** Calls back once what is here would survive a restart, or cannot be made to. */
   public void flush(Runnable done) {
-    rows.flush(done);
+    ledgerStore.flush(done);
   }
 
   public void deposit(Identity from, HomeMessage.Deposit deposit) {
-    if (allowance.isSpent(from.owner())) {
+    if (byteQuota.isSpent(from.owner())) {
       return;
     }
-    Rows.Key key = new Rows.Key(Hash.from(deposit.getTaskId()), from.peer());
+    LedgerStore.Key key = new LedgerStore.Key(Hash.from(deposit.getTaskId()), from.peer());
     Ledger changes = deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).build();
-    StoredLedger old = rows.get(key);
+    StoredLedger old = ledgerStore.get(key);
     Ledger ledger =
         old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
     long weight = Weight.of(ledger);
-    allowance.charge(from.owner(), weight);
+    byteQuota.charge(from.owner(), weight);
     if (ledger.getSerializedSize() > MAX_LEDGER_BYTES
         || changes.getSerializedSize() > MAX_LEDGER_BYTES
         || weight > MAX_LEDGER_WEIGHT) {
       return;
     }
     // A backup's ledger may cross the outcome, and nobody would clear it again.
-    Rows.Key ending = new Rows.Key(key.taskId(), PeerId.from(deposit.getJobId()));
+    LedgerStore.Key ending = new LedgerStore.Key(key.taskId(), PeerId.from(deposit.getJobId()));
     long keepMs =
-        old == null && rows.keysOf(key.taskId()).contains(ending)
+        old == null && ledgerStore.keysOf(key.taskId()).contains(ending)
             ? Timings.ENDING_MS
-            : rows.retentionMs();
+            : ledgerStore.retentionMs();
     store(key, from, Hash.from(deposit.getJobId()), ledger, keepMs);
     Reader reader = readers.get(key.taskId());
     boolean isFactsAlone =
@@ -107,15 +107,15 @@ public final class Home {
     // So do those of a top join that has failed, for its parts to the right of the failure.
     Outcome end = fact.fact().getOutcome();
     if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
-      rows.keysOf(fact.taskId()).stream()
-          .filter(key -> rows.isOfJob(key, job.id().bytes()))
-          .forEach(rows::supersede);
+      ledgerStore.keysOf(fact.taskId()).stream()
+          .filter(key -> ledgerStore.isOfJob(key, job.id().bytes()))
+          .forEach(ledgerStore::supersede);
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
     outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
-      Rows.Key key = new Rows.Key(fact.taskId(), PeerId.from(job.id().bytes()));
+      LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));
       store(key, from, job.id(), outcome.build(), Timings.ENDING_MS);
     }
   }
@@ -127,11 +127,11 @@ public final class Home {
     }
     List<Ledger> ledgers = new ArrayList<>();
     long weight = 0;
-    long mostWeight = allowance.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
-    for (Rows.Key key : rows.keysOf(taskId).reversed()) {
+    long mostWeight = byteQuota.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
+    for (LedgerStore.Key key : ledgerStore.keysOf(taskId).reversed()) {
       StoredLedger stored =
           weight < mostWeight && !key.writer().bytes().equals(lookup.getExcept())
-              ? rows.get(key)
+              ? ledgerStore.get(key)
               : null;
       if (stored != null) {
         ledgers.add(
@@ -139,7 +139,7 @@ public final class Home {
         weight += Weight.of(stored);
       }
     }
-    allowance.charge(from.owner(), weight);
+    byteQuota.charge(from.owner(), weight);
     answer(from.peer(), found(taskId, ledgers.reversed()).setForClient(lookup.getForClient()));
   }
 
@@ -150,8 +150,8 @@ public final class Home {
         .build();
   }
 
-  private void store(Rows.Key key, Identity from, Hash jobId, Ledger ledger, long keepMs) {
-    rows.put(
+  private void store(LedgerStore.Key key, Identity from, Hash jobId, Ledger ledger, long keepMs) {
+    ledgerStore.put(
         key,
         StoredLedger.newBuilder()
             .setLedger(ledger)

@@ -25,24 +25,26 @@ final class AccountInquiry {
           .thenComparing(
               Motion.Account::toByteString, ByteString.unsignedLexicographicalComparator());
 
-  private final Context context;
-  private final Call call;
+  private final KeeperContext keeperContext;
+  private final GatewayRequest gatewayRequest;
   private final JobRecord record;
   private final List<PeerId> silent = new ArrayList<>();
   private final List<Motion.Account> accounts = new ArrayList<>();
 
-  AccountInquiry(Context context, Call call, JobRecord record) {
-    this.context = context;
-    this.call = call;
+  AccountInquiry(KeeperContext keeperContext, GatewayRequest gatewayRequest, JobRecord record) {
+    this.keeperContext = keeperContext;
+    this.gatewayRequest = gatewayRequest;
     this.record = record;
   }
 
   void begin(Hash id) {
-    silent.addAll(Context.peers(context.closest(id.a(), Shape.of(context.charter(), 0).size())));
+    silent.addAll(
+        KeeperContext.peers(
+            keeperContext.closest(id.a(), FaultTolerance.of(keeperContext.charter(), 0).size())));
     var ask = KeepersMessage.Ask.newBuilder().setJobId(id.bytes()).setKnownRank(Chain.ENDED);
     List.copyOf(silent)
-        .forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setAsk(ask)));
-    call.after(WAIT_MS, this::answer);
+        .forEach(peer -> keeperContext.send(peer, KeepersMessage.newBuilder().setAsk(ask)));
+    gatewayRequest.after(WAIT_MS, this::answer);
   }
 
   void receive(PeerId from, KeepersMessage.Tell tell) {
@@ -61,10 +63,10 @@ final class AccountInquiry {
     JobRecord.Builder settled = record.toBuilder();
     accounts.stream()
         .sorted(FURTHEST_FIRST)
-        .skip(context.charter().getLyingKeepers())
+        .skip(keeperContext.charter().getLyingKeepers())
         .findFirst()
         .ifPresent(settled.getEndBuilder().getMotionBuilder()::setAccount);
-    call.answer(
+    gatewayRequest.answer(
         ClientReply.newBuilder().setFound(ClientReply.Found.newBuilder().setRecord(settled)));
   }
 }

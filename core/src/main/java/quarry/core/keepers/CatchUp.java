@@ -39,11 +39,11 @@ final class CatchUp {
   private final Map<Source, Integer> closedThrough = new HashMap<>();
   private int horizon = UNHEARD;
 
-  CatchUp(Question question, long challenge) {
+  CatchUp(ConsensusInstance consensusInstance, long challenge) {
     this.challenge = challenge;
-    others = question.committee().voters() - 1;
-    needed = question.committee().answersNeeded();
-    withstandsALiar = question.committee().shape().lying() > 0;
+    others = consensusInstance.committee().voters() - 1;
+    needed = consensusInstance.committee().answersNeeded();
+    withstandsALiar = consensusInstance.committee().shape().lying() > 0;
   }
 
   long challenge() {
@@ -53,7 +53,7 @@ final class CatchUp {
   /** Call it after the stand's view and lock are merged. */
   void hear(Stand.Status own, int seat, Stand stand) {
     if (stand.getEcho() == challenge) {
-      int through = Question.viewOf(stand) - (stand.getClosed() ? 0 : 1);
+      int through = ConsensusInstance.viewOf(stand) - (stand.getClosed() ? 0 : 1);
       for (Worth worth : EnumSet.range(Worth.PRESENT, worthOf(own, stand))) {
         closedThrough.merge(new Source(seat, worth), through, Math::max);
       }

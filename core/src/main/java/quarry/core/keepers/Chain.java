@@ -235,7 +235,7 @@ public final class Chain {
 
   /** What the end names and does not hold: the large parts of a value, or of a failure's task. */
   public List<Payload> payloads() {
-    return Vault.payloadsOf(record.getEnd().getMotion()).stream().distinct().toList();
+    return ValuePins.payloadsOf(record.getEnd().getMotion()).stream().distinct().toList();
   }
 
   /** This chain with the bytes of all its {@link #payloads}, which the caller has verified. */

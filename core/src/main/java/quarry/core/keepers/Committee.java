@@ -21,7 +21,7 @@ public final class Committee {
   private static final int MAX_TOKEN_BYTES = 32;
 
   private final Seating seating;
-  private final Shape shape;
+  private final FaultTolerance shape;
   private final List<Identity> keepers;
   private final Signatures signatures;
 
@@ -29,10 +29,11 @@ public final class Committee {
   public Committee(Seating seating, Signatures signatures) {
     this.seating = seating;
     this.signatures = signatures;
-    Shape least = new Shape(seating.getLying(), seating.getCrashed());
+    FaultTolerance least = new FaultTolerance(seating.getLying(), seating.getCrashed());
     boolean hasSpare = least.allowsSpare() && seating.getSeatsCount() > least.size();
-    Shape.Spare spare = vacancies() > 0 ? Shape.Spare.VACANT : Shape.Spare.SEATED;
-    shape = hasSpare ? new Shape(least.lying(), least.crashed(), spare) : least;
+    FaultTolerance.Spare spare =
+        vacancies() > 0 ? FaultTolerance.Spare.VACANT : FaultTolerance.Spare.SEATED;
+    shape = hasSpare ? new FaultTolerance(least.lying(), least.crashed(), spare) : least;
     Malformed.unless(
         Integer.compareUnsigned(shape.lying(), MAX_FAULTS) <= 0
             && Integer.compareUnsigned(shape.crashed(), MAX_FAULTS) <= 0
@@ -61,7 +62,7 @@ public final class Committee {
     return seating;
   }
 
-  public Shape shape() {
+  public FaultTolerance shape() {
     return shape;
   }
 

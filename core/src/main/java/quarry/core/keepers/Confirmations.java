@@ -13,7 +13,7 @@ import quarry.wire.KeepersMessage.Holding;
  * announces itself anew, as it may then have an old or empty disk.
  */
 final class Confirmations {
-  private static final int MAX_PEERS = Context.REACH + 32;
+  private static final int MAX_PEERS = KeeperContext.REACH + 32;
   private static final int HOLDING_BITS = 2;
   private static final long[] NO_WORDS = {};
 

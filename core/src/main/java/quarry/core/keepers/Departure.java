@@ -24,10 +24,10 @@ final class Departure {
   private static final long COPIED_BYTES_PER_MS = 2 << 10;
   private static final int POLLS_PER_OFFER = 3;
 
-  private final Context context;
-  private final Store store;
-  private final Custody custody;
-  private final Exchange exchange;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final SeatManager seatManager;
+  private final AntiEntropy antiEntropy;
   private final Consumer<Set<Hash>> done;
   private final Set<Hash> jobs = new LinkedHashSet<>();
   private final Set<Entry> offered = new HashSet<>();
@@ -36,26 +36,33 @@ final class Departure {
 
   /** Gives {@code done} the jobs that it could not hand over in time. */
   Departure(
-      Context context, Store store, Custody custody, Exchange exchange, Consumer<Set<Hash>> done) {
-    this.context = context;
-    this.store = store;
-    this.custody = custody;
-    this.exchange = exchange;
+      KeeperContext keeperContext,
+      RecordStore recordStore,
+      SeatManager seatManager,
+      AntiEntropy antiEntropy,
+      Consumer<Set<Hash>> done) {
+    this.keeperContext = keeperContext;
+    this.recordStore = recordStore;
+    this.seatManager = seatManager;
+    this.antiEntropy = antiEntropy;
     this.done = done;
   }
 
   void poll() {
-    jobs.addAll(custody.seatedJobs());
+    jobs.addAll(seatManager.seatedJobs());
     Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
     jobs.removeIf(id -> isHandedOver(id, offers));
-    offers.forEach(exchange::offer);
+    offers.forEach(antiEntropy::offer);
     patienceMs = Math.max(patienceMs, neededMs());
     if (!jobs.isEmpty() && ++polls * POLL_MS > patienceMs) {
-      context.env().monitor().event(Keepers.NOT_HANDED_OVER, "jobs: " + jobs.size());
+      keeperContext.env().monitor().event(Keepers.NOT_HANDED_OVER, "jobs: " + jobs.size());
       done.accept(jobs);
     } else {
       // This peer may be the first to see a decision. Its own last votes must still get out.
-      context.env().clock().after(POLL_MS, jobs.isEmpty() ? () -> done.accept(jobs) : this::poll);
+      keeperContext
+          .env()
+          .clock()
+          .after(POLL_MS, jobs.isEmpty() ? () -> done.accept(jobs) : this::poll);
     }
   }
 
@@ -63,27 +70,27 @@ final class Departure {
   private long neededMs() {
     long copyingMs =
         jobs.stream()
-            .map(store::find)
-            .filter(entry -> entry != null && entry.copies < context.members().size())
+            .map(recordStore::find)
+            .filter(entry -> entry != null && entry.copies < keeperContext.members().size())
             .mapToLong(entry -> MS_PER_JOB + entry.bytes / COPIED_BYTES_PER_MS)
             .sum();
     return Math.min(LONGEST_WAIT_MS, SHORTEST_WAIT_MS + copyingMs);
   }
 
   private boolean isHandedOver(Hash id, Map<PeerId, List<Item>> offers) {
-    Entry entry = store.find(id);
+    Entry entry = recordStore.find(id);
     if (entry == null) {
       return true;
     }
-    if (custody.isSeated(id)) {
+    if (seatManager.isSeated(id)) {
       // Its roll call tells the others of each committee that it sits in.
       return false;
     }
-    Placement placement = Placement.of(context, entry, Holding.NO_BLOBS);
-    List<PeerId> awaited = placement.awaited(entry);
+    RecordPlacement recordPlacement = RecordPlacement.of(keeperContext, entry, Holding.NO_BLOBS);
+    List<PeerId> awaited = recordPlacement.awaited(entry);
     if (offered.add(entry) || polls % POLLS_PER_OFFER == 0) {
-      Repair.offer(offers, awaited, exchange.recordItem(entry));
+      ReplicaRepair.offer(offers, awaited, antiEntropy.recordItem(entry));
     }
-    return awaited.isEmpty() || placement.confirmed().size() >= context.survivors();
+    return awaited.isEmpty() || recordPlacement.confirmed().size() >= keeperContext.survivors();
   }
 }

@@ -17,25 +17,25 @@ final class EndProbes {
 
   private record Probe(PeerId asked, Runnable mayHaveEnded) {}
 
-  private final Context context;
+  private final KeeperContext keeperContext;
   private final Lru<Hash, Probe> open = new Lru<>(MAX_OPEN);
 
-  EndProbes(Context context) {
-    this.context = context;
+  EndProbes(KeeperContext keeperContext) {
+    this.keeperContext = keeperContext;
   }
 
   /** The action runs if the keeper says that the job has ended, or does not know it. */
   void start(Hash id, Runnable mayHaveEnded) {
     List<Member> likely =
-        context.closest(id.a(), Shape.of(context.charter(), 0).size()).stream()
-            .filter(it -> !it.peer().equals(context.self()))
+        keeperContext.closest(id.a(), FaultTolerance.of(keeperContext.charter(), 0).size()).stream()
+            .filter(it -> !it.peer().equals(keeperContext.self()))
             .toList();
     if (!likely.isEmpty()) {
-      PeerId asked = likely.get(context.env().random().nextInt(likely.size())).peer();
+      PeerId asked = likely.get(keeperContext.env().random().nextInt(likely.size())).peer();
       open.put(id, new Probe(asked, mayHaveEnded));
       KeepersMessage.Builder message = KeepersMessage.newBuilder();
       message.getAskBuilder().setJobId(id.bytes());
-      context.send(asked, message);
+      keeperContext.send(asked, message);
     }
   }
 

@@ -7,11 +7,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
-import quarry.core.keepers.Limits.Load;
+import quarry.core.keepers.KeeperLimits.Load;
 import quarry.model.Hash;
 import quarry.wire.RecordNote;
 
-/** What the {@link Store} keeps in memory of one record at one rank. */
+/** What the {@link RecordStore} keeps in memory of one record at one rank. */
 final class Entry {
   private static final int ENDED_HEAP_BYTES = 512;
   private static final int RUNNING_HEAP_BYTES = 16 << 10;
@@ -84,7 +84,7 @@ final class Entry {
 
   Entry(RecordNote note, long pinnedUntilMs) {
     id = Hash.from(note.getListing().getCard().getBody().getJobId());
-    owner = Index.ownerOf(note.getListing());
+    owner = JobListIndex.ownerOf(note.getListing());
     rank = note.getRank();
     copies = note.getCopies();
     bytes = note.getBytes();
@@ -97,7 +97,7 @@ final class Entry {
   }
 
   void noteSuperseded(PeerId by) {
-    if (superseders.size() < Context.REACH) {
+    if (superseders.size() < KeeperContext.REACH) {
       superseders = Stream.concat(superseders.stream(), Stream.of(by)).collect(Collectors.toSet());
     }
   }

@@ -15,7 +15,7 @@ import quarry.wire.Motion;
 import quarry.wire.Progress;
 
 /** Finds where a job stands, waits a while for its end, and passes on a cancellation. */
-final class FindInquiry extends Inquiry {
+final class FindInquiry extends CommitteeQuery {
   private static final long MAX_WAIT_MS = 10_000;
 
   /** How long after a quorum the other keepers may answer, and still be counted. */
@@ -25,7 +25,7 @@ final class FindInquiry extends Inquiry {
   private static final long PULL_MS = 3_000;
 
   private final ClientRequest.Find request;
-  private final Courier courier;
+  private final ValueDelivery courier;
   private final OutcomeOffers offers;
   private boolean hasStandIn;
   private boolean isCancelling;
@@ -36,9 +36,9 @@ final class FindInquiry extends Inquiry {
   private boolean timeIsUp;
 
   FindInquiry(
-      Context context,
-      Courier courier,
-      Call call,
+      KeeperContext context,
+      ValueDelivery courier,
+      GatewayRequest call,
       ClientRequest.Find request,
       @Nullable Chain known) {
     super(context, call, Hash.from(request.getJobId()), known);
@@ -94,7 +94,7 @@ final class FindInquiry extends Inquiry {
 
   /** One honest keeper tells of the end as soon as all would. */
   @Override
-  int audience(Shape shape) {
+  int audience(FaultTolerance shape) {
     return request.getOnlyEnd() ? shape.lying() + 1 : super.audience(shape);
   }
 
@@ -176,15 +176,15 @@ final class FindInquiry extends Inquiry {
     ClientReply.Found.Builder found = ClientReply.Found.newBuilder().setRecord(known.record());
     if (!known.hasEnded()) {
       Progress.Builder progress = progress().toBuilder();
-      Shape shape = known.committee().shape();
+      FaultTolerance shape = known.committee().shape();
       List<PeerId> awaited = awaited(known.committee());
       long mute = serving.values().stream().filter(Tell::getMute).count();
       if (serving.size() < shape.quorum()) {
         progress.setWaitReason(
             serving.size() + awaited.size() < shape.quorum()
-                ? Stranding.explain(
+                ? NoQuorumReasons.explain(
                     context, known, serving.size(), catchingUp.values(), isCancelling)
-                : Stranding.explainDoubt(shape, serving.size() + catchingUp.size()));
+                : NoQuorumReasons.explainDoubt(shape, serving.size() + catchingUp.size()));
       } else if (serving.values().stream().filter(tell -> !tell.getCramped()).count()
           < shape.quorum()) {
         progress.setWaitReason(

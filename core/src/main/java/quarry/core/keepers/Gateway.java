@@ -40,49 +40,49 @@ final class Gateway {
   /** Member lists differ a little, so a witness nominates a few more than a canvass asks. */
   private static final int EXTRA_NOMINEES = 2;
 
-  private final Context context;
-  private final Store store;
-  private final Door door;
-  private final Custody custody;
-  private final Courier courier;
-  private final Bailiff bailiff;
+  private final KeeperContext keeperContext;
+  private final RecordStore store;
+  private final Admission admission;
+  private final SeatManager seatManager;
+  private final ValueDelivery valueDelivery;
+  private final RevocationReport revocationReport;
   private final ReturnedEnds returnedEnds;
   private final Map<OwnerId, Integer> callsByOwner = new HashMap<>();
-  private final Lru<PeerId, Boolean> laggards = new Lru<>(Context.REACH);
-  private final Map<Long, Canvass> canvasses = new HashMap<>();
+  private final Lru<PeerId, Boolean> laggards = new Lru<>(KeeperContext.REACH);
+  private final Map<Long, FirstCommitteeSearch> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
-  private final Map<Hash, List<Inquiry>> inquiries = new HashMap<>();
+  private final Map<Hash, List<CommitteeQuery>> inquiries = new HashMap<>();
   private final Map<Hash, List<AccountInquiry>> accounts = new HashMap<>();
 
   /** Saves a polling client's gateway the search, and the keepers the sending of the record. */
   private final Lru<Hash, Chain> followed = new Lru<>(64);
 
-  private final Pieces pieces = new Pieces();
+  private final PartialChunks partialChunks = new PartialChunks();
   private final InputUploads inputs;
   final KeeperSearch inputFetcher;
   private int calls;
 
   Gateway(
-      Context context,
-      Store store,
-      Door door,
-      Custody custody,
-      Courier courier,
-      Bailiff bailiff,
+      KeeperContext keeperContext,
+      RecordStore store,
+      Admission admission,
+      SeatManager seatManager,
+      ValueDelivery valueDelivery,
+      RevocationReport revocationReport,
       ReturnedEnds returnedEnds) {
-    this.context = context;
+    this.keeperContext = keeperContext;
     this.store = store;
-    this.door = door;
-    this.custody = custody;
-    this.courier = courier;
-    this.bailiff = bailiff;
+    this.admission = admission;
+    this.seatManager = seatManager;
+    this.valueDelivery = valueDelivery;
+    this.revocationReport = revocationReport;
     this.returnedEnds = returnedEnds;
-    inputFetcher = new KeeperSearch(context, this);
-    inputs = new InputUploads(context, pieces, inputFetcher);
+    inputFetcher = new KeeperSearch(keeperContext, this);
+    inputs = new InputUploads(keeperContext, partialChunks, inputFetcher);
   }
 
   void serve(Identity client, ClientRequest request, Consumer<ClientReply> reply) {
-    Call call = new Call(context.env().clock(), reply);
+    GatewayRequest call = new GatewayRequest(keeperContext.env().clock(), reply);
     OwnerId owner = client.owner();
     if (calls >= MAX_CALLS || callsByOwner.getOrDefault(owner, 0) >= MAX_CALLS_PER_OWNER) {
       call.busy(Busy.Cause.OVERLOAD, "this peer has too many requests");
@@ -96,7 +96,7 @@ final class Gateway {
       callsByOwner.remove(owner, 0);
     });
     try {
-      Malformed.unless(context.env().trust().admits(client), "your membership has ended");
+      Malformed.unless(keeperContext.env().trust().admits(client), "your membership has ended");
       switch (request.getKindCase()) {
         case RESERVE -> reserve(client, request.getReserve(), call);
         case NOMINATE -> nominate(request.getNominate(), call);
@@ -104,10 +104,10 @@ final class Gateway {
         case FIND -> find(request.getFind(), call);
         case LIST_JOBS -> listJobs(owner, request.getListJobs(), call);
         case LIST_PEERS -> listPeers(client, request.getListPeers(), call);
-        case GET_PART -> courier.serve(request.getGetPart(), call);
+        case GET_PART -> valueDelivery.serve(request.getGetPart(), call);
         case GET_INPUT -> inputs.serve(request.getGetInput(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
-        case GET_ARREARS -> bailiff.serve(request.getGetArrears(), call);
+        case GET_ARREARS -> revocationReport.serve(request.getGetArrears(), call);
         case LIST_RIVALS -> listRivals(call);
         case HAND_BACK -> {
           returnedEnds.take(request.getHandBack());
@@ -123,7 +123,7 @@ final class Gateway {
 
   void receive(Identity from, KeepersMessage.Willing willing) {
     laggards.remove(from.peer());
-    Canvass canvass = canvasses.get(willing.getCall());
+    FirstCommitteeSearch canvass = canvasses.get(willing.getCall());
     if (canvass != null) {
       canvass.receive(from, willing);
     }
@@ -132,7 +132,7 @@ final class Gateway {
   void receive(PeerId from, KeepersMessage.Tell tell) {
     List.copyOf(accounts.getOrDefault(Hash.from(tell.getJobId()), List.of()))
         .forEach(inquiry -> inquiry.receive(from, tell));
-    for (Inquiry inquiry :
+    for (CommitteeQuery inquiry :
         List.copyOf(inquiries.getOrDefault(Hash.from(tell.getJobId()), List.of()))) {
       inquiry.receive(from, tell);
     }
@@ -150,26 +150,27 @@ final class Gateway {
   }
 
   void listed(PeerId holder, Hash id) {
-    for (Inquiry inquiry : List.copyOf(inquiries.getOrDefault(id, List.of()))) {
+    for (CommitteeQuery inquiry : List.copyOf(inquiries.getOrDefault(id, List.of()))) {
       if (inquiry instanceof SaveInquiry save) {
         save.listed(holder);
       }
     }
   }
 
-  private void reserve(Identity client, ClientRequest.Reserve request, Call call) {
+  private void reserve(Identity client, ClientRequest.Reserve request, GatewayRequest call) {
     Malformed.unless(client.maySubmit(), "this member may not submit jobs");
-    Shape shape = shapeOf(request);
+    FaultTolerance faultTolerance = shapeOf(request);
     // A small lab's committees do not grow with f, so they do not show that a job can be certified.
     int signers = request.getCollusion() + 1;
-    if (signers > shape.size() && context.closest(request.getPlace(), signers).size() < signers) {
+    if (signers > faultTolerance.size()
+        && keeperContext.closest(request.getPlace(), signers).size() < signers) {
       call.busy(
           Busy.Cause.TOO_FEW_PEERS,
           "at collusion %d a result needs %d different members, and fewer can be reached"
               .formatted(request.getCollusion(), signers));
       return;
     }
-    if (!door.admitsUpload(client.owner(), request.getInputBytes(), call)) {
+    if (!admission.admitsUpload(client.owner(), request.getInputBytes(), call)) {
       return;
     }
     String shortage = shortageOfRuntime(request);
@@ -177,12 +178,14 @@ final class Gateway {
       call.busy(Busy.Cause.TOO_FEW_PEERS, shortage);
       return;
     }
-    long number = context.env().random().nextLong();
-    Canvass canvass = new Canvass(context, call, number, client.owner(), request, shape, laggards);
+    long number = keeperContext.env().random().nextLong();
+    FirstCommitteeSearch canvass =
+        new FirstCommitteeSearch(
+            keeperContext, call, number, client.owner(), request, faultTolerance, laggards);
     canvasses.put(number, canvass);
     call.whenAnswered(() -> canvasses.remove(number));
     // The job's code passes through this peer's disk. The canvass waits for disks too.
-    door.testDisk(writable -> {
+    admission.testDisk(writable -> {
       if (!writable) {
         call.busy(Busy.Cause.DISK_FULL, OWN_DISK_FULL);
       }
@@ -190,16 +193,17 @@ final class Gateway {
     canvass.begin();
   }
 
-  private void nominate(ClientRequest.Reserve request, Call call) {
+  private void nominate(ClientRequest.Reserve request, GatewayRequest call) {
     int size = shapeOf(request).size();
     List<Member> closest =
-        context.closest(request.getPlace(), size + Canvass.SPARES + EXTRA_NOMINEES);
+        keeperContext.closest(
+            request.getPlace(), size + FirstCommitteeSearch.SPARES + EXTRA_NOMINEES);
     if (closest.size() < size) {
       call.busy(Busy.Cause.TOO_FEW_PEERS, "this peer knows too few others");
       return;
     }
     ClientReply.Nominees.Builder nominees =
-        ClientReply.Nominees.newBuilder().setCharter(context.env().trust().charter());
+        ClientReply.Nominees.newBuilder().setCharter(keeperContext.env().trust().charter());
     // To name nobody is to object, so a lying proposer cannot start a job among its friends.
     if (shortageOfRuntime(request).isEmpty()) {
       closest.forEach(member -> nominees.addOwnerKeys(member.owner().bytes()));
@@ -215,23 +219,24 @@ final class Gateway {
     }
     Runtimes.checkName(runtime);
     Malformed.unless(
-        !Runtimes.isRetired(runtime, context.charter()),
+        !Runtimes.isRetired(runtime, keeperContext.charter()),
         "the operator has retired the runtime " + runtime + "; install the latest release");
-    RuntimeCensus census = RuntimeCensus.take(context.env(), context.members(), runtime);
-    int needed = census.neededToStart(request.getCollusion(), context.charter().getPanel());
+    RuntimeCensus census =
+        RuntimeCensus.take(keeperContext.env(), keeperContext.members(), runtime);
+    int needed = census.neededToStart(request.getCollusion(), keeperContext.charter().getPanel());
     return census.having() >= needed
         ? ""
         : "only %d of %d members have this job's runtime, %s, and it takes %d; see `quarry peers`"
             .formatted(census.having(), census.people(), runtime, needed);
   }
 
-  private Shape shapeOf(ClientRequest.Reserve request) {
+  private FaultTolerance shapeOf(ClientRequest.Reserve request) {
     Job.checkCollusion(request.getCollusion());
-    return Shape.of(context.charter(), request.getCollusion());
+    return FaultTolerance.of(keeperContext.charter(), request.getCollusion());
   }
 
-  private void save(Identity client, ClientRequest.Save request, Call call) {
-    Chain chain = Chain.verify(request.getRecord(), context.signatures());
+  private void save(Identity client, ClientRequest.Save request, GatewayRequest call) {
+    Chain chain = Chain.verify(request.getRecord(), keeperContext.signatures());
     Malformed.unless(chain.job().owner().equals(client.owner()), "only its owner can submit a job");
     Malformed.unless(
         request.getChunksCount() + request.getInputChunksCount() <= MAX_CHUNKS_PER_SAVE,
@@ -239,8 +244,9 @@ final class Gateway {
     ClientRequest.Save.Builder whole = request.toBuilder();
     if (request.hasPiece()) {
       ByteString hash = request.getPiece().getChunkHash();
-      for (ByteString chunk : pieces.add(chain.id(), request.getPiece())) {
-        if (chain.job().inputBytes() == 0 || !context.blobs().missing(chain.job()).isEmpty()) {
+      for (ByteString chunk : partialChunks.add(chain.id(), request.getPiece())) {
+        if (chain.job().inputBytes() == 0
+            || !keeperContext.blobs().missing(chain.job()).isEmpty()) {
           whole.addChunks(chunk);
         } else {
           whole.addInputChunksBuilder().setHash(hash).setData(chunk);
@@ -250,12 +256,12 @@ final class Gateway {
     store(chain, whole.getChunksList(), call, () -> placeInputs(chain, whole.build(), call));
   }
 
-  private void placeInputs(Chain chain, ClientRequest.Save request, Call call) {
+  private void placeInputs(Chain chain, ClientRequest.Save request, GatewayRequest call) {
     Entry entry = store.find(chain.id());
     if (chain.job().inputBytes() == 0 || chain.rank() > 1 || (entry != null && entry.rank > 1)) {
       askKeepers(chain, call);
     } else if (inputs.has(chain.id())
-        || door.admitsUpload(chain.job().owner(), chain.job().inputBytes(), call)) {
+        || admission.admitsUpload(chain.job().owner(), chain.job().inputBytes(), call)) {
       inputs.save(
           chain,
           request.getInputChunksList(),
@@ -265,27 +271,27 @@ final class Gateway {
     }
   }
 
-  private void askKeepers(Chain chain, Call call) {
-    pieces.forget(chain.id());
-    SaveInquiry saving = new SaveInquiry(context, call, chain);
+  private void askKeepers(Chain chain, GatewayRequest call) {
+    partialChunks.forget(chain.id());
+    SaveInquiry saving = new SaveInquiry(keeperContext, call, chain);
     register(saving);
     saving.begin();
   }
 
   /** Stores chunks of the code, and then asks for the rest or goes on. */
-  private void store(Chain chain, List<ByteString> chunks, Call call, Runnable stored) {
-    List<Hash> missing = context.blobs().missing(chain.job());
+  private void store(Chain chain, List<ByteString> chunks, GatewayRequest call, Runnable stored) {
+    List<Hash> missing = keeperContext.blobs().missing(chain.job());
     if (missing.isEmpty()) {
       stored.run();
     } else if (chunks.isEmpty()) {
       ClientReply.Missing.Builder reply = ClientReply.Missing.newBuilder();
       missing.forEach(hash -> reply.addChunkHashes(hash.bytes()));
-      reply.setHeldBytes(pieces.held(chain.id(), reply.getChunkHashes(0)).size());
+      reply.setHeldBytes(partialChunks.held(chain.id(), reply.getChunkHashes(0)).size());
       call.answer(ClientReply.newBuilder().setMissing(reply));
     } else {
       int[] writing = {chunks.size()};
       for (ByteString chunk : chunks) {
-        context
+        keeperContext
             .blobs()
             .accept(
                 chain.job(),
@@ -301,12 +307,12 @@ final class Gateway {
     }
   }
 
-  private void find(ClientRequest.Find request, Call call) {
+  private void find(ClientRequest.Find request, GatewayRequest call) {
     Hash id = Hash.from(request.getJobId());
     if (request.getForProfile()) {
       find(
           request.toBuilder().clearForProfile().build(),
-          new Call(context.env().clock(), reply -> settleAccount(id, reply, call)));
+          new GatewayRequest(keeperContext.env().clock(), reply -> settleAccount(id, reply, call)));
       return;
     }
     Entry entry = store.find(id);
@@ -318,18 +324,22 @@ final class Gateway {
     }
     FindInquiry inquiry =
         new FindInquiry(
-            context, courier, call, request, entry != null ? entry.chain : followed.get(id));
+            keeperContext,
+            valueDelivery,
+            call,
+            request,
+            entry != null ? entry.chain : followed.get(id));
     register(inquiry);
     inquiry.begin(calls > CROWD_OF_CALLS);
   }
 
-  private void settleAccount(Hash id, ClientReply reply, Call call) {
+  private void settleAccount(Hash id, ClientReply reply, GatewayRequest call) {
     JobRecord record = reply.getFound().getRecord();
     if (!record.hasEnd()) {
       call.answer(reply.toBuilder());
       return;
     }
-    AccountInquiry inquiry = new AccountInquiry(context, call, record);
+    AccountInquiry inquiry = new AccountInquiry(keeperContext, call, record);
     List<AccountInquiry> ofJob = accounts.computeIfAbsent(id, _ -> new ArrayList<>());
     ofJob.add(inquiry);
     call.whenAnswered(() -> {
@@ -339,8 +349,8 @@ final class Gateway {
     inquiry.begin(id);
   }
 
-  private void register(Inquiry inquiry) {
-    List<Inquiry> ofJob = inquiries.computeIfAbsent(inquiry.id, _ -> new ArrayList<>());
+  private void register(CommitteeQuery inquiry) {
+    List<CommitteeQuery> ofJob = inquiries.computeIfAbsent(inquiry.id, _ -> new ArrayList<>());
     ofJob.add(inquiry);
     inquiry.call.whenAnswered(() -> {
       ofJob.remove(inquiry);
@@ -352,18 +362,19 @@ final class Gateway {
     });
   }
 
-  private void listJobs(OwnerId researcher, ListPart part, Call call) {
+  private void listJobs(OwnerId researcher, ListPart part, GatewayRequest call) {
     ListParts.requireSplits(part.getSplits());
-    Malformed.unless(part.getSerializedSize() <= Index.MAX_LISTING_BYTES, "a name is too long");
-    long number = context.env().random().nextLong();
-    ListInquiry list = new ListInquiry(context, call, number, researcher, part);
+    Malformed.unless(
+        part.getSerializedSize() <= JobListIndex.MAX_LISTING_BYTES, "a name is too long");
+    long number = keeperContext.env().random().nextLong();
+    ListInquiry list = new ListInquiry(keeperContext, call, number, researcher, part);
     lists.put(number, list);
     call.whenAnswered(() -> lists.remove(number));
     list.begin();
   }
 
-  private void listPeers(Identity client, ClientRequest.ListPeers request, Call call) {
-    Members members = context.members();
+  private void listPeers(Identity client, ClientRequest.ListPeers request, GatewayRequest call) {
+    Members members = keeperContext.members();
     if (request.hasFrom()) {
       members.unlisted(request.getFrom(), page -> listPeers(client, page, call));
     } else {
@@ -372,7 +383,7 @@ final class Gateway {
     }
   }
 
-  private void listPeers(Identity client, Members.@Nullable Page page, Call call) {
+  private void listPeers(Identity client, Members.@Nullable Page page, GatewayRequest call) {
     if (page == null) {
       call.busy(Busy.Cause.OVERLOAD, "too many lists of peers are being made");
       return;
@@ -391,26 +402,29 @@ final class Gateway {
               .addAllRuntimes(member.abilities().runtimes())
               .setRelease(member.abilities().release())
               .setAlwaysOn(member.isAlwaysOn())
-              .setShunned(context.env().trust().shuns(member.owner(), client.person())));
+              .setShunned(keeperContext.env().trust().shuns(member.owner(), client.person())));
     }
     call.answer(ClientReply.newBuilder().setPeers(peers));
   }
 
-  private void listRivals(Call call) {
-    var rivals = ClientReply.Rivals.newBuilder().addAllCharters(context.env().trust().rivals());
+  private void listRivals(GatewayRequest call) {
+    var rivals =
+        ClientReply.Rivals.newBuilder().addAllCharters(keeperContext.env().trust().rivals());
     call.answer(ClientReply.newBuilder().setRivals(rivals));
   }
 
-  private void getChunk(ClientRequest.GetChunk request, Call call) {
-    Job job = Job.verify(request.getSubmission(), context.signatures());
+  private void getChunk(ClientRequest.GetChunk request, GatewayRequest call) {
+    Job job = Job.verify(request.getSubmission(), keeperContext.signatures());
     Hash hash = Hash.from(request.getHash());
     answerWithChunk(job, hash, call, () -> fetchChunk(job, hash, call));
   }
 
-  private void fetchChunk(Job job, Hash hash, Call call) {
-    call.after(Inquiry.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the data is on its way"));
-    List<PeerId> sources = Context.peers(context.closest(job.id().a(), Context.REACH));
-    context
+  private void fetchChunk(Job job, Hash hash, GatewayRequest call) {
+    call.after(
+        CommitteeQuery.LONGEST_MS, () -> call.busy(Busy.Cause.OVERLOAD, "the data is on its way"));
+    List<PeerId> sources =
+        KeeperContext.peers(keeperContext.closest(job.id().a(), KeeperContext.REACH));
+    keeperContext
         .blobs()
         .fetch(
             job,
@@ -422,12 +436,12 @@ final class Gateway {
                   hash,
                   call,
                   () -> call.busy(Busy.Cause.TOO_FEW_PEERS, "no peer has the job's data"));
-              custody.releaseBlobs(job);
+              seatManager.releaseBlobs(job);
             });
   }
 
-  private void answerWithChunk(Job job, Hash hash, Call call, Runnable otherwise) {
-    context
+  private void answerWithChunk(Job job, Hash hash, GatewayRequest call, Runnable otherwise) {
+    keeperContext
         .blobs()
         .read(
             job,

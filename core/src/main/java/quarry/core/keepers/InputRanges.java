@@ -63,7 +63,7 @@ final class InputRanges {
     }
   }
 
-  private final Context context;
+  private final KeeperContext keeperContext;
   private final Lru<Payload, BlockTree> trees = new Lru<>(MAX_TREES);
   private final Map<Long, Request> requests = new HashMap<>();
 
@@ -79,8 +79,8 @@ final class InputRanges {
   private long servedSecond;
   private long calls;
 
-  InputRanges(Context context) {
-    this.context = context;
+  InputRanges(KeeperContext keeperContext) {
+    this.keeperContext = keeperContext;
   }
 
   /** The callback gets the bytes, or none. It runs once, later, unless the hold is released. */
@@ -89,10 +89,10 @@ final class InputRanges {
     PeerId last = lastSource.get(job);
     Iterator<PeerId> inOrder =
         sources.stream()
-            .filter(peer -> !peer.equals(context.self()))
+            .filter(peer -> !peer.equals(keeperContext.self()))
             .sorted(
-                Comparator.<PeerId, Boolean>comparing(
-                        peer -> context.nowMs() < doubtedUntilMs.getOrDefault(peer, Long.MIN_VALUE))
+                Comparator.<PeerId, Boolean>comparing(peer ->
+                        keeperContext.nowMs() < doubtedUntilMs.getOrDefault(peer, Long.MIN_VALUE))
                     .thenComparing(peer -> !peer.equals(last)))
             .limit(isPaidFor ? 0 : MAX_ASKED)
             .toList()
@@ -126,20 +126,20 @@ final class InputRanges {
                         .computeIfAbsent(range.getChunk(), _ -> new BlockTree(chunk))
                         .proof(range));
           }
-          context.send(asker.peer(), KeepersMessage.newBuilder().setRange(answer));
+          keeperContext.send(asker.peer(), KeepersMessage.newBuilder().setRange(answer));
         };
-    if (context.payloads().isHere(range.getChunk())
+    if (keeperContext.payloads().isHere(range.getChunk())
         && range.getSize() <= InputFetcher.MAX_RANGE_BYTES
         && affords(asker.owner())) {
-      context.payloads().read(range.getChunk(), reply);
+      keeperContext.payloads().read(range.getChunk(), reply);
     } else {
       reply.accept(null);
     }
   }
 
   private boolean affords(OwnerId owner) {
-    if (servedSecond != context.nowMs() / 1000) {
-      servedSecond = context.nowMs() / 1000;
+    if (servedSecond != keeperContext.nowMs() / 1000) {
+      servedSecond = keeperContext.nowMs() / 1000;
       served = 0;
       servedByOwner.clear();
     }
@@ -176,13 +176,13 @@ final class InputRanges {
       asked = sources.hasNext() && silences < MAX_SILENCES ? sources.next() : null;
       PeerId source = asked;
       if (source == null) {
-        timer = context.env().clock().after(0, () -> end(ByteString.EMPTY));
+        timer = keeperContext.env().clock().after(0, () -> end(ByteString.EMPTY));
         return;
       }
       RangeMessage.Builder ask =
           RangeMessage.newBuilder().setCall(call).setWanted(range.toBuilder().clearBlockRoot());
-      context.send(source, KeepersMessage.newBuilder().setRange(ask));
-      timer = context.env().clock().after(PATIENCE_MS, () -> passOver(source));
+      keeperContext.send(source, KeepersMessage.newBuilder().setRange(ask));
+      timer = keeperContext.env().clock().after(PATIENCE_MS, () -> passOver(source));
     }
 
     void answered(PeerId source, RangeMessage answer) {
@@ -190,16 +190,16 @@ final class InputRanges {
         askNext();
       } else if (BlockTree.proves(range, answer.getData(), answer.getProof())) {
         lastSource.put(job, source);
-        context.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
+        keeperContext.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
         end(answer.getData());
       } else {
-        context.env().monitor().count("keepers_false_ranges", 1);
+        keeperContext.env().monitor().count("keepers_false_ranges", 1);
         passOver(source);
       }
     }
 
     private void passOver(PeerId source) {
-      doubtedUntilMs.put(source, context.nowMs() + DOUBT_MS);
+      doubtedUntilMs.put(source, keeperContext.nowMs() + DOUBT_MS);
       silences++;
       askNext();
     }

@@ -67,7 +67,7 @@ final class InputShare {
   }
 
   final Job job;
-  private final Context context;
+  private final KeeperContext keeperContext;
   private final Pins pins;
   private final List<Demand> demands = new ArrayList<>();
   private final Map<Payloads.Hold, List<Payload>> fetches = new LinkedHashMap<>();
@@ -85,8 +85,8 @@ final class InputShare {
   private boolean isIndexComing;
   private boolean closed;
 
-  InputShare(Context context, Pins pins, Job job) {
-    this.context = context;
+  InputShare(KeeperContext keeperContext, Pins pins, Job job) {
+    this.keeperContext = keeperContext;
     this.pins = pins;
     this.job = job;
   }
@@ -98,7 +98,7 @@ final class InputShare {
       Sources sources,
       Consumer<Blobs.Result> done) {
     demands.add(new Demand(selection, indexSources, sources, done));
-    context.env().clock().after(0, this::advance);
+    keeperContext.env().clock().after(0, this::advance);
   }
 
   /** The gateway has a segment until enough keepers do, so it can replace one that withholds. */
@@ -114,9 +114,10 @@ final class InputShare {
           known.pageOf(segment),
           page -> known.chunksIn(segment, page),
           _ -> {},
-          chunks -> context.payloads().addSources(chunks, sources));
+          chunks -> keeperContext.payloads().addSources(chunks, sources));
     } else if (known == null) {
-      List.copyOf(fetches.values()).forEach(some -> context.payloads().addSources(some, sources));
+      List.copyOf(fetches.values())
+          .forEach(some -> keeperContext.payloads().addSources(some, sources));
     }
   }
 
@@ -137,7 +138,7 @@ final class InputShare {
     return keptBytes()
         + fetches.values().stream()
             .flatMap(List::stream)
-            .filter(context.payloads()::isHere)
+            .filter(keeperContext.payloads()::isHere)
             .mapToLong(Payload::getSize)
             .sum();
   }
@@ -251,7 +252,7 @@ final class InputShare {
       Consumer<Blobs.Result> failed,
       Consumer<T> then) {
     InputPages.read(
-        context.payloads(),
+        keeperContext.payloads(),
         page,
         parser,
         parsed -> {
@@ -270,13 +271,13 @@ final class InputShare {
           if (end.missing().isEmpty()) {
             pins.add(job.id(), payloads, pinned -> pinned(pinned, failed, then));
           } else {
-            boolean isFull = context.payloads().lackedRoomFor(end.missing());
+            boolean isFull = keeperContext.payloads().lackedRoomFor(end.missing());
             failed.accept(isFull ? Blobs.Result.DISK_FULL : Blobs.Result.UNAVAILABLE);
           }
           fetches.remove(hold[0]);
           hold[0].release();
         };
-    hold[0] = context.payloads().fetchFiles(job.id(), payloads, sources, fetched);
+    hold[0] = keeperContext.payloads().fetchFiles(job.id(), payloads, sources, fetched);
     fetches.put(hold[0], payloads);
     if (!sources.isEmpty()) {
       watch(hold[0], sources.getFirst(), -1);
@@ -288,14 +289,14 @@ final class InputShare {
     if (payloads == null || closed) {
       return;
     }
-    long here = payloads.stream().filter(context.payloads()::isHere).count();
+    long here = payloads.stream().filter(keeperContext.payloads()::isHere).count();
     if (here == hereBefore) {
       stalled.add(source);
     }
     if (stalled.contains(source)) {
-      context.payloads().addSources(payloads, fallback);
+      keeperContext.payloads().addSources(payloads, fallback);
     }
-    context.env().clock().after(STALL_MS, () -> watch(fetch, source, here));
+    keeperContext.env().clock().after(STALL_MS, () -> watch(fetch, source, here));
   }
 
   private void pinned(boolean pinned, Consumer<Blobs.Result> failed, Runnable then) {

@@ -78,28 +78,28 @@ final class InputShares {
     }
   }
 
-  private final Context context;
-  private final Store store;
-  private final Vault vault;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final ValuePins valuePins;
   private final Pins pins;
   private final Map<Hash, Kept> jobs = new LinkedHashMap<>();
   private Predicate<Hash> isNeeded = _ -> true;
   private long spareTrafficBytes = Long.MAX_VALUE;
   private boolean reviewing;
 
-  InputShares(Context context, Store store, Vault vault) {
-    this.context = context;
-    this.store = store;
-    this.vault = vault;
-    pins = context.payloads().pins("keeper_inputs_1");
+  InputShares(KeeperContext keeperContext, RecordStore recordStore, ValuePins valuePins) {
+    this.keeperContext = keeperContext;
+    this.recordStore = recordStore;
+    this.valuePins = valuePins;
+    pins = keeperContext.payloads().pins("keeper_inputs_1");
     pins.onLoss(id -> Optional.ofNullable(jobs.get(id)).ifPresent(kept -> kept.share.doubt()));
   }
 
   /** After the store has loaded. The test says whether a job's record still needs its files. */
   void start(Predicate<Hash> isNeeded) {
     this.isNeeded = isNeeded;
-    context.env().monitor().watchInvariants(this::checkInvariants);
-    for (Entry entry : store.entries().values()) {
+    keeperContext.env().monitor().watchInvariants(this::checkInvariants);
+    for (Entry entry : recordStore.entries().values()) {
       if (isNeeded.test(entry.id)) {
         Chain chain = chainOf(entry);
         if (chain.job().inputBytes() > 0) {
@@ -123,9 +123,9 @@ final class InputShares {
     long allBytes = roomBytesOf(_ -> true);
     long ownBytes = roomBytesOf(researcher::equals);
     // A fifth stays for running jobs' data.
-    long roomBytes = (context.env().payloadDisk().roomBytes() - vault.bytes()) / 5 * 4;
+    long roomBytes = (keeperContext.env().payloadDisk().roomBytes() - valuePins.bytes()) / 5 * 4;
     if (shareBytes > roomBytes - allBytes) {
-      return Door.busy(
+      return Admission.busy(
           Busy.Cause.DISK_FULL,
           "too few keepers have room for their share of the job's inputs, %d MB each"
               .formatted(Math.ceilDiv(shareBytes, 1_000_000)));
@@ -133,10 +133,10 @@ final class InputShares {
       return null;
     } else if (ownBytes > roomBytes / 2
         || (ownBytes > roomBytes / 16 && shareBytes > roomBytes / 2 - ownBytes)) {
-      return Door.busy(
+      return Admission.busy(
           Busy.Cause.DISK_FULL, "your other jobs' inputs fill your share of the disks");
     } else if (!affordsTraffic(allBytes + shareBytes)) {
-      return Door.busy(
+      return Admission.busy(
           Busy.Cause.DISK_FULL, "the job's inputs would use up its keepers' traffic for today");
     }
     return null;
@@ -144,7 +144,7 @@ final class InputShares {
 
   /** Whether an upload leaves this peer half of its traffic. Its owner's may use most of it. */
   boolean affordsToPassOn(OwnerId researcher, long inputBytes) {
-    boolean isOwn = researcher.equals(context.env().self().owner());
+    boolean isOwn = researcher.equals(keeperContext.env().self().owner());
     return inputBytes
         <= Math.max(InputIndex.SEGMENT_BYTES, spareTrafficBytes / 4 * (isOwn ? 3 : 1));
   }
@@ -196,11 +196,11 @@ final class InputShares {
   /** Lets the job's inputs go, unless its record or an upload needs them. */
   void tidy(Hash id) {
     Kept kept = jobs.get(id);
-    Entry entry = store.find(id);
+    Entry entry = recordStore.find(id);
     boolean isPastUpload = entry != null && entry.rank > 1;
     if (kept != null
         && !isNeeded.test(id)
-        && (isPastUpload || context.nowMs() >= kept.leasedUntilMs)) {
+        && (isPastUpload || keeperContext.nowMs() >= kept.leasedUntilMs)) {
       jobs.remove(id);
       kept.share.close();
     }
@@ -211,14 +211,14 @@ final class InputShares {
     Malformed.unless(chunks.size() <= InputIndex.MAX_SEGMENT_CHUNKS, "too many chunks");
     BitSet here = new BitSet();
     for (int i = 0; i < chunks.size(); i++) {
-      here.set(i, context.payloads().isHere(chunks.get(i)));
+      here.set(i, keeperContext.payloads().isHere(chunks.get(i)));
     }
-    Entry entry = store.find(Hash.from(ask.getJobId()));
+    Entry entry = recordStore.find(Hash.from(ask.getJobId()));
     SegmentMessage.Have.Builder have =
         SegmentMessage.Have.newBuilder()
             .setChunks(ByteString.copyFrom(here.toByteArray()))
             .setRank(entry != null && entry.durable ? entry.rank : 0);
-    context.send(from, KeepersMessage.newBuilder().setSegment(ask.toBuilder().setHave(have)));
+    keeperContext.send(from, KeepersMessage.newBuilder().setSegment(ask.toBuilder().setHave(have)));
   }
 
   /** {@code maySave} says whether this peer's offer of a first seat in a job still stands. */
@@ -230,7 +230,7 @@ final class InputShares {
             && offer.getOffer().getSourcesCount() <= MAX_OFFERED_SOURCES,
         "an offer of inputs is out of bounds");
     List<PeerId> sources = offer.getOffer().getSourcesList().stream().map(PeerId::from).toList();
-    Chain chain = Chain.verify(offer.getOffer().getRecord(), context.signatures());
+    Chain chain = Chain.verify(offer.getOffer().getRecord(), keeperContext.signatures());
     if (chain.job().inputBytes() == 0 || !maySave.test(chain) || !admits(chain)) {
       answer(gateway, offer, SegmentMessage.Answer.REFUSED);
       return;
@@ -238,7 +238,7 @@ final class InputShares {
     boolean isNew = !jobs.containsKey(chain.id());
     Kept kept = open(chain);
     if (isNew) {
-      kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
+      kept.leasedUntilMs = keeperContext.nowMs() + UPLOAD_LEASE_MS;
     }
     kept.share.fallBackOn(gateway);
     Set<PeerId> offerers = kept.offers.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
@@ -249,7 +249,7 @@ final class InputShares {
       InputShare.Selection own = sharesOf(chain, ownSeat(chain), new BitSet());
       kept.share.demand(
           (segments, one) -> one == segment && own.has(segments, one),
-          context.sources(gateway, sources),
+          keeperContext.sources(gateway, sources),
           (_, _) -> sources,
           result -> offerEnded(kept, named, result));
     } else {
@@ -260,7 +260,7 @@ final class InputShares {
   /** Empty if this peer has none. */
   BitSet ownSeat(Chain chain) {
     BitSet seats = new BitSet();
-    int seat = chain.committee().seatOf(context.self());
+    int seat = chain.committee().seatOf(keeperContext.self());
     if (seat >= 0) {
       seats.set(seat);
     }
@@ -282,7 +282,7 @@ final class InputShares {
 
   private void offerEnded(Kept kept, SegmentMessage offer, Blobs.Result result) {
     if (result == Blobs.Result.STORED) {
-      kept.leasedUntilMs = context.nowMs() + UPLOAD_LEASE_MS;
+      kept.leasedUntilMs = keeperContext.nowMs() + UPLOAD_LEASE_MS;
     }
     SegmentMessage.Answer answer =
         switch (result) {
@@ -296,7 +296,7 @@ final class InputShares {
   }
 
   private void answer(PeerId gateway, SegmentMessage offer, SegmentMessage.Answer answer) {
-    context.send(
+    keeperContext.send(
         gateway, KeepersMessage.newBuilder().setSegment(offer.toBuilder().setAnswer(answer)));
   }
 
@@ -316,17 +316,18 @@ final class InputShares {
   }
 
   private static InputShare.Selection sharesOf(Chain chain, BitSet seats, BitSet away) {
-    Shape shape = chain.committee().shape();
+    FaultTolerance shape = chain.committee().shape();
     return (segments, segment) -> Stripes.holders(shape, segments, segment, away).intersects(seats);
   }
 
   private Kept open(Chain chain) {
     if (!reviewing) {
       reviewing = true;
-      context.env().clock().after(REVIEW_MS, this::review);
+      keeperContext.env().clock().after(REVIEW_MS, this::review);
     }
     return jobs.computeIfAbsent(
-        chain.id(), _ -> new Kept(new InputShare(context, pins, chain.job()), shareBytes(chain)));
+        chain.id(),
+        _ -> new Kept(new InputShare(keeperContext, pins, chain.job()), shareBytes(chain)));
   }
 
   /** Asks a segment's holders first, then {@code others}, and then the other keepers. */
@@ -344,7 +345,7 @@ final class InputShares {
           Stripes.holders(chain.committee().shape(), segments, segment).stream()
               .filter(seat -> seat < keepers.size())
               .forEach(seat -> holders.add(keepers.get(seat)));
-          Collections.shuffle(holders, context.env().random());
+          Collections.shuffle(holders, keeperContext.env().random());
           // A gateway offers no lone segment, and has it itself.
           holders.addAll(segments == 1 ? 0 : holders.size(), anyone);
           return holders.stream().distinct().toList();
@@ -356,15 +357,15 @@ final class InputShares {
     List.copyOf(jobs.keySet()).forEach(this::tidy);
     releaseStrayPins();
     for (Kept kept : jobs.values()) {
-      Entry entry = store.find(kept.share.job.id());
+      Entry entry = recordStore.find(kept.share.job.id());
       if (entry != null && entry.durable && entry.chain != null) {
         repair(kept, entry.chain);
       }
     }
-    context.env().monitor().gauge("keepers_input_bytes", roomBytesOf(_ -> true));
+    keeperContext.env().monitor().gauge("keepers_input_bytes", roomBytesOf(_ -> true));
     reviewing = !jobs.isEmpty();
     if (reviewing) {
-      context.env().clock().after(REVIEW_MS, this::review);
+      keeperContext.env().clock().after(REVIEW_MS, this::review);
     }
   }
 
@@ -379,7 +380,7 @@ final class InputShares {
         chain.hasEnded() && isKeptWhole(chain.job())
             ? InputShare.Selection.ALL
             : sharesOf(chain, ownSeat(chain), longAway(kept, chain));
-    if (!kept.share.isIdle() || context.nowMs() < kept.repairAtMs || kept.share.has(due)) {
+    if (!kept.share.isIdle() || keeperContext.nowMs() < kept.repairAtMs || kept.share.has(due)) {
       return;
     }
     demand(
@@ -392,9 +393,12 @@ final class InputShares {
             kept.failedRepairs = 0;
             return;
           }
-          context.env().monitor().event("keepers_inputs_not_repaired", chain.id() + ": " + result);
+          keeperContext
+              .env()
+              .monitor()
+              .event("keepers_inputs_not_repaired", chain.id() + ": " + result);
           int doublings = Math.min(kept.failedRepairs++, MAX_REPAIR_DOUBLINGS);
-          kept.repairAtMs = context.nowMs() + (REVIEW_MS << doublings);
+          kept.repairAtMs = keeperContext.nowMs() + (REVIEW_MS << doublings);
         });
   }
 
@@ -403,11 +407,12 @@ final class InputShares {
     boolean affordsMore = affordsTraffic(chain.job().inputBytes() - kept.share.keptBytes());
     BitSet away = new BitSet();
     for (int seat = 0; seat < committee.shape().size(); seat++) {
-      if (!committee.isVacant(seat) && context.members().isAlive(committee.peers().get(seat))) {
+      if (!committee.isVacant(seat)
+          && keeperContext.members().isAlive(committee.peers().get(seat))) {
         kept.awaySinceMs.remove(seat);
       } else {
-        long sinceMs = kept.awaySinceMs.computeIfAbsent(seat, _ -> context.nowMs());
-        away.set(seat, affordsMore && context.nowMs() - sinceMs >= AWAY_MS);
+        long sinceMs = kept.awaySinceMs.computeIfAbsent(seat, _ -> keeperContext.nowMs());
+        away.set(seat, affordsMore && keeperContext.nowMs() - sinceMs >= AWAY_MS);
       }
     }
     return away;
@@ -416,6 +421,6 @@ final class InputShares {
   private Chain chainOf(Entry entry) {
     return entry.chain != null
         ? entry.chain
-        : Chain.verify(store.record(entry), context.signatures());
+        : Chain.verify(recordStore.record(entry), keeperContext.signatures());
   }
 }

@@ -47,7 +47,7 @@ final class InputUpload {
 
   private record Failed(String reason) implements State {}
 
-  final Context context;
+  final KeeperContext context;
   final Chain chain;
 
   /** Who is asked whether it has a segment's chunks already. */
@@ -74,7 +74,7 @@ final class InputUpload {
 
   /** {@code hasRoom} says whether the gateway may hold one more segment. */
   InputUpload(
-      Context context,
+      KeeperContext context,
       Chain chain,
       List<ByteString> relatedJobs,
       BooleanSupplier hasRoom,
@@ -89,8 +89,8 @@ final class InputUpload {
             Stream.of(chain.id().bytes(), chain.job().body().getResumes()), relatedJobs.stream())
         .filter(id -> id.size() == Hash.BYTES)
         .limit(MAX_RELATED_JOBS)
-        .map(id -> context.closest(Hash.from(id).a(), seats + Canvass.SPARES))
-        .forEach(near -> neighbours.addAll(Context.peers(near)));
+        .map(id -> context.closest(Hash.from(id).a(), seats + FirstCommitteeSearch.SPARES))
+        .forEach(near -> neighbours.addAll(KeeperContext.peers(near)));
     List<Payload> root = List.of(chain.job().body().getInputTree().getRoot());
     state = new Indexing(root, null);
     hold(root);
@@ -224,7 +224,7 @@ final class InputUpload {
 
   /** The job has moved on or has all that it needs, or too few keepers will take it. */
   private boolean isPointless() {
-    Shape shape = chain.committee().shape();
+    FaultTolerance shape = chain.committee().shape();
     return ranks.values().stream().filter(rank -> rank > 1).count() > shape.lying()
         || ranks.values().stream().filter(rank -> rank > 0).count() >= shape.quorum()
         || chain.committee().seatedPeers().stream().filter(this::isAble).count() < shape.quorum();

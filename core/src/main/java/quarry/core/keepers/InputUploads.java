@@ -40,30 +40,34 @@ final class InputUploads {
   private static final int MAX_UPLOADS_PER_OWNER = 256;
   private static final int MAX_SEGMENTS_HELD = 32;
 
-  private record Waiter(Call call, Runnable placed) {}
+  private record Waiter(GatewayRequest call, Runnable placed) {}
 
   private final class Open {
     final InputUpload upload;
     final List<Waiter> waiters = new ArrayList<>();
-    long dropAtMs = context.nowMs() + IDLE_MS;
+    long dropAtMs = keeperContext.nowMs() + IDLE_MS;
 
     Open(Chain chain, List<ByteString> relatedJobs) {
       upload =
           new InputUpload(
-              context, chain, relatedJobs, InputUploads.this::hasRoom, () -> answer(chain.id()));
+              keeperContext,
+              chain,
+              relatedJobs,
+              InputUploads.this::hasRoom,
+              () -> answer(chain.id()));
     }
   }
 
-  private final Context context;
-  private final Pieces pieces;
+  private final KeeperContext keeperContext;
+  private final PartialChunks partialChunks;
   private final InputFetcher fetcher;
   private final Map<Hash, Open> uploads = new LinkedHashMap<>();
   private boolean ticking;
 
-  InputUploads(Context context, Pieces pieces, InputFetcher fetcher) {
+  InputUploads(KeeperContext keeperContext, PartialChunks partialChunks, InputFetcher fetcher) {
     this.fetcher = fetcher;
-    this.context = context;
-    this.pieces = pieces;
+    this.keeperContext = keeperContext;
+    this.partialChunks = partialChunks;
   }
 
   /** Stores the chunks, and then either asks the client for more or runs {@code placed}. */
@@ -71,7 +75,7 @@ final class InputUploads {
       Chain chain,
       List<ClientRequest.InputChunk> chunks,
       List<ByteString> relatedJobs,
-      Call call,
+      GatewayRequest call,
       Runnable placed) {
     OwnerId owner = chain.job().owner();
     if (!uploads.containsKey(chain.id()) && !makeRoomFor(owner)) {
@@ -80,7 +84,7 @@ final class InputUploads {
     }
     Open open = uploads.computeIfAbsent(chain.id(), _ -> new Open(chain, relatedJobs));
     if (!open.upload.isOver()) {
-      open.dropAtMs = context.nowMs() + IDLE_MS;
+      open.dropAtMs = keeperContext.nowMs() + IDLE_MS;
     }
     tickLater();
     int[] writing = {chunks.size() + 1};
@@ -98,8 +102,8 @@ final class InputUploads {
         };
     for (ClientRequest.InputChunk chunk : chunks) {
       Payload.Builder name = Payload.newBuilder().setHash(chunk.getHash());
-      context.env().monitor().count("keepers_input_bytes_uploaded", chunk.getData().size());
-      context
+      keeperContext.env().monitor().count("keepers_input_bytes_uploaded", chunk.getData().size());
+      keeperContext
           .payloads()
           .put(chain.id(), name.setSize(chunk.getData().size()).build(), chunk.getData(), written);
     }
@@ -118,7 +122,7 @@ final class InputUploads {
   }
 
   /** Gives a client a part of a job's inputs, for a replay. */
-  void serve(ClientRequest.GetPart request, Call call) {
+  void serve(ClientRequest.GetPart request, GatewayRequest call) {
     Part part = request.getPart();
     Malformed.unless(
         Parts.isSound(part) && part.getWhole().getSize() <= Piece.MAX_BYTES, "no such part");
@@ -134,9 +138,9 @@ final class InputUploads {
         fetcher.fetch(
             Hash.from(request.getJobId()),
             List.of(part.getWhole()),
-            _ -> context.env().payloadDisk().read(part, give));
+            _ -> keeperContext.env().payloadDisk().read(part, give));
     call.whenAnswered(hold::release);
-    call.after(Inquiry.LONGEST_MS, () -> give.accept(null));
+    call.after(CommitteeQuery.LONGEST_MS, () -> give.accept(null));
   }
 
   private void await(Open open, Waiter waiter) {
@@ -181,17 +185,17 @@ final class InputUploads {
     }
   }
 
-  private void askFor(InputUpload upload, List<Payload> wanted, Call call) {
+  private void askFor(InputUpload upload, List<Payload> wanted, GatewayRequest call) {
     ClientReply.Missing.Builder missing =
         ClientReply.Missing.newBuilder().setPlacedInputBytes(upload.placedBytes());
     wanted.forEach(chunk -> missing.addChunkHashes(chunk.getHash()));
     if (!wanted.isEmpty()) {
-      missing.setHeldBytes(pieces.held(upload.chain.id(), missing.getChunkHashes(0)).size());
+      missing.setHeldBytes(partialChunks.held(upload.chain.id(), missing.getChunkHashes(0)).size());
     }
     call.answer(ClientReply.newBuilder().setMissing(missing));
   }
 
-  private static void refuse(Call call, String reason) {
+  private static void refuse(GatewayRequest call, String reason) {
     call.answer(ClientReply.newBuilder().setRefused(reason));
   }
 
@@ -210,7 +214,7 @@ final class InputUploads {
   }
 
   private boolean hasRoom() {
-    long most = context.env().payloadDisk().roomBytes() / 8 / InputIndex.SEGMENT_BYTES;
+    long most = keeperContext.env().payloadDisk().roomBytes() / 8 / InputIndex.SEGMENT_BYTES;
     return uploads.values().stream().mapToInt(open -> open.upload.segmentsHeld()).sum()
         < Math.min(most, MAX_SEGMENTS_HELD);
   }
@@ -222,14 +226,14 @@ final class InputUploads {
   private void tickLater() {
     if (!ticking && !uploads.isEmpty()) {
       ticking = true;
-      context.env().clock().after(TICK_MS, this::tick);
+      keeperContext.env().clock().after(TICK_MS, this::tick);
     }
   }
 
   private void tick() {
     ticking = false;
     for (Open open : List.copyOf(uploads.values())) {
-      if (context.nowMs() >= open.dropAtMs) {
+      if (keeperContext.nowMs() >= open.dropAtMs) {
         drop(open.upload.chain.id());
       } else {
         open.upload.advance();

@@ -24,21 +24,21 @@ import quarry.wire.Payload;
 final class KeeperSearch implements InputFetcher {
   private static final int MAX_JOBS = 256;
 
-  private final Context context;
+  private final KeeperContext keeperContext;
   private final Gateway gateway;
   final InputRanges ranges;
   private final Lru<Hash, List<PeerId>> found = new Lru<>(MAX_JOBS);
   private final Map<Hash, List<Consumer<List<PeerId>>>> searches = new HashMap<>();
 
-  KeeperSearch(Context context, Gateway gateway) {
-    this.context = context;
+  KeeperSearch(KeeperContext keeperContext, Gateway gateway) {
+    this.keeperContext = keeperContext;
     this.gateway = gateway;
-    ranges = new InputRanges(context);
+    ranges = new InputRanges(keeperContext);
   }
 
   @Override
   public Payloads.Hold fetch(Hash job, List<Payload> chunks, Consumer<Payloads.Fetched> done) {
-    return new InputFetch(context.payloads(), this, job, chunks, done);
+    return new InputFetch(keeperContext.payloads(), this, job, chunks, done);
   }
 
   @Override
@@ -48,8 +48,8 @@ final class KeeperSearch implements InputFetcher {
 
   /** From the member list alone. */
   List<PeerId> likely(Hash job) {
-    int seats = Shape.of(context.charter(), 0).fullSize();
-    return inOrder(job, seats, seats + Canvass.SPARES);
+    int seats = FaultTolerance.of(keeperContext.charter(), 0).fullSize();
+    return inOrder(job, seats, seats + FirstCommitteeSearch.SPARES);
   }
 
   /** Asks the grid, as a client would. The callback runs once. */
@@ -59,7 +59,7 @@ final class KeeperSearch implements InputFetcher {
     if (waiting.size() == 1) {
       var find = ClientRequest.Find.newBuilder().setJobId(job.bytes());
       gateway.serve(
-          context.env().self(),
+          keeperContext.env().self(),
           ClientRequest.newBuilder().setFind(find).build(),
           reply -> searched(job, reply));
     }
@@ -67,19 +67,20 @@ final class KeeperSearch implements InputFetcher {
 
   private void searched(Hash job, ClientReply reply) {
     if (reply.hasFound()) {
-      Chain chain = Chain.verify(reply.getFound().getRecord(), context.signatures());
+      Chain chain = Chain.verify(reply.getFound().getRecord(), keeperContext.signatures());
       found.put(job, chain.committee().seatedPeers());
     }
-    List<PeerId> sources = inOrder(job, 0, Context.REACH);
+    List<PeerId> sources = inOrder(job, 0, KeeperContext.REACH);
     requireNonNull(searches.remove(job)).forEach(waiter -> waiter.accept(sources));
   }
 
   /** Each peer prefers the same few keepers in every job, so it needs few links, and all differ. */
   private List<PeerId> inOrder(Hash job, int seats, int reach) {
-    List<PeerId> near = Context.peers(context.closest(job.a(), reach));
+    List<PeerId> near = KeeperContext.peers(keeperContext.closest(job.a(), reach));
     List<PeerId> keepers = found.getOrDefault(job, near.subList(0, Math.min(seats, near.size())));
     Comparator<PeerId> liking =
-        Comparator.comparingInt(peer -> (peer.hashCode() ^ context.self().hashCode()) * 0x9E3779B1);
+        Comparator.comparingInt(
+            peer -> (peer.hashCode() ^ keeperContext.self().hashCode()) * 0x9E3779B1);
     return Stream.concat(keepers.stream().sorted(liking), near.stream()).distinct().toList();
   }
 }

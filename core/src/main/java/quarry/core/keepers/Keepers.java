@@ -28,7 +28,7 @@ import quarry.wire.Stand;
 /** Saves jobs, decides their ends, keeps the results, and serves clients. */
 public final class Keepers {
   /** How long a gateway waits for receipts before it answers with those that it has. */
-  public static final long SAVE_ANSWER_MS = Inquiry.LIMIT_MS;
+  public static final long SAVE_ANSWER_MS = CommitteeQuery.LIMIT_MS;
 
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
@@ -37,26 +37,26 @@ public final class Keepers {
   public static final String DISK_FAILING = "keepers_disk_failing";
 
   /** The table that has a row for each job or result that a peer keeps. */
-  public static final String KEPT_TABLE = Store.NOTES;
+  public static final String KEPT_TABLE = RecordStore.NOTES;
 
   private static final long JOINING_MS = 3_000;
 
   /** On a larger grid, a greeting is not worth the dials, and gossip alone tells of a restart. */
   private static final int MAX_GREETED = 64;
 
-  private final Context context;
-  private final Store store;
-  private final Index index;
-  private final Vault vault;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final JobListIndex jobListIndex;
+  private final ValuePins valuePins;
   private final InputShares inputs;
-  private final Door door;
-  private final Custody custody;
-  private final Heir heir;
-  private final Desk desk;
-  private final Exchange exchange;
-  private final Repair repair;
-  private final Courier courier;
-  private final Bailiff bailiff;
+  private final Admission admission;
+  private final SeatManager seatManager;
+  private final SeatAcceptance seatAcceptance;
+  private final GatewayReplies gatewayReplies;
+  private final AntiEntropy antiEntropy;
+  private final ReplicaRepair replicaRepair;
+  private final ValueDelivery valueDelivery;
+  private final RevocationReport revocationReport;
   private final Gateway gateway;
   private final EndProbes endProbes;
 
@@ -67,7 +67,7 @@ public final class Keepers {
   private boolean isReleased;
 
   public Keepers(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
-    this(env, members, blobs, payloads, roots, Limits.DEFAULT);
+    this(env, members, blobs, payloads, roots, KeeperLimits.DEFAULT);
   }
 
   public Keepers(
@@ -76,32 +76,51 @@ public final class Keepers {
       BlobStore blobs,
       PayloadStore payloads,
       Roots roots,
-      Limits limits) {
-    context = new Context(env, new DiskHealth(env), members, blobs, payloads, roots);
-    Tokens tokens = new Tokens(context);
-    store = new Store(context, tokens);
-    index = new Index(context);
-    vault = new Vault(context, store);
-    inputs = new InputShares(context, store, vault);
-    door = new Door(context, store, vault, inputs, tokens, limits);
-    Undecided undecided = new Undecided(context, store, vault);
-    custody = new Custody(context, store, vault, inputs, undecided, tokens, door, this::changed);
-    heir = new Heir(context, store, vault, inputs, tokens, door, custody);
-    desk = new Desk(context, store, undecided, custody);
-    endProbes = new EndProbes(context);
-    courier = new Courier(context, vault);
-    exchange = new Exchange(context, store, index, door, custody, this::listed, this::declined);
-    repair = new Repair(context, store, tokens, custody, exchange);
-    bailiff = new Bailiff(context, custody, repair);
+      KeeperLimits keeperLimits) {
+    keeperContext = new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots);
+    SeatTokens tokens = new SeatTokens(keeperContext);
+    recordStore = new RecordStore(keeperContext, tokens);
+    jobListIndex = new JobListIndex(keeperContext);
+    valuePins = new ValuePins(keeperContext, recordStore);
+    inputs = new InputShares(keeperContext, recordStore, valuePins);
+    admission = new Admission(keeperContext, recordStore, valuePins, inputs, tokens, keeperLimits);
+    Undecided undecided = new Undecided(keeperContext, recordStore, valuePins);
+    seatManager =
+        new SeatManager(
+            keeperContext,
+            recordStore,
+            valuePins,
+            inputs,
+            undecided,
+            tokens,
+            admission,
+            this::changed);
+    seatAcceptance =
+        new SeatAcceptance(
+            keeperContext, recordStore, valuePins, inputs, tokens, admission, seatManager);
+    gatewayReplies = new GatewayReplies(keeperContext, recordStore, undecided, seatManager);
+    endProbes = new EndProbes(keeperContext);
+    valueDelivery = new ValueDelivery(keeperContext, valuePins);
+    antiEntropy =
+        new AntiEntropy(
+            keeperContext,
+            recordStore,
+            jobListIndex,
+            admission,
+            seatManager,
+            this::listed,
+            this::declined);
+    replicaRepair = new ReplicaRepair(keeperContext, recordStore, tokens, seatManager, antiEntropy);
+    revocationReport = new RevocationReport(keeperContext, seatManager, replicaRepair);
     gateway =
         new Gateway(
-            context,
-            store,
-            door,
-            custody,
-            courier,
-            bailiff,
-            new ReturnedEnds(context, store, vault, custody));
+            keeperContext,
+            recordStore,
+            admission,
+            seatManager,
+            valueDelivery,
+            revocationReport,
+            new ReturnedEnds(keeperContext, recordStore, valuePins, seatManager));
   }
 
   public InputFetcher inputFetcher() {
@@ -109,9 +128,9 @@ public final class Keepers {
   }
 
   public void start() {
-    custody.start();
-    repair.start();
-    context.env().clock().after(JOINING_MS, this::greet);
+    seatManager.start();
+    replicaRepair.start();
+    keeperContext.env().clock().after(JOINING_MS, this::greet);
   }
 
   /** How much this machine may still send and receive today. */
@@ -122,47 +141,49 @@ public final class Keepers {
   public void receive(Identity from, KeepersMessage message) {
     PeerId peer = from.peer();
     switch (message.getKindCase()) {
-      case PROBE -> door.receive(peer, message.getProbe());
+      case PROBE -> admission.receive(peer, message.getProbe());
       case WILLING -> gateway.receive(from, message.getWilling());
-      case ASK -> desk.receive(peer, message.getAsk());
+      case ASK -> gatewayReplies.receive(peer, message.getAsk());
       case TELL -> {
         gateway.receive(peer, message.getTell());
         endProbes.receive(peer, message.getTell());
       }
       case LIST_ASK -> list(peer, message.getListAsk());
       case LIST_TELL -> gateway.receive(peer, message.getListTell());
-      case ARREARS_ASK -> bailiff.receive(peer, message.getArrearsAsk());
-      case ARREARS_TELL -> bailiff.receive(peer, message.getArrearsTell());
+      case ARREARS_ASK -> revocationReport.receive(peer, message.getArrearsAsk());
+      case ARREARS_TELL -> revocationReport.receive(peer, message.getArrearsTell());
       case SEGMENT -> receive(peer, message.getSegment());
       case RANGE -> gateway.inputFetcher.ranges.receive(from, message.getRange());
       case STAND -> receive(from, message.getStand());
       case PROPOSAL -> {
-        Tenure tenure = tenure(message.getProposal().getJobId(), message.getProposal().getEpoch());
+        CommitteeSeat tenure =
+            tenure(message.getProposal().getJobId(), message.getProposal().getEpoch());
         if (tenure != null) {
           tenure.receive(from, message.getProposal());
         }
       }
-      case INVITE -> heir.receive(peer, message.getInvite());
+      case INVITE -> seatAcceptance.receive(peer, message.getInvite());
       case ACCEPTANCE -> {
         KeepersMessage.Acceptance acceptance = message.getAcceptance();
-        Tenure tenure = tenure(acceptance.getJobId(), acceptance.getEpoch() - 1);
+        CommitteeSeat tenure = tenure(acceptance.getJobId(), acceptance.getEpoch() - 1);
         if (tenure != null) {
           tenure.receive(from, acceptance);
         }
       }
       case REGRET -> {
-        Tenure tenure = tenure(message.getRegret().getJobId(), message.getRegret().getEpoch());
+        CommitteeSeat tenure =
+            tenure(message.getRegret().getJobId(), message.getRegret().getEpoch());
         if (tenure != null) {
           tenure.receive(peer, message.getRegret());
         }
       }
-      case INVENTORY -> exchange.receive(peer, message.getInventory());
-      case COPY -> exchange.receive(peer, message.getCopy());
-      case LISTING -> exchange.receive(peer, message.getListing());
-      case VALUE_SOUGHT -> courier.sought(peer, Hash.from(message.getValueSought()));
-      case VALUE_HELD -> courier.held(peer, Hash.from(message.getValueHeld()));
-      case VALUE_PARTS -> courier.receive(from, message.getValueParts());
-      case KIND_NOT_SET -> context.env().monitor().count("keepers_messages_unknown", 1);
+      case INVENTORY -> antiEntropy.receive(peer, message.getInventory());
+      case COPY -> antiEntropy.receive(peer, message.getCopy());
+      case LISTING -> antiEntropy.receive(peer, message.getListing());
+      case VALUE_SOUGHT -> valueDelivery.sought(peer, Hash.from(message.getValueSought()));
+      case VALUE_HELD -> valueDelivery.held(peer, Hash.from(message.getValueHeld()));
+      case VALUE_PARTS -> valueDelivery.receive(from, message.getValueParts());
+      case KIND_NOT_SET -> keeperContext.env().monitor().count("keepers_messages_unknown", 1);
     }
   }
 
@@ -173,7 +194,7 @@ public final class Keepers {
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
   public void ifEnded(Hash id, Consumer<Motion> action) {
-    if (context.members().mayOmitPeers() && !custody.isRunning(id)) {
+    if (keeperContext.members().mayOmitPeers() && !seatManager.isRunning(id)) {
       endProbes.start(id, () -> findEnd(id, action));
     } else {
       findEnd(id, action);
@@ -182,32 +203,32 @@ public final class Keepers {
 
   private void findEnd(Hash id, Consumer<Motion> action) {
     var find = ClientRequest.Find.newBuilder().setJobId(id.bytes());
-    Identity self = context.env().self();
+    Identity self = keeperContext.env().self();
     serve(
         self,
         ClientRequest.newBuilder().setFind(find).build(),
         reply -> {
           JobRecord record = reply.getFound().getRecord();
           if (record.hasEnd()) {
-            if (custody.isRunning(id)) {
-              custody.learn(record, self.peer(), context.wallMs());
+            if (seatManager.isRunning(id)) {
+              seatManager.learn(record, self.peer(), keeperContext.wallMs());
             }
-            context.env().clock().after(0, () -> action.accept(record.getEnd().getMotion()));
+            keeperContext.env().clock().after(0, () -> action.accept(record.getEnd().getMotion()));
           }
         });
   }
 
   public void unreachable(PeerId peer) {
-    custody.tenures().forEach(tenure -> tenure.doubt(peer));
-    courier.unreachable(peer);
+    seatManager.tenures().forEach(tenure -> tenure.doubt(peer));
+    valueDelivery.unreachable(peer);
   }
 
   /**
    * Has its seats handed over. Calls back when they are, or after 3 to 15 seconds, by their size.
    */
   public void leave(Runnable done) {
-    setLeaving(true, door.isLeavingForGood());
-    new Departure(context, store, custody, exchange, _ -> done.run()).poll();
+    setLeaving(true, admission.isLeavingForGood());
+    new Departure(keeperContext, recordStore, seatManager, antiEntropy, _ -> done.run()).poll();
   }
 
   /**
@@ -220,9 +241,11 @@ public final class Keepers {
     testator = done;
     if (!isUnderWay) {
       setLeaving(true, true);
-      custody.tenures().forEach(Tenure::callRoll);
-      Bequest bequest = new Bequest(context, store, vault, custody, exchange, this::bequeathed);
-      new Departure(context, store, custody, exchange, bequest::begin).poll();
+      seatManager.tenures().forEach(CommitteeSeat::callRoll);
+      LeaveHandOver bequest =
+          new LeaveHandOver(
+              keeperContext, recordStore, valuePins, seatManager, antiEntropy, this::bequeathed);
+      new Departure(keeperContext, recordStore, seatManager, antiEntropy, bequest::begin).poll();
     }
   }
 
@@ -246,24 +269,25 @@ public final class Keepers {
   }
 
   private void setLeaving(boolean leaving, boolean forGood) {
-    door.setLeaving(leaving, forGood);
-    custody.tenures().forEach(tenure -> tenure.setLeaving(leaving, door.challenge()));
+    admission.setLeaving(leaving, forGood);
+    seatManager.tenures().forEach(tenure -> tenure.setLeaving(leaving, admission.challenge()));
   }
 
   /** The running jobs in whose committees this peer sits. */
   public List<Chain> seats() {
-    return custody.tenures().stream().map(Tenure::chain).toList();
+    return seatManager.tenures().stream().map(CommitteeSeat::chain).toList();
   }
 
   private void changed(Hash id) {
-    desk.changed(id);
-    repair.changed(id);
+    gatewayReplies.changed(id);
+    replicaRepair.changed(id);
   }
 
   /** Has the others offer their records again, in case this peer's disk is old or empty. */
   private void greet() {
-    if (context.members().size() <= MAX_GREETED) {
-      Context.peers(context.members().sample(MAX_GREETED, _ -> true)).forEach(exchange::greet);
+    if (keeperContext.members().size() <= MAX_GREETED) {
+      KeeperContext.peers(keeperContext.members().sample(MAX_GREETED, _ -> true))
+          .forEach(antiEntropy::greet);
     }
   }
 
@@ -272,60 +296,62 @@ public final class Keepers {
   }
 
   private void declined(Hash id) {
-    repair.declined(id);
+    replicaRepair.declined(id);
   }
 
   private void list(PeerId from, KeepersMessage.ListAsk ask) {
-    context.send(
+    keeperContext.send(
         from,
         KeepersMessage.newBuilder()
             .setListTell(
-                index.list(OwnerId.from(ask.getOwnerKey()), ask.getPart()).setCall(ask.getCall())));
+                jobListIndex
+                    .list(OwnerId.from(ask.getOwnerKey()), ask.getPart())
+                    .setCall(ask.getCall())));
   }
 
   private void receive(PeerId from, SegmentMessage message) {
     switch (message.getKindCase()) {
       case ASK -> inputs.answerAsk(from, message);
-      case OFFER -> inputs.takeOffer(from, message, custody::awaitsFirstSave);
+      case OFFER -> inputs.takeOffer(from, message, seatManager::awaitsFirstSave);
       case HAVE, ANSWER -> gateway.receive(from, message);
-      case KIND_NOT_SET -> context.env().monitor().count("keepers_messages_unknown", 1);
+      case KIND_NOT_SET -> keeperContext.env().monitor().count("keepers_messages_unknown", 1);
     }
   }
 
   private void receive(Identity from, Stand stand) {
     Hash id = Hash.from(stand.getJobId());
-    Entry entry = store.find(id);
-    Tenure tenure = tenure(stand.getJobId(), stand.getEpoch());
+    Entry entry = recordStore.find(id);
+    CommitteeSeat tenure = tenure(stand.getJobId(), stand.getEpoch());
     int rank = stand.getEpoch() + 1;
     if (tenure != null) {
       tenure.receive(from, stand);
     } else if (!stand.getPleaseReply()) {
       // Else the tail of a decided round. A keeper that has missed the decision asks again.
-      if (stand.equals(Tenure.greeting(id))) {
-        custody.greeted(id, from.peer());
+      if (stand.equals(CommitteeSeat.greeting(id))) {
+        seatManager.greeted(id, from.peer());
       }
-    } else if (entry == null && custody.hasDropped(id, rank)) {
+    } else if (entry == null && seatManager.hasDropped(id, rank)) {
       // One rank more, as the asker may have promised itself to the next committee.
       excuse(
           from.peer(),
           stand,
           Stand.newBuilder()
               .setStatus(Stand.Status.ABANDONED)
-              .setSuperseded(store.isSuperseded(id, rank + 1)));
+              .setSuperseded(recordStore.isSuperseded(id, rank + 1)));
     } else if (entry == null || entry.rank != rank) {
-      exchange.compare(from.peer(), id, rank);
-    } else if (custody.isSaving(entry)) {
+      antiEntropy.compare(from.peer(), id, rank);
+    } else if (seatManager.isSaving(entry)) {
       excuse(from.peer(), stand, Stand.newBuilder().setStatus(Stand.Status.SAVING));
     }
   }
 
   private void excuse(PeerId to, Stand asked, Stand.Builder excuse) {
     excuse.setJobId(asked.getJobId()).setEpoch(asked.getEpoch());
-    context.send(to, KeepersMessage.newBuilder().setStand(excuse));
+    keeperContext.send(to, KeepersMessage.newBuilder().setStand(excuse));
   }
 
-  private @Nullable Tenure tenure(ByteString jobId, int epoch) {
-    Tenure tenure = custody.tenure(Hash.from(jobId));
+  private @Nullable CommitteeSeat tenure(ByteString jobId, int epoch) {
+    CommitteeSeat tenure = seatManager.tenure(Hash.from(jobId));
     return tenure != null && tenure.chain().epoch() == epoch ? tenure : null;
   }
 }

@@ -21,8 +21,8 @@ import quarry.wire.ListPart;
 final class ListInquiry {
   private static final long RESEND_MS = 600;
 
-  private final Context context;
-  private final Call call;
+  private final KeeperContext keeperContext;
+  private final GatewayRequest gatewayRequest;
   private final OwnerId researcher;
   private final KeepersMessage.ListAsk ask;
   private final List<PeerId> silent;
@@ -30,9 +30,14 @@ final class ListInquiry {
   private final List<PeerId> standIns = new ArrayList<>();
   private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
 
-  ListInquiry(Context context, Call call, long number, OwnerId researcher, ListPart part) {
-    this.context = context;
-    this.call = call;
+  ListInquiry(
+      KeeperContext keeperContext,
+      GatewayRequest gatewayRequest,
+      long number,
+      OwnerId researcher,
+      ListPart part) {
+    this.keeperContext = keeperContext;
+    this.gatewayRequest = gatewayRequest;
     this.researcher = researcher;
     ask =
         KeepersMessage.ListAsk.newBuilder()
@@ -40,14 +45,14 @@ final class ListInquiry {
             .setOwnerKey(researcher.bytes())
             .setPart(part)
             .build();
-    holders = context.listHolders(researcher);
+    holders = keeperContext.listHolders(researcher);
     silent = new ArrayList<>(holders);
   }
 
   void begin() {
     ask(silent);
-    call.after(RESEND_MS, this::askAgain);
-    call.after(2 * RESEND_MS, this::answer);
+    gatewayRequest.after(RESEND_MS, this::askAgain);
+    gatewayRequest.after(2 * RESEND_MS, this::answer);
   }
 
   void receive(PeerId from, KeepersMessage.ListTell tell) {
@@ -58,7 +63,7 @@ final class ListInquiry {
     Malformed.unless(
         tell.getListingsCount() <= ListParts.mostLines(ask.getPart()), "a list is too long");
     if (tell.getSplits() > ask.getPart().getSplits()) {
-      call.answer(
+      gatewayRequest.answer(
           ClientReply.newBuilder()
               .setJobs(ClientReply.Jobs.newBuilder().setSplits(tell.getSplits())));
       return;
@@ -66,9 +71,9 @@ final class ListInquiry {
     for (JobListing listing : tell.getListingsList()) {
       ByteString id = listing.getCard().getBody().getJobId();
       JobListing known = listings.get(id);
-      if (known == null || Index.rankOf(listing) > Index.rankOf(known)) {
-        Index.verify(listing, context.signatures());
-        Malformed.unless(Index.ownerOf(listing).equals(researcher), "a list is another's");
+      if (known == null || JobListIndex.rankOf(listing) > JobListIndex.rankOf(known)) {
+        JobListIndex.verify(listing, keeperContext.signatures());
+        Malformed.unless(JobListIndex.ownerOf(listing).equals(researcher), "a list is another's");
         listings.put(id, listing);
       }
     }
@@ -80,22 +85,23 @@ final class ListInquiry {
 
   /** Those that answer may have been away, and only the silent and the next peers have the news. */
   private void askAgain() {
-    standIns.addAll(context.closestToList(researcher, 2 * holders.size()));
+    standIns.addAll(keeperContext.closestToList(researcher, 2 * holders.size()));
     standIns.removeAll(holders);
     ask(silent);
     ask(standIns);
   }
 
   private void ask(List<PeerId> peers) {
-    peers.forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setListAsk(ask)));
+    peers.forEach(peer -> keeperContext.send(peer, KeepersMessage.newBuilder().setListAsk(ask)));
   }
 
   private void answer() {
-    if (holders.size() - silent.size() <= context.charter().getLyingKeepers()) {
-      call.busy(Busy.Cause.TOO_FEW_PEERS, "too few of the peers that hold your list answer");
+    if (holders.size() - silent.size() <= keeperContext.charter().getLyingKeepers()) {
+      gatewayRequest.busy(
+          Busy.Cause.TOO_FEW_PEERS, "too few of the peers that hold your list answer");
       return;
     }
-    call.answer(
+    gatewayRequest.answer(
         ClientReply.newBuilder()
             .setJobs(ClientReply.Jobs.newBuilder().addAllListings(listings.values())));
   }

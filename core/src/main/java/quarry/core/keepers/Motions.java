@@ -12,7 +12,7 @@ import quarry.wire.Progress;
 import quarry.wire.Proposal;
 
 /** The motions before one committee, each checked as far as it can be without opinion. */
-final class Motions implements Agreement.Agenda {
+final class Motions implements ConsensusReplica.Agenda {
   private static final int MAX_ENDING_BYTES = 24 << 20;
   private static final int MAX_SUCCESSOR_BYTES = 128 << 10;
 
@@ -31,16 +31,20 @@ final class Motions implements Agreement.Agenda {
 
   private final Chain chain;
   private final Trust trust;
-  private final Succession succession;
-  private final Attendance attendance;
+  private final Reconfiguration reconfiguration;
+  private final KeeperFailureDetector keeperFailureDetector;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
-  Motions(Chain chain, Trust trust, Succession succession, Attendance attendance) {
+  Motions(
+      Chain chain,
+      Trust trust,
+      Reconfiguration reconfiguration,
+      KeeperFailureDetector keeperFailureDetector) {
     this.trust = trust;
     this.chain = chain;
-    this.succession = succession;
-    this.attendance = attendance;
+    this.reconfiguration = reconfiguration;
+    this.keeperFailureDetector = keeperFailureDetector;
   }
 
   /** Returns whether it is new. Throws {@link Malformed} if no honest keeper could have sent it. */
@@ -67,7 +71,7 @@ final class Motions implements Agreement.Agenda {
               && successor.shape().size() >= chain.committee().shape().size(),
           "a successor has another shape");
       saved = successor.hasSaved(chain.id(), chain.epoch() + 1, proposal.getReceiptsList());
-      succession.changedSeats(successor).stream().forEach(attendance::doubt);
+      reconfiguration.changedSeats(successor).stream().forEach(keeperFailureDetector::doubt);
     } else {
       requireEnding(chain, proposal);
     }
@@ -119,7 +123,7 @@ final class Motions implements Agreement.Agenda {
         .map(Tabled::proposal)
         .mapToLong(proposal ->
             proposal.getSerializedSize()
-                + Vault.bytesOf(Vault.payloadsOf(proposal.getMotion())) / PAYLOAD_SPEED_UP)
+                + ValuePins.bytesOf(ValuePins.payloadsOf(proposal.getMotion())) / PAYLOAD_SPEED_UP)
         .max()
         .orElse(0);
   }
@@ -136,12 +140,12 @@ final class Motions implements Agreement.Agenda {
     return entry != null
         && (entry.saved()
             || (entry.successor() != null
-                && succession.lacksOnlyTheAbsent(
+                && reconfiguration.lacksOnlyTheAbsent(
                     entry.successor(), entry.proposal().getReceiptsList())))
         && (!entry.proposal().getMotion().hasRevocation()
             || Revocation.appliesTo(chain.job(), trust))
         && (!entry.proposal().getMotion().hasRetirement() || Retirement.isDue(chain.job(), trust))
-        && (entry.successor() == null || succession.isFair(entry.successor()));
+        && (entry.successor() == null || reconfiguration.isFair(entry.successor()));
   }
 
   /** The outcome, else the cancellation, else a successor, else a retirement or revocation. */

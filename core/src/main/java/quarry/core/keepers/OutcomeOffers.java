@@ -21,13 +21,13 @@ final class OutcomeOffers {
 
   private static final long SLOW_BYTES_PER_MS = 128;
 
-  private final Context context;
+  private final KeeperContext keeperContext;
   private final Map<PeerId, Long> waitedMs = new LinkedHashMap<>();
   private final Set<PeerId> pulled = new HashSet<>();
   private @Nullable Fact outcome;
 
-  OutcomeOffers(Context context) {
-    this.context = context;
+  OutcomeOffers(KeeperContext keeperContext) {
+    this.keeperContext = keeperContext;
   }
 
   /** Returns whether to ask that peer for the outcome. Throws on a forged one. */
@@ -37,7 +37,7 @@ final class OutcomeOffers {
     }
     if (outcome == null && tell.hasUndecided()) {
       chain.requireEnding(Motion.newBuilder().setOutcome(tell.getUndecided()).build());
-      if (context.roots().isDiscredited(chain.job(), tell.getUndecided())) {
+      if (keeperContext.roots().isDiscredited(chain.job(), tell.getUndecided())) {
         return false;
       }
       outcome = tell.getUndecided();
@@ -59,7 +59,7 @@ final class OutcomeOffers {
   /** The outcome, if the client is to be shown it. */
   @Nullable Fact due(Chain chain, boolean hasQuorum) {
     return outcome != null
-            && isDue(chain, hasQuorum, Vault.bytesOf(outcome.getOutcome().getPayloadsList()))
+            && isDue(chain, hasQuorum, ValuePins.bytesOf(outcome.getOutcome().getPayloadsList()))
         ? outcome
         : null;
   }

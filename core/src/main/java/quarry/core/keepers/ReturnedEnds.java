@@ -16,17 +16,21 @@ import quarry.wire.JobRecord;
 final class ReturnedEnds {
   private static final int MAX_FETCHES = 64;
 
-  private final Context context;
-  private final Store store;
-  private final Vault vault;
-  private final Custody custody;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final ValuePins valuePins;
+  private final SeatManager seatManager;
   private final Set<Hash> fetching = new HashSet<>();
 
-  ReturnedEnds(Context context, Store store, Vault vault, Custody custody) {
-    this.context = context;
-    this.store = store;
-    this.vault = vault;
-    this.custody = custody;
+  ReturnedEnds(
+      KeeperContext keeperContext,
+      RecordStore recordStore,
+      ValuePins valuePins,
+      SeatManager seatManager) {
+    this.keeperContext = keeperContext;
+    this.recordStore = recordStore;
+    this.valuePins = valuePins;
+    this.seatManager = seatManager;
   }
 
   /**
@@ -34,35 +38,35 @@ final class ReturnedEnds {
    * nothing, when they can compute the same value again.
    */
   void take(JobRecord record) {
-    Chain chain = Chain.verify(record, context.signatures());
+    Chain chain = Chain.verify(record, keeperContext.signatures());
     Malformed.unless(chain.hasEnded(), "the job has not ended");
     Hash id = chain.id();
-    Entry entry = store.find(id);
+    Entry entry = recordStore.find(id);
     if (entry != null && entry.hasEnded()) {
-      if (!Chain.verify(store.record(entry), context.signatures()).endsAs(chain)) {
-        context.env().monitor().event("keepers_second_ends", id.toString());
+      if (!Chain.verify(recordStore.record(entry), keeperContext.signatures()).endsAs(chain)) {
+        keeperContext.env().monitor().event("keepers_second_ends", id.toString());
       }
     } else if (chain.payloads().isEmpty()) {
       learn(chain);
     } else if (fetching.size() < MAX_FETCHES && fetching.add(id)) {
       List<PeerId> likely = new ArrayList<>(chain.committee().peers());
-      likely.addAll(Context.peers(context.closest(id.a(), Context.REACH)));
-      vault.put(
+      likely.addAll(KeeperContext.peers(keeperContext.closest(id.a(), KeeperContext.REACH)));
+      valuePins.put(
           chain.job(),
           chain.payloads(),
-          Vault.Purpose.COPY,
-          context.sources(context.self(), likely),
+          ValuePins.Purpose.COPY,
+          keeperContext.sources(keeperContext.self(), likely),
           stored -> {
             fetching.remove(id);
             if (stored) {
               learn(chain);
             }
-            vault.tidy(id);
+            valuePins.tidy(id);
           });
     }
   }
 
   private void learn(Chain chain) {
-    custody.learn(chain.record(), context.self(), chain.account().getEndedMs());
+    seatManager.learn(chain.record(), keeperContext.self(), chain.account().getEndedMs());
   }
 }

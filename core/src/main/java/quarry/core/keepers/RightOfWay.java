@@ -17,24 +17,25 @@ final class RightOfWay {
   private RightOfWay() {}
 
   /** At most one gives way at a time, since its room may be all that is needed. */
-  static void enforce(List<Tenure> tenures, Vault vault) {
+  static void enforce(List<CommitteeSeat> tenures, ValuePins valuePins) {
     List<Claim> cramped =
         tenures.stream()
-            .filter(tenure -> tenure.unstoredBytes() > 0)
-            .map(tenure -> new Claim(tenure.chain().job(), tenure.unstoredBytes()))
-            .filter(claim -> !vault.hasRoom(claim.job(), claim.bytes()))
+            .filter(committeeSeat -> committeeSeat.unstoredBytes() > 0)
+            .map(committeeSeat ->
+                new Claim(committeeSeat.chain().job(), committeeSeat.unstoredBytes()))
+            .filter(claim -> !valuePins.hasRoom(claim.job(), claim.bytes()))
             .toList();
-    for (Tenure tenure : cramped.isEmpty() ? List.<Tenure>of() : tenures) {
-      Claim own = new Claim(tenure.chain().job(), tenure.stuckBytes());
-      if (own.bytes() > 0 && cramped.stream().anyMatch(other -> blocks(own, other, vault))) {
-        tenure.giveWay();
+    for (CommitteeSeat committeeSeat : cramped.isEmpty() ? List.<CommitteeSeat>of() : tenures) {
+      Claim own = new Claim(committeeSeat.chain().job(), committeeSeat.stuckBytes());
+      if (own.bytes() > 0 && cramped.stream().anyMatch(other -> blocks(own, other, valuePins))) {
+        committeeSeat.giveWay();
         return;
       }
     }
   }
 
-  private static boolean blocks(Claim own, Claim other, Vault vault) {
+  private static boolean blocks(Claim own, Claim other, ValuePins valuePins) {
     return ORDER.compare(other, own) < 0
-        && vault.hasRoomWithout(own.job(), other.job(), other.bytes());
+        && valuePins.hasRoomWithout(own.job(), other.job(), other.bytes());
   }
 }

@@ -9,7 +9,7 @@ import quarry.wire.KeepersMessage;
 import quarry.wire.KeepersMessage.Ask;
 
 /** Has a job's first keepers save it, and collects the receipts of whoever keeps it now. */
-final class SaveInquiry extends Inquiry {
+final class SaveInquiry extends CommitteeQuery {
 
   /** A list is only a report, so the answer does not wait long for it. */
   private static final long LISTING_WAIT_MS = 300;
@@ -21,7 +21,7 @@ final class SaveInquiry extends Inquiry {
   private boolean posted;
   private boolean saved;
 
-  SaveInquiry(Context context, Call call, Chain signed) {
+  SaveInquiry(KeeperContext context, GatewayRequest call, Chain signed) {
     super(context, call, signed.id(), signed);
   }
 
@@ -46,7 +46,7 @@ final class SaveInquiry extends Inquiry {
   @Override
   void conclude() {
     Chain known = Objects.requireNonNull(chain);
-    Shape shape = known.committee().shape();
+    FaultTolerance shape = known.committee().shape();
     // So that the owner's next command finds the job by its name.
     if (!posted && (known.hasEnded() || serving.size() >= shape.quorum())) {
       posted = true;

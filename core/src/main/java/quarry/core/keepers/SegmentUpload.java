@@ -49,8 +49,8 @@ final class SegmentUpload {
   private record Closed() implements State {}
 
   private final InputUpload upload;
-  private final Context context;
-  private final Shape shape;
+  private final KeeperContext context;
+  private final FaultTolerance shape;
   private final int number;
   private final boolean isOnly;
   private final List<PeerId> holders = new ArrayList<>();

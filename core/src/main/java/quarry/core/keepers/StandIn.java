@@ -24,28 +24,28 @@ final class StandIn {
 
   private static final int MAX_JOBS = 256;
 
-  private final Context context;
-  private final Store store;
-  private final Vault vault;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final ValuePins valuePins;
   private final Undecided undecided;
-  private final Runs runs;
+  private final RunningJobs runningJobs;
   private final Consumer<Job> releaseBlobs;
 
   /** Those that it runs, searches for, or has searched for lately. */
   private final Set<Hash> jobs = new HashSet<>();
 
   StandIn(
-      Context context,
-      Store store,
-      Vault vault,
+      KeeperContext keeperContext,
+      RecordStore recordStore,
+      ValuePins valuePins,
       Undecided undecided,
-      Runs runs,
+      RunningJobs runningJobs,
       Consumer<Job> releaseBlobs) {
-    this.context = context;
-    this.store = store;
-    this.vault = vault;
+    this.keeperContext = keeperContext;
+    this.recordStore = recordStore;
+    this.valuePins = valuePins;
     this.undecided = undecided;
-    this.runs = runs;
+    this.runningJobs = runningJobs;
     this.releaseBlobs = releaseBlobs;
   }
 
@@ -56,7 +56,7 @@ final class StandIn {
   /** For a running job in which this peer has no seat. */
   void consider(Entry entry, Chain chain) {
     // Dropping a job ends its fetch without a callback.
-    jobs.removeIf(id -> store.find(id) == null);
+    jobs.removeIf(id -> recordStore.find(id) == null);
     if (!has(entry.id)) {
       undecided.dropDiscredited(chain.job());
     }
@@ -64,13 +64,14 @@ final class StandIn {
         && undecided.outcome(entry.id) == null
         && jobs.size() < MAX_JOBS
         && jobs.add(entry.id)) {
-      List<PeerId> near = Context.peers(context.closest(entry.id.a(), Context.REACH));
-      context
+      List<PeerId> near =
+          KeeperContext.peers(keeperContext.closest(entry.id.a(), KeeperContext.REACH));
+      keeperContext
           .blobs()
           .fetch(
               chain.job(),
               Blobs.Use.KEEPING,
-              context.sources(context.self(), near),
+              keeperContext.sources(keeperContext.self(), near),
               result -> fetched(entry, chain, result));
     }
   }
@@ -79,28 +80,32 @@ final class StandIn {
   void receive(Chain chain, Motion ending) {
     Motions.requireEnding(chain, Proposal.newBuilder().setMotion(ending).build());
     undecided.note(chain.job(), ending);
-    vault.put(chain.job(), Vault.payloadsOf(ending), Vault.Purpose.ENDING, List.of(), _ -> {});
+    valuePins.put(
+        chain.job(), ValuePins.payloadsOf(ending), ValuePins.Purpose.ENDING, List.of(), _ -> {});
   }
 
   private void fetched(Entry entry, Chain chain, Blobs.Result result) {
     if (result == Blobs.Result.STORED && isWanted(entry, chain)) {
-      context.env().monitor().event("keepers_stand_ins", entry.id.toString());
-      List<PeerId> near = Context.peers(context.closest(entry.id.a(), context.survivors()));
-      runs.start(
-          chain, Stream.concat(near.stream(), Stream.of(context.self())).distinct().toList(), true);
+      keeperContext.env().monitor().event("keepers_stand_ins", entry.id.toString());
+      List<PeerId> near =
+          KeeperContext.peers(keeperContext.closest(entry.id.a(), keeperContext.survivors()));
+      runningJobs.start(
+          chain,
+          Stream.concat(near.stream(), Stream.of(keeperContext.self())).distinct().toList(),
+          true);
       review(entry, chain);
     } else {
-      context.env().clock().after(REST_MS, () -> resign(chain));
+      keeperContext.env().clock().after(REST_MS, () -> resign(chain));
     }
   }
 
   private void review(Entry entry, Chain chain) {
     if (isWanted(entry, chain) && undecided.dropDiscredited(chain.job()) == null) {
-      context.env().clock().after(REVIEW_MS, () -> review(entry, chain));
+      keeperContext.env().clock().after(REVIEW_MS, () -> review(entry, chain));
       return;
     }
-    if (store.isLatest(entry)) {
-      runs.stop(entry.id);
+    if (recordStore.isLatest(entry)) {
+      runningJobs.stop(entry.id);
     }
     resign(chain);
   }
@@ -112,9 +117,9 @@ final class StandIn {
 
   /** It goes by its own list of members, so no gateway can make it run a healthy job again. */
   private boolean isWanted(Entry entry, Chain chain) {
-    return store.isLatest(entry)
+    return recordStore.isLatest(entry)
         && entry.durable
         && !undecided.isCancelling(entry.id)
-        && chain.committee().seatedPeers().stream().noneMatch(context.members()::isAlive);
+        && chain.committee().seatedPeers().stream().noneMatch(keeperContext.members()::isAlive);
   }
 }

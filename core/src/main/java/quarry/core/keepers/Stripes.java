@@ -12,14 +12,14 @@ import quarry.model.inputs.InputIndex;
 final class Stripes {
   private Stripes() {}
 
-  static BitSet holders(Shape shape, int segments, int segment) {
-    return holders(shape, segments, segment, new BitSet());
+  static BitSet holders(FaultTolerance faultTolerance, int segments, int segment) {
+    return holders(faultTolerance, segments, segment, new BitSet());
   }
 
   /** With the next seats in place of those that are away. */
-  static BitSet holders(Shape shape, int segments, int segment, BitSet away) {
-    int seats = shape.fullSize();
-    int copies = segments == 1 ? seats : copies(shape);
+  static BitSet holders(FaultTolerance faultTolerance, int segments, int segment, BitSet away) {
+    int seats = faultTolerance.fullSize();
+    int copies = segments == 1 ? seats : copies(faultTolerance);
     BitSet holders = new BitSet();
     for (int i = 0; i < seats && holders.cardinality() < copies; i++) {
       int seat = (segment + i) % seats;
@@ -29,12 +29,14 @@ final class Stripes {
   }
 
   /** About how much of inputs of that size one seat keeps. */
-  static long shareBytes(Shape shape, long inputBytes) {
+  static long shareBytes(FaultTolerance faultTolerance, long inputBytes) {
     return Math.min(
-        inputBytes, inputBytes / shape.fullSize() * copies(shape) + 2L * InputIndex.SEGMENT_BYTES);
+        inputBytes,
+        inputBytes / faultTolerance.fullSize() * copies(faultTolerance)
+            + 2L * InputIndex.SEGMENT_BYTES);
   }
 
-  private static int copies(Shape shape) {
-    return shape.fullSize() - shape.lying() - shape.crashed();
+  private static int copies(FaultTolerance faultTolerance) {
+    return faultTolerance.fullSize() - faultTolerance.lying() - faultTolerance.crashed();
   }
 }

@@ -28,23 +28,23 @@ final class Undecided {
   /** An ending, with the time since which this peer has had it in this run. */
   record Waiting(Motion motion, Hash hash, long sinceMs, boolean isOverdue) {}
 
-  private final Context context;
-  private final Store store;
-  private final Vault vault;
+  private final KeeperContext keeperContext;
+  private final RecordStore recordStore;
+  private final ValuePins valuePins;
   private final Map<Hash, Map<KindCase, Waiting>> byJob = new HashMap<>();
 
-  Undecided(Context context, Store store, Vault vault) {
-    this.context = context;
-    this.store = store;
-    this.vault = vault;
+  Undecided(KeeperContext keeperContext, RecordStore recordStore, ValuePins valuePins) {
+    this.keeperContext = keeperContext;
+    this.recordStore = recordStore;
+    this.valuePins = valuePins;
   }
 
   /** After the store has loaded. */
   void start() {
-    for (ByteString key : context.env().disk().keys(TABLE)) {
+    for (ByteString key : keeperContext.env().disk().keys(TABLE)) {
       Hash id = Hash.from(key);
-      UndecidedEnds row = Store.read(context.env(), TABLE, key, UndecidedEnds.parser());
-      Entry entry = store.find(id);
+      UndecidedEnds row = RecordStore.read(keeperContext.env(), TABLE, key, UndecidedEnds.parser());
+      Entry entry = recordStore.find(id);
       if (row == null || entry == null || entry.hasEnded()) {
         write(id);
       } else {
@@ -57,13 +57,14 @@ final class Undecided {
   void note(Job job, Motion motion) {
     boolean provesItself =
         motion.hasCancellation()
-            || (motion.hasOutcome() && !context.roots().isDiscredited(job, motion.getOutcome()));
+            || (motion.hasOutcome()
+                && !keeperContext.roots().isDiscredited(job, motion.getOutcome()));
     if (provesItself && !of(job.id()).containsKey(motion.getKindCase())) {
       Waiting waiting = waiting(motion, false);
       put(job.id(), waiting);
       Hash id = job.id();
       KindCase kind = motion.getKindCase();
-      context.env().clock().after(OVERDUE_MS, () -> keep(id, kind));
+      keeperContext.env().clock().after(OVERDUE_MS, () -> keep(id, kind));
     }
   }
 
@@ -77,7 +78,7 @@ final class Undecided {
     Waiting waiting = of(id).get(KindCase.OUTCOME);
     return waiting != null
             && waiting.isOverdue()
-            && vault.has(id, Vault.payloadsOf(waiting.motion()))
+            && valuePins.has(id, ValuePins.payloadsOf(waiting.motion()))
         ? waiting
         : null;
   }
@@ -91,12 +92,12 @@ final class Undecided {
     Waiting waiting = of(job.id()).get(KindCase.OUTCOME);
     if (waiting == null
         || !waiting.isOverdue()
-        || !context.roots().isDiscredited(job, waiting.motion().getOutcome())) {
+        || !keeperContext.roots().isDiscredited(job, waiting.motion().getOutcome())) {
       return null;
     }
     of(job.id()).remove(KindCase.OUTCOME);
     write(job.id());
-    context.env().monitor().event("keepers_outcomes_discredited", job.id().toString());
+    keeperContext.env().monitor().event("keepers_outcomes_discredited", job.id().toString());
     return waiting;
   }
 
@@ -111,15 +112,15 @@ final class Undecided {
 
   private void keep(Hash id, KindCase kind) {
     Waiting waiting = of(id).get(kind);
-    if (waiting != null && store.rank(id) != Chain.ENDED) {
+    if (waiting != null && recordStore.rank(id) != Chain.ENDED) {
       put(id, new Waiting(waiting.motion(), waiting.hash(), waiting.sinceMs(), true));
       write(id);
-      context.env().monitor().event("keepers_ends_overdue", id.toString());
+      keeperContext.env().monitor().event("keepers_ends_overdue", id.toString());
     }
   }
 
   private Waiting waiting(Motion motion, boolean isOverdue) {
-    return new Waiting(motion, Statements.motion(motion), context.nowMs(), isOverdue);
+    return new Waiting(motion, Statements.motion(motion), keeperContext.nowMs(), isOverdue);
   }
 
   private Map<KindCase, Waiting> of(Hash id) {
@@ -139,6 +140,6 @@ final class Undecided {
         motions.isEmpty()
             ? null
             : UndecidedEnds.newBuilder().addAllMotions(motions).build().toByteString();
-    context.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), _ -> {});
+    keeperContext.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), _ -> {});
   }
 }

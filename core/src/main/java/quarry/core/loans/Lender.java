@@ -17,7 +17,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Standing;
+import quarry.core.members.Eligibility;
 import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
@@ -28,7 +28,7 @@ public final class Lender {
   private static final int MAX_PROGRESS_BYTES = 16 << 10;
   private static final int MAX_PARTS = 64;
 
-  final Standing standing;
+  final Eligibility standing;
   private final Env env;
   private final Map<Long, Loan> loans = new LinkedHashMap<>();
   private final Map<Long, Loan> lost = new HashMap<>();
@@ -42,13 +42,13 @@ public final class Lender {
   private final Set<Loan> toRenew = new LinkedHashSet<>();
   private long ticks;
 
-  public Lender(Env env, Standing standing) {
+  public Lender(Env env, Eligibility standing) {
     this.env = env;
     this.standing = standing;
   }
 
-  public Lending lending(Lent lent) {
-    return new Lending(this, lent);
+  public TaskLoans lending(LendableTask lent) {
+    return new TaskLoans(this, lent);
   }
 
   public boolean isIdle() {
@@ -127,7 +127,7 @@ public final class Lender {
     releases.forEach((to, release) -> send(to, LoanMessage.newBuilder().setRelease(release)));
     ticks++;
     for (Loan loan : List.copyOf(loans.values())) {
-      Lent lent = loan.lending.lent;
+      LendableTask lent = loan.lending.lent;
       boolean gone = standing.isGone(lent.job(), loan.holder);
       if (lent.isParked()) {
         if (ticks % Timings.PARKED_RENEWAL_TICKS == 0 && !gone) {
@@ -157,7 +157,7 @@ public final class Lender {
     }
     Map<PeerId, LoanMessage.Renew.Builder> byHolder = new LinkedHashMap<>();
     for (Loan loan : toRenew) {
-      Lent lent = loan.lending.lent;
+      LendableTask lent = loan.lending.lent;
       LoanMessage.Terms terms = lent.terms();
       loan.seldom = terms.getSeldom();
       byHolder
@@ -268,7 +268,7 @@ public final class Lender {
   }
 
   private void judge(Identity from, Loan loan, LoanMessage.Result result) {
-    Lending lending = loan.lending;
+    TaskLoans lending = loan.lending;
     Certified fact;
     try {
       fact = Certified.verify(lending.lent.job(), result.getCertified(), env.trust().signatures());

@@ -10,7 +10,7 @@ import quarry.wire.Progress;
 /** A task in one holder's hands, as its lender sees it. */
 public final class Loan {
   final long ticket;
-  final Lending lending;
+  final TaskLoans lending;
   final PeerId holder;
   final long sinceMs;
   LoanMessage.Stage stage = LoanMessage.Stage.FIRST_STEP;
@@ -48,7 +48,7 @@ public final class Loan {
    */
   @Nullable Outcome hint;
 
-  Loan(long ticket, Lending lending, PeerId holder, long sinceMs) {
+  Loan(long ticket, TaskLoans lending, PeerId holder, long sinceMs) {
     this.ticket = ticket;
     this.lending = lending;
     this.holder = holder;

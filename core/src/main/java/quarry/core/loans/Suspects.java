@@ -6,7 +6,7 @@ import java.util.List;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
-import quarry.core.members.Standing;
+import quarry.core.members.Eligibility;
 import quarry.wire.LoanMessage;
 
 /**
@@ -22,21 +22,21 @@ public final class Suspects {
   private record Name(long untilMs, boolean barred, boolean heard) {}
 
   private final Env env;
-  private final Standing standing;
+  private final Eligibility eligibility;
   private final LinkedHashMap<Long, Name> names = new LinkedHashMap<>(0);
   private boolean hasNews;
 
-  public Suspects(Env env, Standing standing) {
+  public Suspects(Env env, Eligibility eligibility) {
     this.env = env;
-    this.standing = standing;
+    this.eligibility = eligibility;
   }
 
   public boolean doubts(PeerId peer) {
-    return !names.isEmpty() && names.containsKey(standing.ownerOf(peer));
+    return !names.isEmpty() && names.containsKey(eligibility.ownerOf(peer));
   }
 
   public boolean bars(PeerId peer) {
-    Name name = names.isEmpty() ? null : names.get(standing.ownerOf(peer));
+    Name name = names.isEmpty() ? null : names.get(eligibility.ownerOf(peer));
     return name != null && name.barred();
   }
 
@@ -44,7 +44,7 @@ public final class Suspects {
   public void add(PeerId peer, boolean barred) {
     env.monitor().count("work_suspects", 1);
     long untilMs = env.clock().nowMs() + 1000L * Timings.SUSPECT_S;
-    names.putFirst(standing.ownerOf(peer), new Name(untilMs, barred || bars(peer), false));
+    names.putFirst(eligibility.ownerOf(peer), new Name(untilMs, barred || bars(peer), false));
     hasNews = true;
     if (names.size() > MAX_NAMES) {
       names.pollLastEntry();
@@ -56,7 +56,7 @@ public final class Suspects {
       return;
     }
     long room =
-        Math.min(MAX_NAMES / 2, 1 + standing.members().size() / PEERS_PER_HEARD_NAME)
+        Math.min(MAX_NAMES / 2, 1 + eligibility.members().size() / PEERS_PER_HEARD_NAME)
             - names.values().stream().filter(Name::heard).count();
     for (LoanMessage.Suspect suspect : told) {
       long leftMs = 1000L * Math.clamp(suspect.getLeftS(), 0, Timings.SUSPECT_S);

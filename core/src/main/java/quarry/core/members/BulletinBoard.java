@@ -60,7 +60,7 @@ final class BulletinBoard implements Bulletins {
 
   private final BooleanSupplier passesOn;
 
-  private final Ration answers;
+  private final MemberRateLimit answers;
   private long offersPaidMs = Long.MIN_VALUE;
   private long digest;
   private long heldBytes;
@@ -73,7 +73,7 @@ final class BulletinBoard implements Bulletins {
     this.passesOn = passesOn;
     this.env = env;
     this.neighbours = neighbours;
-    answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
+    answers = new MemberRateLimit(env, ANSWER_BURST, ANSWER_REFILL_MS);
   }
 
   @Override
@@ -156,7 +156,7 @@ final class BulletinBoard implements Bulletins {
   private void pull(PeerId peer) {
     BulletinsHeld.Builder have = BulletinsHeld.newBuilder();
     held.values().forEach(one -> have.addFingerprints(one.fingerprint));
-    Outbox.send(env, peer, MembersMessage.newBuilder().setBulletinsHeld(have));
+    MembershipMessages.send(env, peer, MembersMessage.newBuilder().setBulletinsHeld(have));
   }
 
   void answer(Identity asker, BulletinsHeld theirs) {
@@ -182,7 +182,7 @@ final class BulletinBoard implements Bulletins {
       batch.addBulletins(one.bulletin);
       bytes += one.bulletin.getNews().size();
     }
-    Outbox.send(env, to, MembersMessage.newBuilder().setBulletins(batch));
+    MembershipMessages.send(env, to, MembersMessage.newBuilder().setBulletins(batch));
   }
 
   void receive(PeerId from, BulletinBatch batch) {
@@ -299,7 +299,7 @@ final class BulletinBoard implements Bulletins {
         }
       });
       if (offer.getFingerprintsCount() > 0) {
-        Outbox.send(env, peer, MembersMessage.newBuilder().setBulletinOffer(offer));
+        MembershipMessages.send(env, peer, MembersMessage.newBuilder().setBulletinOffer(offer));
       }
     }
     unoffered.clear();
@@ -315,7 +315,7 @@ final class BulletinBoard implements Bulletins {
       }
     }
     if (want.getFingerprintsCount() > 0) {
-      Outbox.send(env, from, MembersMessage.newBuilder().setBulletinWant(want));
+      MembershipMessages.send(env, from, MembersMessage.newBuilder().setBulletinWant(want));
     }
   }
 

@@ -34,7 +34,7 @@ final class DutyRota {
 
   private final Env env;
   private final MemberList list;
-  private final Headcount headcount;
+  private final UnlistedEstimate unlistedEstimate;
   private long spareBytes = Long.MAX_VALUE;
   private long fitFromMs = Long.MIN_VALUE;
   private long servedMs;
@@ -42,10 +42,10 @@ final class DutyRota {
   /** The estimate dips when registrars leave, which must not excuse more of them. */
   private double latelyLargestSize;
 
-  DutyRota(Env env, MemberList list, Headcount headcount) {
+  DutyRota(Env env, MemberList list, UnlistedEstimate unlistedEstimate) {
     this.env = env;
     this.list = list;
-    this.headcount = headcount;
+    this.unlistedEstimate = unlistedEstimate;
   }
 
   void setSpareBytes(long bytes) {
@@ -64,7 +64,7 @@ final class DutyRota {
   Duty next(Member member) {
     Member.Presence self = member.presence();
     boolean isSpent = spareBytes < SPENT_BELOW_BYTES || (member.isAlwaysOn() && areFewAlwaysOn());
-    int size = list.roster().live + headcount.unlisted();
+    int size = list.roster().live + unlistedEstimate.unlisted();
     latelyLargestSize = Math.max(size, KEPT_PER_BEAT * latelyLargestSize);
     int wanted = size / PEERS_PER_DUTY;
     int serving = list.roster().owners(Group.ON_DUTY);
@@ -73,13 +73,13 @@ final class DutyRota {
     serving = serving == 0 ? Registrars.count(list.roster()) : serving;
     if (self.duty() == Duty.EXCUSED) {
       return isSpent
-              && headcount.unlisted() > 0
+              && unlistedEstimate.unlisted() > 0
               && !drawsLot(wanted / 2.0 - serving, list.roster().live)
           ? Duty.EXCUSED
           : Duty.USUAL;
     }
     servedMs = env.clock().nowMs();
-    if (headcount.unlisted() == 0 || self.address().isEmpty()) {
+    if (unlistedEstimate.unlisted() == 0 || self.address().isEmpty()) {
       return Duty.USUAL;
     } else if (isSpent) {
       double least = LEAST_SHARE * latelyLargestSize / PEERS_PER_DUTY;

@@ -54,7 +54,7 @@ final class Gossip {
   private final MemberList list;
   private final Probes probes;
   private final Listener listener;
-  private final Ration announcements;
+  private final MemberRateLimit announcements;
   private final ArrayList<Listing> news = new ArrayList<>();
   private @Nullable Listing self;
   private long incarnationToBeat;
@@ -67,7 +67,7 @@ final class Gossip {
     this.list = list;
     this.probes = probes;
     this.listener = listener;
-    announcements = new Ration(env, ANNOUNCEMENT_BURST, ANNOUNCEMENT_REFILL_MS);
+    announcements = new MemberRateLimit(env, ANNOUNCEMENT_BURST, ANNOUNCEMENT_REFILL_MS);
   }
 
   void start(Member.Presence presence) {
@@ -165,7 +165,7 @@ final class Gossip {
     if (held != null
         && held.version >= offered.version
         && held.fingerprint != offered.fingerprint) {
-      Outbox.sendEntries(env, from, List.of(held.entry()));
+      MembershipMessages.sendEntries(env, from, List.of(held.entry()));
     }
   }
 
@@ -245,7 +245,7 @@ final class Gossip {
             }
           } else if (outcome == Probes.Outcome.ANSWERED) {
             missedInARow = 0;
-            Outbox.sendEntries(env, buried.peer(), List.of(buried.entry()));
+            MembershipMessages.sendEntries(env, buried.peer(), List.of(buried.entry()));
           }
         });
   }

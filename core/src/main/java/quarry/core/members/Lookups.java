@@ -15,7 +15,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
-import quarry.core.members.Acquaintances.Acquaintance;
+import quarry.core.members.UnlistedPeerCache.Acquaintance;
 import quarry.core.transport.LinkRules;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage;
@@ -55,10 +55,10 @@ final class Lookups implements Network {
   private final Env env;
   private final MemberList list;
   private final Gossip gossip;
-  private final Links links;
-  private final Repair repair;
+  private final Neighbours neighbours;
+  private final ListSync listSync;
   private final Registry registry;
-  private final Acquaintances acquaintances;
+  private final UnlistedPeerCache unlistedPeerCache;
   private final Map<PeerId, Search> searches = new HashMap<>();
   private long checkDueMs = Long.MIN_VALUE;
 
@@ -66,17 +66,17 @@ final class Lookups implements Network {
       Env env,
       MemberList list,
       Gossip gossip,
-      Links links,
-      Repair repair,
+      Neighbours neighbours,
+      ListSync listSync,
       Registry registry,
-      Acquaintances acquaintances) {
+      UnlistedPeerCache unlistedPeerCache) {
     this.env = env;
     this.list = list;
     this.gossip = gossip;
-    this.links = links;
-    this.repair = repair;
+    this.neighbours = neighbours;
+    this.listSync = listSync;
     this.registry = registry;
-    this.acquaintances = acquaintances;
+    this.unlistedPeerCache = unlistedPeerCache;
   }
 
   @Override
@@ -131,7 +131,7 @@ final class Lookups implements Network {
     if (listing != null) {
       return listing.member();
     }
-    Acquaintance known = acquaintances.get(peer);
+    Acquaintance known = unlistedPeerCache.get(peer);
     return known == null ? null : known.member;
   }
 
@@ -146,7 +146,7 @@ final class Lookups implements Network {
 
   /** What is known now. If that is old, the registrars are asked, for the next call's sake. */
   boolean seemsAwake(PeerId unlisted) {
-    Acquaintance known = acquaintances.of(unlisted);
+    Acquaintance known = unlistedPeerCache.of(unlisted);
     long nowMs = env.clock().nowMs();
     if (nowMs >= checkDueMs
         && nowMs - known.signMs > QUIET_MS
@@ -158,12 +158,12 @@ final class Lookups implements Network {
   }
 
   private boolean needsLookup(PeerId peer) {
-    if ((repair.settled() && !list.mayOmitPeers()) || atHand(peer) != null) {
+    if ((listSync.settled() && !list.mayOmitPeers()) || atHand(peer) != null) {
       return false;
     }
-    Acquaintance known = acquaintances.get(peer);
+    Acquaintance known = unlistedPeerCache.get(peer);
     return known == null
-        || !(acquaintances.hasWayTo(known)
+        || !(unlistedPeerCache.hasWayTo(known)
             || (known.absent && env.clock().nowMs() - known.soughtMs < SEEK_AGAIN_MS));
   }
 
@@ -175,10 +175,10 @@ final class Lookups implements Network {
       return;
     }
     Search search = new Search();
-    List<Link> guides =
-        repair.settled()
+    List<Neighbour> guides =
+        listSync.settled()
             ? List.of()
-            : links.all().stream().filter(l -> l.settled && !l.suspected).toList();
+            : neighbours.all().stream().filter(l -> l.settled && !l.suspected).toList();
     search.guided = !guides.isEmpty();
     if (search.guided) {
       search.unasked.add(guides.get(env.random().nextInt(guides.size())).peer);
@@ -188,7 +188,7 @@ final class Lookups implements Network {
     if (!search.unasked.isEmpty()) {
       env.monitor().count("members_lookups", 1);
       searches.put(peer, search);
-      acquaintances.of(peer).soughtMs = env.clock().nowMs();
+      unlistedPeerCache.of(peer).soughtMs = env.clock().nowMs();
       askNext(peer, search);
     }
   }
@@ -198,7 +198,7 @@ final class Lookups implements Network {
    * one which gives an old entry is not believed every time.
    */
   private List<PeerId> registrarsToAsk(PeerId peer) {
-    Acquaintance known = acquaintances.of(peer);
+    Acquaintance known = unlistedPeerCache.of(peer);
     List<PeerId> pair = Registrars.byKey(list.roster(), peer);
     if (known.hasFailed || env.clock().nowMs() - known.soughtMs < QUIET_MS) {
       return env.random().nextBoolean() ? pair : pair.reversed();
@@ -216,8 +216,8 @@ final class Lookups implements Network {
   private void askNext(PeerId peer, Search search) {
     PeerId asked = search.unasked.remove();
     search.awaited.add(asked);
-    Seek.Builder seek = Seek.newBuilder().setPeer(peer.bytes()).setNewcomer(!repair.settled());
-    Outbox.send(env, asked, MembersMessage.newBuilder().setSeek(seek));
+    Seek.Builder seek = Seek.newBuilder().setPeer(peer.bytes()).setNewcomer(!listSync.settled());
+    MembershipMessages.send(env, asked, MembersMessage.newBuilder().setSeek(seek));
     boolean isLast = search.unasked.isEmpty();
     boolean guided = search.guided;
     env.clock()
@@ -271,7 +271,7 @@ final class Lookups implements Network {
       if (isListed) {
         learn(listing);
       } else {
-        acquaintances.found(listing.member());
+        unlistedPeerCache.found(listing.member());
       }
       release(peer);
       return;
@@ -294,15 +294,15 @@ final class Lookups implements Network {
 
   private void fail(PeerId peer, Search search) {
     if (!search.guided) {
-      acquaintances.missed(peer);
+      unlistedPeerCache.missed(peer);
     }
     release(peer);
   }
 
   /** A message from the peer shows a way back to it. */
   void heard(Identity from) {
-    if ((list.mayOmitPeers() || !repair.settled()) && list.standing(from.peer()) == null) {
-      acquaintances.heard(from);
+    if ((list.mayOmitPeers() || !listSync.settled()) && list.standing(from.peer()) == null) {
+      unlistedPeerCache.heard(from);
       release(from.peer());
     }
   }

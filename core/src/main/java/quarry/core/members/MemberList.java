@@ -70,7 +70,7 @@ final class MemberList {
 
   /** A large grid has more news and more hops, and beats more slowly to stay cheap. */
   int beatMs() {
-    return Math.min(Links.MAX_BEAT_MS, Links.MIN_BEAT_MS + roster.live / 2);
+    return Math.min(Neighbours.MAX_BEAT_MS, Neighbours.MIN_BEAT_MS + roster.live / 2);
   }
 
   Listing verify(Entry entry) {
@@ -190,8 +190,8 @@ final class MemberList {
     return new Draw(env, roster, Arc.ALL, Samples.Sample.NOBODY).take("", count, wanted);
   }
 
-  Picker picker(Hash key, int count, Predicate<Member> wanted) {
-    return new Picker(
+  ClosestPeers picker(Hash key, int count, Predicate<Member> wanted) {
+    return new ClosestPeers(
         roster,
         key,
         count,

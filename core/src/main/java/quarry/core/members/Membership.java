@@ -48,27 +48,27 @@ public final class Membership {
 
   private final Env env;
   private final MemberList list;
-  private final Doubt doubt;
+  private final LocalHealth localHealth;
   private final Probes probes;
   private final Gossip gossip;
-  private final Inquiries inquiries;
+  private final IndirectProbes indirectProbes;
   private final Pulls pulls;
-  private final Repair repair;
+  private final ListSync listSync;
   private final Contacts contacts;
-  private final Links links;
+  private final Neighbours links;
   private final Topology topology;
   private final BulletinBoard board;
   private final SavedList saved;
   private final Lookups lookups;
   private final Registry registry;
-  private final Acquaintances acquaintances;
-  private final Headcount headcount;
-  private final Enlistment enlistment;
+  private final UnlistedPeerCache unlistedPeerCache;
+  private final UnlistedEstimate unlistedEstimate;
+  private final ListingPolicy listingPolicy;
   private final DutyRota rota;
   private final SegmentQueries queries;
   private final Samples samples;
-  private final Ration answers;
-  private final Ration segments;
+  private final MemberRateLimit answers;
+  private final MemberRateLimit segments;
   private final View view;
   private BooleanSupplier hasRole = () -> false;
   private Member.@Nullable Presence offered;
@@ -88,40 +88,40 @@ public final class Membership {
     Events events = new Events();
     list = new MemberList(env, rosters);
     registry = new Registry(env, list);
-    acquaintances = new Acquaintances(env.clock());
-    headcount = new Headcount(list);
-    enlistment = new Enlistment(env, list, headcount);
-    rota = new DutyRota(env, list, headcount);
+    unlistedPeerCache = new UnlistedPeerCache(env.clock());
+    unlistedEstimate = new UnlistedEstimate(list);
+    listingPolicy = new ListingPolicy(env, list, unlistedEstimate);
+    rota = new DutyRota(env, list, unlistedEstimate);
     queries = new SegmentQueries(env, list);
-    samples = new Samples(env, list, headcount, queries);
-    answers = new Ration(env, ANSWER_BURST, ANSWER_REFILL_MS);
-    segments = new Ration(env, SEGMENT_BURST, SEGMENT_REFILL_MS);
-    doubt = new Doubt(env, list);
+    samples = new Samples(env, list, unlistedEstimate, queries);
+    answers = new MemberRateLimit(env, ANSWER_BURST, ANSWER_REFILL_MS);
+    segments = new MemberRateLimit(env, SEGMENT_BURST, SEGMENT_REFILL_MS);
+    localHealth = new LocalHealth(env, list);
     probes = new Probes(env, list);
     gossip = new Gossip(env, list, probes, events);
-    inquiries = new Inquiries(env, list, probes, doubt, gossip);
+    indirectProbes = new IndirectProbes(env, list, probes, localHealth, gossip);
     pulls = new Pulls(env, list, gossip);
-    repair = new Repair(env, list, pulls, this::listChanged);
+    listSync = new ListSync(env, list, pulls, this::listChanged);
     contacts = new Contacts(env, list);
-    links = new Links(env, list, gossip, probes, doubt, enlistment, events);
+    links = new Neighbours(env, list, gossip, probes, localHealth, listingPolicy, events);
     topology = new Topology(env, list, links, contacts, samples);
     board =
         new BulletinBoard(
             env,
             () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList(),
-            () -> !enlistment.isUnlisted());
+            () -> !listingPolicy.isUnlisted());
     saved = new SavedList(env, list);
-    lookups = new Lookups(env, list, gossip, links, repair, registry, acquaintances);
+    lookups = new Lookups(env, list, gossip, links, listSync, registry, unlistedPeerCache);
     view =
         new View(
             env,
             list,
             contacts,
             links,
-            repair,
+            listSync,
             lookups,
-            acquaintances,
-            headcount,
+            unlistedPeerCache,
+            unlistedEstimate,
             samples,
             new Pages(list, queries));
     env.monitor().watchInvariants(this::checkInvariants);
@@ -146,7 +146,7 @@ public final class Membership {
    * one that has looked it up by its key. None unless it is unlisted.
    */
   public List<PeerId> registrars() {
-    if (!enlistment.isUnlisted() || !repair.settled()) {
+    if (!listingPolicy.isUnlisted() || !listSync.settled()) {
       return List.of();
     }
     List<PeerId> first = new ArrayList<>(Registrars.PAIR);
@@ -184,14 +184,14 @@ public final class Membership {
     list.open();
     boolean enrolled = list.roster().size > 0;
     if (presence.steady() || list.isAlive(env.self().peer())) {
-      enlistment.become(Enlistment.State.LISTED);
+      listingPolicy.become(ListingPolicy.State.LISTED);
     }
     gossip.start(presence);
     if (enrolled) {
       decide(0);
     }
     contacts.start(firstContacts);
-    repair.start(enrolled || contacts.isEmpty());
+    listSync.start(enrolled || contacts.isEmpty());
     adopted = env.trust().charter();
     revokedKeys = env.trust().revokedKeys();
     board.hold(
@@ -207,7 +207,7 @@ public final class Membership {
             () -> {
               board.load();
               arrange();
-              saved.load(repair::unsettle);
+              saved.load(listSync::unsettle);
             });
     scheduleTick(1 + env.random().nextInt(list.beatMs()));
   }
@@ -216,7 +216,7 @@ public final class Membership {
   public void introduce(Member contact) {
     if (running && contacts.add(contact)) {
       if (list.roster().live <= 1) {
-        repair.unsettle();
+        listSync.unsettle();
       }
       topology.visit(contact.peer());
       arrange();
@@ -248,7 +248,7 @@ public final class Membership {
     if (next == Member.Duty.DEPUTY) {
       enlist();
     }
-    if (enlistment.isListed() && next != own.duty()) {
+    if (listingPolicy.isListed() && next != own.duty()) {
       env.monitor().count("members_duty_changes", 1);
       gossip.announce(own.with(next), Listing.Kind.LISTED);
     } else if (rota.isRelieved(own) && isSpare(list.roster().live - 1)) {
@@ -262,7 +262,7 @@ public final class Membership {
    */
   private boolean isWorthTelling(Member.Presence before, Member.Presence now) {
     boolean isMinor =
-        list.roster().live >= Enlistment.ENOUGH
+        list.roster().live >= ListingPolicy.ENOUGH
             && before.steady()
             && now.steady()
             && before.duty() == now.duty()
@@ -273,14 +273,14 @@ public final class Membership {
   }
 
   private boolean isSpare(int othersListed) {
-    return Enlistment.shortfall(gossip.self(), othersListed) <= 0
+    return ListingPolicy.shortfall(gossip.self(), othersListed) <= 0
         && !(offered != null && offered.steady())
         && !hasRole.getAsBoolean();
   }
 
   /** A casual peer that has just started has learnt how long another's list is. */
   private void decide(int liveThere) {
-    if (enlistment.state() != Enlistment.State.UNDECIDED) {
+    if (listingPolicy.state() != ListingPolicy.State.UNDECIDED) {
       return;
     }
     if (isSpare(Math.max(liveThere, list.roster().live - 1))) {
@@ -292,27 +292,27 @@ public final class Membership {
 
   /** While it slept, the unlisted peers that it knew of will have filled its place. */
   private void withdrawIfWaking() {
-    if (enlistment.isListed() && lateMs() > AWAY_MS && isSpare(view.size() - 1)) {
+    if (listingPolicy.isListed() && lateMs() > AWAY_MS && isSpare(view.size() - 1)) {
       withdraw();
     }
   }
 
   private void withdraw() {
-    gossip.withdraw(enlistment.isListed());
-    enlistment.become(Enlistment.State.UNLISTED);
+    gossip.withdraw(listingPolicy.isListed());
+    listingPolicy.become(ListingPolicy.State.UNLISTED);
     registry.clear();
     links.reopen();
     hurryNews();
   }
 
   private void enlist() {
-    if (!enlistment.isListed()) {
-      List<Link> former = links.all();
-      former.forEach(link -> links.close(link, false));
-      enlistment.become(Enlistment.State.LISTED);
+    if (!listingPolicy.isListed()) {
+      List<Neighbour> former = links.all();
+      former.forEach(neighbour -> links.close(neighbour, false));
+      listingPolicy.become(ListingPolicy.State.LISTED);
       env.monitor().count("members_enlistments", 1);
       gossip.announce(gossip.self().member().presence(), Listing.Kind.LISTED);
-      former.forEach(link -> links.want(link.peer, Link.Purpose.VISIT));
+      former.forEach(neighbour -> links.want(neighbour.peer, Neighbour.Purpose.VISIT));
     }
   }
 
@@ -329,18 +329,19 @@ public final class Membership {
       return;
     }
     PeerId peer = from.peer();
-    enlistment.heard();
+    listingPolicy.heard();
     switch (message.getKindCase()) {
       case REGISTER -> register(from, message.getRegister());
       case LENGTH_QUERY -> {
         decide(message.getLengthQuery());
-        Outbox.send(env, peer, MembersMessage.newBuilder().setLength(list.roster().live));
+        MembershipMessages.send(
+            env, peer, MembersMessage.newBuilder().setLength(list.roster().live));
       }
       case LENGTH -> decide(message.getLength());
       case SEGMENT_QUERY -> {
-        if (enlistment.isListed() && segments.take(from.owner())) {
+        if (listingPolicy.isListed() && segments.take(from.owner())) {
           var answer = registry.answer(message.getSegmentQuery());
-          Outbox.send(env, peer, MembersMessage.newBuilder().setSegmentAnswer(answer));
+          MembershipMessages.send(env, peer, MembersMessage.newBuilder().setSegmentAnswer(answer));
         }
       }
       case SEGMENT_ANSWER -> queries.receive(peer, message.getSegmentAnswer());
@@ -351,21 +352,23 @@ public final class Membership {
       }
       case WANT -> pulls.serve(from, message.getWant());
       case ENTRIES -> pulls.receive(from, message.getEntries());
-      case COMPARE -> repair.answer(from, message.getCompare());
-      case DIFFERENCE -> repair.receive(from, message.getDifference());
-      case PORTION_WANT -> repair.answer(from, message.getPortionWant());
-      case PORTION -> repair.receive(from, message.getPortion());
+      case COMPARE -> listSync.answer(from, message.getCompare());
+      case DIFFERENCE -> listSync.receive(from, message.getDifference());
+      case PORTION_WANT -> listSync.answer(from, message.getPortionWant());
+      case PORTION -> listSync.receive(from, message.getPortion());
       case SEEK -> {
         if (answers.take(from.owner())) {
-          Outbox.send(
+          MembershipMessages.send(
               env, peer, MembersMessage.newBuilder().setFound(lookups.answer(message.getSeek())));
         }
       }
       case FOUND -> lookups.receive(peer, message.getFound());
-      case PING -> Outbox.send(env, peer, MembersMessage.newBuilder().setPong(message.getPing()));
+      case PING ->
+          MembershipMessages.send(
+              env, peer, MembersMessage.newBuilder().setPong(message.getPing()));
       case PONG -> probes.answered(peer);
-      case INQUIRY -> inquiries.testify(from, message.getInquiry());
-      case TESTIMONY -> inquiries.hear(from, message.getTestimony());
+      case INQUIRY -> indirectProbes.testify(from, message.getInquiry());
+      case TESTIMONY -> indirectProbes.hear(from, message.getTestimony());
       case BULLETINS_HELD -> board.answer(from, message.getBulletinsHeld());
       case BULLETINS -> board.receive(peer, message.getBulletins());
       case BULLETIN_OFFER -> board.offered(peer, message.getBulletinOffer());
@@ -382,13 +385,13 @@ public final class Membership {
       Malformed.unless(own.peer().equals(peer), "a peer registered as another");
       Listing listed = list.standing(peer);
       if (listed != null) {
-        Outbox.sendEntries(env, peer, List.of(listed.entry()));
+        MembershipMessages.sendEntries(env, peer, List.of(listed.entry()));
       }
-      if (!enlistment.isListed() || !registry.register(own)) {
-        links.refuse(peer, enlistment.isListed());
+      if (!listingPolicy.isListed() || !registry.register(own)) {
+        links.refuse(peer, listingPolicy.isListed());
         return;
       }
-      Link former = links.to(peer);
+      Neighbour former = links.to(peer);
       if (former != null) {
         links.close(former, true);
       }
@@ -399,16 +402,16 @@ public final class Membership {
       return;
     }
     Beat.Builder answer = beat.getOpens() ? links.introduction() : newBeat();
-    Outbox.send(env, peer, MembersMessage.newBuilder().setBeat(answer.setNews(news)));
+    MembershipMessages.send(env, peer, MembersMessage.newBuilder().setBeat(answer.setNews(news)));
   }
 
   private Beat.Builder newBeat() {
     return Beat.newBuilder()
-        .setSettled(repair.settled() && doubt.mayAccuse())
+        .setSettled(listSync.settled() && localHealth.mayAccuse())
         .setPeriodMs(list.beatMs())
         .setListDigest(list.roster().digest)
         .setBulletinsDigest(board.digest())
-        .setHeadcount(headcount.figure());
+        .setHeadcount(unlistedEstimate.figure());
   }
 
   private void receive(Identity from, Beat beat) {
@@ -418,12 +421,12 @@ public final class Membership {
       registry.remove(peer);
       gossip.meet(peer, beat.getSelf());
     }
-    Link link = links.receive(from, beat);
-    if (link != null) {
+    Neighbour neighbour = links.receive(from, beat);
+    if (neighbour != null) {
       // A small list is likely to agree once the news is in. A large one always has news.
-      boolean agreesSoon = pulls.pull(peer, beat.getNews()) && repair.settled() && list.isSmall();
+      boolean agreesSoon = pulls.pull(peer, beat.getNews()) && listSync.settled() && list.isSmall();
       if (!agreesSoon && !saved.isLoading()) {
-        repair.consider(link, beat);
+        listSync.consider(neighbour, beat);
       }
       board.consider(peer, beat.getBulletinsDigest());
     }
@@ -433,8 +436,8 @@ public final class Membership {
     if (running) {
       probes.unreachable(peer);
       links.unreachable(peer);
-      repair.unreachable(peer);
-      acquaintances.unreachable(peer);
+      listSync.unreachable(peer);
+      unlistedPeerCache.unreachable(peer);
     }
   }
 
@@ -445,7 +448,7 @@ public final class Membership {
     if (running) {
       // First, since a list with one live peer has nobody to draw.
       contacts.save();
-      if (enlistment.isUnlisted()) {
+      if (listingPolicy.isUnlisted()) {
         links.all().forEach(links::giveUp);
       } else {
         gossip.announce(gossip.self().member().presence(), Listing.Kind.LEFT);
@@ -481,21 +484,21 @@ public final class Membership {
     }
     if (lateMs > SLEEP_MS) {
       rota.woke();
-      repair.unsettle();
+      listSync.unsettle();
       awayUntilMs = env.clock().nowMs() + AWAY_MS;
-      links.all().forEach(link -> links.introduce(link, true));
+      links.all().forEach(neighbour -> links.introduce(neighbour, true));
     }
     links.checkSilence();
-    if (doubt.doubts()) {
+    if (localHealth.doubts()) {
       awayUntilMs = env.clock().nowMs() + AWAY_MS;
       testReach();
     }
-    repair.tick();
+    listSync.tick();
     countHeads();
-    if (repair.settled() && !going) {
+    if (listSync.settled() && !going) {
       reviewDuty();
     }
-    if (enlistment.isUnlisted()) {
+    if (listingPolicy.isUnlisted()) {
       tickUnlisted();
     } else {
       topology.tick();
@@ -509,9 +512,9 @@ public final class Membership {
   private void tickUnlisted() {
     Listing self = gossip.self();
     if (hasRole.getAsBoolean()
-        || (repair.settled()
-            && (enlistment.isCalledUp(self)
-                || enlistment.isStranded(topology.registrars(self), links)))) {
+        || (listSync.settled()
+            && (listingPolicy.isCalledUp(self)
+                || listingPolicy.isStranded(topology.registrars(self), links)))) {
       enlist();
     } else {
       links.renewNext();
@@ -519,30 +522,30 @@ public final class Membership {
   }
 
   private void countHeads() {
-    if (!list.mayOmitPeers() && headcount.unlisted() == 0) {
+    if (!list.mayOmitPeers() && unlistedEstimate.unlisted() == 0) {
       return;
     }
     Listing self = gossip.self();
     // An owner's machines share one place, and so its load.
     long machines =
         list.roster().machinesAt(self.position).stream().filter(Group.REGISTRARS::has).count();
-    headcount.update(
+    unlistedEstimate.update(
         links.all(),
         Group.REGISTRARS.has(self)
             ? OptionalInt.of(registry.size() * (int) machines)
             : OptionalInt.empty());
     if (links.neighbours().isEmpty()) {
-      topology.callUnlisted(acquaintances::drawn);
+      topology.callUnlisted(unlistedPeerCache::drawn);
     } else if (!samples.isReady()
-        || (headcount.unlisted() > 0
+        || (unlistedEstimate.unlisted() > 0
             && env.random().nextLong(IDLE_SAMPLE_GAP_MS) < list.beatMs())) {
-      samples.of(Arc.ALL, 0, repair.settled());
+      samples.of(Arc.ALL, 0, listSync.settled());
     }
   }
 
   /** A newcomer must not take the list for the whole grid, even until its next beat. */
   private void listChanged() {
-    if (headcount.unlisted() == 0) {
+    if (unlistedEstimate.unlisted() == 0) {
       countHeads();
     }
     hurryNews();
@@ -550,28 +553,29 @@ public final class Membership {
 
   private void checkInvariants() {
     registry.checkInvariants();
-    boolean unlisted = enlistment.isUnlisted();
+    boolean unlisted = listingPolicy.isUnlisted();
     if (running
         && (unlisted != gossip.self().isUnlisted()
             || unlisted == list.isAlive(env.self().peer())
             || (unlisted && registry.size() > 0))) {
-      throw new IllegalStateException("the list is at odds with being " + enlistment.state());
+      throw new IllegalStateException("the list is at odds with being " + listingPolicy.state());
     }
   }
 
   private void testReach() {
     List<Member> anyone = list.sample(1, Contacts::isDialable);
     if (anyone.isEmpty()) {
-      doubt.contacted(true);
+      localHealth.contacted(true);
     } else {
       probes.probe(
-          anyone.getFirst().peer(), outcome -> doubt.contacted(outcome == Probes.Outcome.ANSWERED));
+          anyone.getFirst().peer(),
+          outcome -> localHealth.contacted(outcome == Probes.Outcome.ANSWERED));
     }
   }
 
   private void tidy() {
     board.expire();
-    if (repair.settled()) {
+    if (listSync.settled()) {
       contacts.saveIfDue();
       saved.saveIfDue();
     }
@@ -587,9 +591,9 @@ public final class Membership {
 
   private void arrange() {
     long nowMs = env.clock().nowMs();
-    if (running && (doubt.mayAccuse() || nowMs >= arrangeInDoubtMs)) {
+    if (running && (localHealth.mayAccuse() || nowMs >= arrangeInDoubtMs)) {
       arrangeInDoubtMs = nowMs + (long) BEATS_BETWEEN_TRIES_IN_DOUBT * list.beatMs();
-      topology.arrange(gossip.self(), repair.settled());
+      topology.arrange(gossip.self(), listSync.settled());
       if (!calling) {
         callContacts(FIRST_CALL_GAP_MS);
       }
@@ -600,7 +604,7 @@ public final class Membership {
     calling = running && !contacts.isEmpty() && links.neighbours().isEmpty();
     if (calling) {
       // A peer with a fresh list first gives the links that it has just asked for time to open.
-      if (list.roster().live == 1 || !repair.settled() || gapMs >= list.beatMs() / 2) {
+      if (list.roster().live == 1 || !listSync.settled() || gapMs >= list.beatMs() / 2) {
         topology.callContacts(gapMs == FIRST_CALL_GAP_MS ? 1 : CONTACTS_PER_CALL);
       }
       env.clock().after(gapMs, () -> callContacts(Math.min(MAX_CALL_GAP_MS, gapMs * 3 / 2)));
@@ -610,7 +614,8 @@ public final class Membership {
   /** In a small grid news goes out at once. In a large one it waits for the next beat. */
   private void hurryNews() {
     long delayMs =
-        MIN_NEWS_DELAY_MS + (enlistment.isUnlisted() ? Enlistment.ENOUGH : list.roster().live) / 2;
+        MIN_NEWS_DELAY_MS
+            + (listingPolicy.isUnlisted() ? ListingPolicy.ENOUGH : list.roster().live) / 2;
     if (running && !newsDue && env.clock().nowMs() + delayMs < tickDueMs) {
       newsDue = true;
       env.clock()
@@ -658,7 +663,7 @@ public final class Membership {
         : new Bulletins.Verdict(name, 0, env.trust().isRival(body) ? Long.MAX_VALUE : 0, name);
   }
 
-  private final class Events implements Gossip.Listener, Links.Listener {
+  private final class Events implements Gossip.Listener, Neighbours.Listener {
     @Override
     public void foundListed() {
       enlist();
@@ -666,7 +671,10 @@ public final class Membership {
 
     @Override
     public void withdrew(Listing notice) {
-      links.all().forEach(link -> Outbox.sendEntries(env, link.peer, List.of(notice.entry())));
+      links
+          .all()
+          .forEach(neighbour ->
+              MembershipMessages.sendEntries(env, neighbour.peer, List.of(notice.entry())));
     }
 
     @Override
@@ -677,21 +685,21 @@ public final class Membership {
 
     @Override
     public void announced() {
-      links.all().forEach(link -> links.introduce(link, false));
+      links.all().forEach(neighbour -> links.introduce(neighbour, false));
     }
 
     @Override
     public void foundBuried() {
-      if (env.clock().nowMs() < awayUntilMs && repair.settled()) {
+      if (env.clock().nowMs() < awayUntilMs && listSync.settled()) {
         awayUntilMs = Long.MIN_VALUE;
-        repair.unsettle();
+        listSync.unsettle();
       }
     }
 
     @Override
     public void missedDeaths() {
-      if (repair.settled()) {
-        repair.unsettle();
+      if (listSync.settled()) {
+        listSync.unsettle();
       }
     }
 
@@ -702,8 +710,8 @@ public final class Membership {
 
     @Override
     public void suspect(PeerId peer) {
-      if (repair.settled() && enlistment.isListed()) {
-        inquiries.suspect(peer, links.neighbours());
+      if (listSync.settled() && listingPolicy.isListed()) {
+        indirectProbes.suspect(peer, links.neighbours());
       }
     }
 

@@ -89,7 +89,7 @@ final class Probes {
   }
 
   private void ping(PeerId peer) {
-    Outbox.send(
+    MembershipMessages.send(
         env, peer, MembersMessage.newBuilder().setPing(MembersMessage.Ping.getDefaultInstance()));
   }
 

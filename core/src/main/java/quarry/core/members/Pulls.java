@@ -20,13 +20,13 @@ final class Pulls {
   private final Gossip gossip;
 
   /** Pages served, which cost bytes, and pages taken, which cost signature checks. */
-  private final Ration pages;
+  private final MemberRateLimit pages;
 
   Pulls(Env env, MemberList list, Gossip gossip) {
     this.env = env;
     this.list = list;
     this.gossip = gossip;
-    pages = new Ration(env, PAGE_BURST, PAGE_REFILL_MS);
+    pages = new MemberRateLimit(env, PAGE_BURST, PAGE_REFILL_MS);
   }
 
   /** Asks for the entries that are new to this peer, and says whether there were any. */
@@ -52,7 +52,7 @@ final class Pulls {
 
   private boolean ask(PeerId peer, Notices.Builder wants) {
     if (wants.getTagsCount() > 0) {
-      Outbox.send(env, peer, MembersMessage.newBuilder().setWant(wants));
+      MembershipMessages.send(env, peer, MembersMessage.newBuilder().setWant(wants));
     }
     return wants.getTagsCount() > 0;
   }
@@ -61,7 +61,7 @@ final class Pulls {
     int count = Listing.count(wants, Gossip.MAX_NEWS_PER_BEAT);
     for (int from = 0; from < count && pages.take(to.owner()); from += Gossip.MAX_ENTRIES) {
       Entries page = entries(wants, from, Math.min(count, from + Gossip.MAX_ENTRIES));
-      Outbox.send(env, to.peer(), MembersMessage.newBuilder().setEntries(page));
+      MembershipMessages.send(env, to.peer(), MembersMessage.newBuilder().setEntries(page));
     }
   }
 

@@ -50,7 +50,7 @@ final class Samples {
 
   private final Env env;
   private final MemberList list;
-  private final Headcount headcount;
+  private final UnlistedEstimate unlistedEstimate;
   private final SegmentQueries queries;
   private final List<Segment> ofGrid = new ArrayList<>();
   private final Lru<Arc, Segment> ofArcs = new Lru<>(MAX_OF_ARCS);
@@ -61,10 +61,10 @@ final class Samples {
   private long searchSinceMs;
   private long searchDueMs = Long.MIN_VALUE;
 
-  Samples(Env env, MemberList list, Headcount headcount, SegmentQueries queries) {
+  Samples(Env env, MemberList list, UnlistedEstimate unlistedEstimate, SegmentQueries queries) {
     this.env = env;
     this.list = list;
-    this.headcount = headcount;
+    this.unlistedEstimate = unlistedEstimate;
     this.queries = queries;
   }
 
@@ -74,7 +74,7 @@ final class Samples {
   }
 
   private boolean isNeeded() {
-    return headcount.unlisted() > 0 && Registrars.count(list.roster()) > 0;
+    return unlistedEstimate.unlisted() > 0 && Registrars.count(list.roster()) > 0;
   }
 
   private static boolean isMostlyIn(List<Segment> drawn) {
@@ -162,7 +162,7 @@ final class Samples {
       found +=
           1
               + (segment.state == Segment.State.AWAITED
-                  ? headcount.unlisted() / Registrars.count(roster)
+                  ? unlistedEstimate.unlisted() / Registrars.count(roster)
                   : segment.owners.stream()
                       .filter(it -> arc.contains(it.getFirst().position))
                       .count());
@@ -209,7 +209,8 @@ final class Samples {
     Segment oldest = segments.getFirst();
     for (Segment segment : segments) {
       if (segment.state == Segment.State.KNOWN
-          && (ageMs(segment) > OUTDATED_MS || headcount.unlisted() > 2 * segment.askedAmong)) {
+          && (ageMs(segment) > OUTDATED_MS
+              || unlistedEstimate.unlisted() > 2 * segment.askedAmong)) {
         fetch(segment);
       }
       oldest = segment.askedMs < oldest.askedMs ? segment : oldest;
@@ -229,7 +230,7 @@ final class Samples {
   }
 
   private Segment fetch(Segment segment, Runnable done) {
-    segment.askedAmong = headcount.unlisted();
+    segment.askedAmong = unlistedEstimate.unlisted();
     awaited++;
     env.monitor().count("members_segments_fetched", 1);
     queries.fetch(

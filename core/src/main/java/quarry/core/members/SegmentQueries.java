@@ -49,7 +49,7 @@ final class SegmentQueries {
             .setLast(segment.arc.last());
     segment.listings().forEach(listing -> query.addHeld(listing.fingerprint));
     registrars.forEach(
-        to -> Outbox.send(env, to, MembersMessage.newBuilder().setSegmentQuery(query)));
+        to -> MembershipMessages.send(env, to, MembersMessage.newBuilder().setSegmentQuery(query)));
     env.clock().after(ANSWER_MS, () -> end(number));
   }
 

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
-import quarry.core.members.Link.Purpose;
+import quarry.core.members.Neighbour.Purpose;
 
 /**
  * Chooses whom to link to: the ring and two shortcuts, or an unlisted peer's registrars, and visits
@@ -30,13 +30,13 @@ final class Topology {
 
   private final Env env;
   private final MemberList list;
-  private final Links links;
+  private final Neighbours links;
   private final Contacts contacts;
   private final Samples samples;
   private List<List<PeerId>> registrars = List.of();
   private long registrarsAtChanges = -1;
 
-  Topology(Env env, MemberList list, Links links, Contacts contacts, Samples samples) {
+  Topology(Env env, MemberList list, Neighbours links, Contacts contacts, Samples samples) {
     this.samples = samples;
     this.env = env;
     this.list = list;
@@ -51,17 +51,17 @@ final class Topology {
     }
     PeerId successor = settled && !self.isUnlisted() ? successor(self) : null;
     int shortcuts = 0;
-    for (Link link : links.all()) {
+    for (Neighbour neighbour : links.all()) {
       boolean obsolete =
-          switch (link.purpose) {
-            case RING -> settled && !link.peer.equals(successor);
-            case SHORTCUT -> settled && list.roster().live > 2 * link.chosenAmong;
-            case VISIT -> settled && env.clock().nowMs() - link.chosenMs > VISIT_MS;
+          switch (neighbour.purpose) {
+            case RING -> settled && !neighbour.peer.equals(successor);
+            case SHORTCUT -> settled && list.roster().live > 2 * neighbour.chosenAmong;
+            case VISIT -> settled && env.clock().nowMs() - neighbour.chosenMs > VISIT_MS;
             case REGISTRAR, NONE -> false;
           };
       if (obsolete) {
-        links.giveUp(link);
-      } else if (link.purpose == Purpose.SHORTCUT && !link.peer.equals(successor)) {
+        links.giveUp(neighbour);
+      } else if (neighbour.purpose == Purpose.SHORTCUT && !neighbour.peer.equals(successor)) {
         shortcuts++;
       }
     }
@@ -95,25 +95,26 @@ final class Topology {
           .filter(it -> !links.isAvoided(it))
           .forEach(it -> links.want(it, Purpose.REGISTRAR));
       boolean isServed = !Collections.disjoint(due, links.neighbours());
-      for (Link link : links.all()) {
+      for (Neighbour neighbour : links.all()) {
         // Others go on asking a former registrar until they too have the news.
         boolean obsolete =
-            link.purpose == Purpose.REGISTRAR
-                ? env.clock().nowMs() - link.chosenMs > NEWS_SPREADS_MS || !list.isAlive(link.peer)
+            neighbour.purpose == Purpose.REGISTRAR
+                ? env.clock().nowMs() - neighbour.chosenMs > NEWS_SPREADS_MS
+                    || !list.isAlive(neighbour.peer)
                 : isServed;
         if (obsolete) {
-          links.giveUp(link);
+          links.giveUp(neighbour);
         }
       }
     }
-    return links.all().stream().anyMatch(link -> link.purpose == Purpose.REGISTRAR);
+    return links.all().stream().anyMatch(neighbour -> neighbour.purpose == Purpose.REGISTRAR);
   }
 
   private boolean suitsShortcut(Member member) {
-    Link link = links.to(member.peer());
+    Neighbour neighbour = links.to(member.peer());
     return Contacts.isDialable(member)
         && !links.isAvoided(member.peer())
-        && (link == null || link.purpose == Purpose.VISIT);
+        && (neighbour == null || neighbour.purpose == Purpose.VISIT);
   }
 
   private @Nullable PeerId successor(Listing self) {
@@ -139,9 +140,10 @@ final class Topology {
   void tick() {
     long beatMs = list.beatMs();
     Roster roster = list.roster();
-    for (Link link : links.all()) {
-      if (link.purpose == Purpose.SHORTCUT && env.random().nextLong(MEAN_SHORTCUT_MS) < beatMs) {
-        links.giveUp(link);
+    for (Neighbour neighbour : links.all()) {
+      if (neighbour.purpose == Purpose.SHORTCUT
+          && env.random().nextLong(MEAN_SHORTCUT_MS) < beatMs) {
+        links.giveUp(neighbour);
       }
     }
     long healGapMs = Math.min(MAX_HEAL_GAP_MS, HEAL_GAP_PER_PEER_MS * Math.max(1, roster.live));
@@ -182,9 +184,10 @@ final class Topology {
   }
 
   void visit(PeerId peer) {
-    List<Link> all = links.all();
+    List<Neighbour> all = links.all();
     if (links.to(peer) == null
-        && all.stream().filter(link -> link.purpose == Purpose.VISIT).count() < MAX_VISITS) {
+        && all.stream().filter(neighbour -> neighbour.purpose == Purpose.VISIT).count()
+            < MAX_VISITS) {
       links.want(peer, Purpose.VISIT);
     }
   }

@@ -14,11 +14,11 @@ record View(
     Env env,
     MemberList list,
     Contacts contacts,
-    Links links,
-    Repair repair,
+    Neighbours links,
+    ListSync repair,
     Lookups lookups,
-    Acquaintances acquaintances,
-    Headcount headcount,
+    UnlistedPeerCache acquaintances,
+    UnlistedEstimate headcount,
     Samples samples,
     Pages pages)
     implements Members {
@@ -136,7 +136,7 @@ record View(
     if (listing != null) {
       return !listing.alive;
     }
-    Acquaintances.Acquaintance known = acquaintances.get(peer);
+    UnlistedPeerCache.Acquaintance known = acquaintances.get(peer);
     return known != null && known.absent && env.clock().nowMs() - known.soughtMs < ABSENCE_MS;
   }
 

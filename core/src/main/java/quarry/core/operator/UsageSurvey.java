@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Allowance;
+import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -52,7 +52,7 @@ public final class UsageSurvey {
 
   private final Env env;
   private final Members members;
-  private final Allowance answers;
+  private final ByteQuota answers;
   private Supplier<Map<String, Long>> ownCpuMicros = Map::of;
   private @Nullable Round round;
   private GridUsage last = GridUsage.getDefaultInstance();
@@ -61,7 +61,7 @@ public final class UsageSurvey {
   public UsageSurvey(Env env, Members members) {
     this.env = env;
     this.members = members;
-    answers = new Allowance(env.clock(), 256 << 10, 60_000);
+    answers = new ByteQuota(env.clock(), 256 << 10, 60_000);
   }
 
   /** Names the source of this machine's CPU time for each researcher. */

@@ -8,12 +8,12 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
 import quarry.core.kernel.PayloadDisk.Written;
-import quarry.core.transfer.Store;
+import quarry.core.transfer.PartStore;
 import quarry.wire.Part;
 import quarry.wire.Payload;
 
 /** The cache as transfers see it. A payload is served from its first part on. */
-record CachedParts(Cache cache, PayloadDisk disk) implements Store {
+record CachedParts(Cache cache, PayloadDisk disk) implements PartStore {
   @Override
   public boolean has(Part part) {
     Entry entry = cache.find(part.getWhole());

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.Set;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.graph.Tally;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
-import quarry.core.loans.Lending;
+import quarry.core.loans.TaskLoans;
 import quarry.model.Hash;
 import quarry.model.TopJoins;
 import quarry.wire.Fact;
@@ -122,12 +122,12 @@ public final class Ledgers {
       } else {
         add(spawn);
       }
-    } else if (node.sound() instanceof Own own) {
-      unsavedMicros += own.cpuMicros();
+    } else if (node.sound() instanceof OwnEvidence ownEvidence) {
+      unsavedMicros += ownEvidence.cpuMicros();
       // Its cuts matter only if they lead to something.
-      if (node.isOpen() || !own.facts().isEmpty()) {
-        own.cuts().forEach((id, cut) -> ledger.addEntries(entry(id).setCut(cut)));
-        own.facts().forEach(this::add);
+      if (node.isOpen() || !ownEvidence.facts().isEmpty()) {
+        ownEvidence.cuts().forEach((id, cut) -> ledger.addEntries(entry(id).setCut(cut)));
+        ownEvidence.facts().forEach(this::add);
       }
     }
   }
@@ -135,7 +135,7 @@ public final class Ledgers {
   private void add(Place place) {
     Node node = place.node;
     if (!place.loans.isEmpty() && place.state == Place.State.LENT) {
-      Lending lending = place.loans.lending();
+      TaskLoans lending = place.loans.lending();
       addHeld(node, lending.loans().getLast().holder(), lending.sinceMs(), lending.placedMs());
     } else if (place.state == Place.State.ASIDE && place.retries.any()) {
       ledger.addEntries(

@@ -1,11 +1,11 @@
 package quarry.core.placement;
 
-import quarry.core.cores.Account;
+import quarry.core.cores.JobQueue;
 import quarry.core.identity.Identity;
 
 /** One job's tasks that a thief may have. */
 public interface Offering {
-  Account account();
+  JobQueue account();
 
   int tasks();
 

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Turn;
+import quarry.core.cores.QueuedStep;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
@@ -23,7 +23,7 @@ import quarry.wire.Vertex;
  * Where one node's task is, from when it is ready until there is sound evidence of what it comes
  * to. It always has a next event: a core, a holder's deadline, the end of a reading, or a timer.
  */
-final class Place implements Turn.Errand {
+final class Place implements QueuedStep.Errand {
   enum State {
     /** Between two others, within one event. */
     NOWHERE,
@@ -43,11 +43,11 @@ final class Place implements Turn.Errand {
   final Node node;
   final long serial;
   final Retries retries = new Retries();
-  final Waiting waiting = new Waiting();
-  final Loans loans;
+  final WaitTimes waiting = new WaitTimes();
+  final PlaceLoans loans;
   State state = State.NOWHERE;
   long sinceMs;
-  @Nullable Turn turn;
+  @Nullable QueuedStep turn;
 
   /** Where an earlier host cut its step. What lies below is known here, so it must run here. */
   @Nullable ByteString cut;
@@ -61,16 +61,18 @@ final class Place implements Turn.Errand {
   /** How often nobody served its payloads. */
   int losses;
 
-  /** The node whose place in the run queue it has: its own, unless {@link Trials} spawned it. */
+  /**
+   * The node whose place in the run queue it has: its own, unless {@link AnyTimeSlices} spawned it.
+   */
   Node queuedAs;
 
   boolean hadTrial;
 
-  /** See {@link Overtaking}. */
+  /** See {@link NeededTaskPriority}. */
   boolean overtakes;
 
   private final Placement placement;
-  final Site site;
+  final JobContext site;
   private Clock.@Nullable Timer timer;
 
   /** Of a range that is to be split here: the cut that does no more. */
@@ -89,7 +91,7 @@ final class Place implements Turn.Errand {
     queuedAs = node;
     site = placement.site;
     sinceMs = site.nowMs();
-    loans = new Loans(placement, this);
+    loans = new PlaceLoans(placement, this);
   }
 
   /** Settles it by what is known, leaves it with its holder, or makes it ready. */
@@ -152,10 +154,10 @@ final class Place implements Turn.Errand {
       boolean isOwed = overtakes || placement.rota.owes(this) || placement.trials.has(this);
       boolean isUrgent = ((isJoin || !movable) && queuedAs == node) || isOwed;
       turn =
-          new Turn(
+          new QueuedStep(
               site.account(),
-              isUrgent ? Turn.Kind.URGENT : Turn.Kind.ORDINARY,
-              isOwed ? -1 : isUrgent ? 0 : Rota.orderOf(this),
+              isUrgent ? QueuedStep.Kind.URGENT : QueuedStep.Kind.ORDINARY,
+              isOwed ? -1 : isUrgent ? 0 : TaskRoundRobin.orderOf(this),
               split != null || (isJoin && !site.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);

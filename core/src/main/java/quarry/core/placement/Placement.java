@@ -11,15 +11,15 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Placer;
 import quarry.core.graph.Root;
 import quarry.core.graph.TaskGraph;
-import quarry.core.homes.Deposits;
+import quarry.core.homes.LedgerWriter;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
-import quarry.core.loans.Deadline;
+import quarry.core.loans.BackupDeadline;
 import quarry.core.loans.Loan;
 import quarry.model.Hash;
 import quarry.wire.Fact;
@@ -42,17 +42,17 @@ public final class Placement implements Placer {
 
   private static final int MANY_CERTIFICATES = 200;
 
-  final Site site;
+  final JobContext site;
   final TaskGraph graph;
-  final Shelf shelf;
+  final StealableTasks shelf;
   final Recovery recovery;
   final Tiler tiler;
   final RangeDealer dealer;
-  final Rota rota = new Rota(this);
-  final Trials trials = new Trials();
+  final TaskRoundRobin rota = new TaskRoundRobin(this);
+  final AnyTimeSlices trials = new AnyTimeSlices();
   final LoanStream stream = new LoanStream();
-  final Presence presence = new Presence();
-  private final Overtaking overtaking = new Overtaking(this);
+  final PeerCount presence = new PeerCount();
+  private final NeededTaskPriority neededTaskPriority = new NeededTaskPriority(this);
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
@@ -63,11 +63,11 @@ public final class Placement implements Placer {
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
-      Site site, TaskGraph graph, BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp) {
+      JobContext site, TaskGraph graph, BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp) {
     this.site = site;
     this.graph = graph;
     this.giveUp = giveUp;
-    shelf = new Shelf(site.account(), graph.search(), this::isBusy);
+    shelf = new StealableTasks(site.account(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
     tiler = new Tiler(this);
     dealer = new RangeDealer(site, tiler, shelf);
@@ -156,7 +156,7 @@ public final class Placement implements Placer {
     node.root().countCertificate();
     newCertificates += node.isRoot() ? 0 : 1;
     if (node.isStored()) {
-      new Deposits(site.env(), site.services().standing().members(), site.job(), node.id())
+      new LedgerWriter(site.env(), site.services().standing().members(), site.job(), node.id())
           .end(outcome);
     }
   }
@@ -269,7 +269,7 @@ public final class Placement implements Placer {
   /** Ends an event, before cores are filled. */
   public void settle() {
     recovery.settle();
-    overtaking.settle();
+    neededTaskPriority.settle();
     if (!widening
         && shelf.ready() < WINDOW
         && !isBehind()
@@ -301,8 +301,8 @@ public final class Placement implements Placer {
           && place.loans.isEmpty()
           && place.isMovableOnceRunning()) {
         // This machine may be slow or hung, and an idle core costs nothing.
-        boolean late = nowMs - place.sinceMs > Deadline.ofStep(stepMs(place.sinceMs));
-        place.loans.due(late ? Deadline.Due.AN_IDLE_CORE : Deadline.Due.NOTHING);
+        boolean late = nowMs - place.sinceMs > BackupDeadline.ofStep(stepMs(place.sinceMs));
+        place.loans.due(late ? BackupDeadline.Due.AN_IDLE_CORE : BackupDeadline.Due.NOTHING);
       } else if (newSuspects
           && node.evidence() instanceof Evidence.Hinted(Fact _, PeerId hinter)
           && hinter != null
@@ -315,7 +315,7 @@ public final class Placement implements Placer {
   /** {@code nodes} are the root's, and {@code ageMs} counts its earlier holders' time too. */
   public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
     rota.review(root, nodes);
-    overtaking.review(root, running);
+    neededTaskPriority.review(root, running);
     long inheritedMs = ageMs - (site.nowMs() - root.sinceMs());
     nodes.stream()
         .filter(node -> tiler.isStuck(node, inheritedMs))
@@ -431,15 +431,15 @@ public final class Placement implements Placer {
             .setWorkDone(report.getWorkDone())
             .setWaits(place.waiting.take()),
         site.nowMs());
-    Own own = Own.ofStep(site.job(), node.id(), node.task(), report);
-    site.store().markFound(Facts.payloads(own.fact()));
+    OwnEvidence ownEvidence = OwnEvidence.ofStep(site.job(), node.id(), node.task(), report);
+    site.store().markFound(Facts.payloads(ownEvidence.fact()));
     if (report.hasOutcome()
         && !node.isWanted()
-        && !own.isVouched()
+        && !ownEvidence.isVouched()
         && site.services().scrutiny().auditsHint(micros)) {
       graph.want(node);
     }
-    graph.accept(node, own);
+    graph.accept(node, ownEvidence);
     if (trials.has(place)) {
       queueChildrenAs(place);
       return;

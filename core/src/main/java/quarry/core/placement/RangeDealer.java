@@ -22,26 +22,26 @@ final class RangeDealer {
   /** The most that single tasks wait for the tiles of their join. */
   private static final long TILES_MS = 10;
 
-  private final Site site;
-  private final Shelf shelf;
+  private final JobContext jobContext;
+  private final StealableTasks stealableTasks;
   private final Set<Place> beingTiled = new HashSet<>(0);
   private Clock.Timer timer = () -> {};
   private final Tiler tiler;
   private int idlePeers;
   private long countedMs;
 
-  RangeDealer(Site site, Tiler tiler, Shelf shelf) {
-    this.shelf = shelf;
+  RangeDealer(JobContext jobContext, Tiler tiler, StealableTasks stealableTasks) {
+    this.stealableTasks = stealableTasks;
     this.tiler = tiler;
-    this.site = site;
-    countedMs = site.nowMs();
+    this.jobContext = jobContext;
+    countedMs = jobContext.nowMs();
   }
 
   /** Tiles are lent before single tasks, or a peer would get one of each, and the round wait. */
   void awaitTilesOf(Place range) {
     if (beingTiled.isEmpty()) {
-      shelf.setClosed(true);
-      timer = site.env().clock().after(TILES_MS, this::open);
+      stealableTasks.setClosed(true);
+      timer = jobContext.env().clock().after(TILES_MS, this::open);
     }
     beingTiled.add(range);
   }
@@ -55,7 +55,7 @@ final class RangeDealer {
 
   private void open() {
     beingTiled.clear();
-    shelf.setClosed(false);
+    stealableTasks.setClosed(false);
   }
 
   /** A cut at which the node's step only splits it, or null if it is best lent or run whole. */
@@ -63,27 +63,28 @@ final class RangeDealer {
     if (node.width() <= 1 || !node.isWanted()) {
       return null;
     }
-    int pledging = site.services().pledgingPeers().getAsInt();
-    if (pledging >= idlePeers || site.nowMs() - countedMs > DEAL_MS) {
+    int pledging = jobContext.services().pledgingPeers().getAsInt();
+    if (pledging >= idlePeers || jobContext.nowMs() - countedMs > DEAL_MS) {
       idlePeers = pledging;
-      countedMs = site.nowMs();
+      countedMs = jobContext.nowMs();
     }
     long share = Math.ceilDiv(node.joinWidth(), idlePeers + 1);
-    if (site.job().hasLargeInputs()
+    if (jobContext.job().hasLargeInputs()
         && node.joinWidth() <= Locality.MAX_CHOICES
-        && site.times().longestMs() >= Cuts.GRAIN_MS) {
+        && jobContext.times().longestMs() >= Cuts.GRAIN_MS) {
       // Only a lender that has all the tasks can give each thief the one whose inputs it has.
       return Cuts.after(1);
     } else if (idlePeers == 0
-        || (node.width() <= 2 * share && share > site.services().scheduler().slots().count())) {
+        || (node.width() <= 2 * share
+            && share > jobContext.services().scheduler().slots().count())) {
       return null;
     }
     boolean tiles =
         share > 1
             && !tiler.hasGivenUp()
             && node.width() <= Cuts.FAN_OUT
-            && site.times().hasSeenOutcome()
-            && share * site.times().longestMs() < Tiler.WHOLE_TILE_MS;
+            && jobContext.times().hasSeenOutcome()
+            && share * jobContext.times().longestMs() < Tiler.WHOLE_TILE_MS;
     return tiles ? new Tiling(1, (int) share).before(Cuts.after(1)) : Cuts.after(1);
   }
 }

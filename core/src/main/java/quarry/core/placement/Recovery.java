@@ -18,12 +18,12 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.EarlierPaths;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.graph.Tally;
-import quarry.core.homes.Reading;
+import quarry.core.homes.LedgerLookup;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
@@ -43,7 +43,7 @@ final class Recovery {
   private static final int MAX_DOUBLINGS = 4;
 
   private final Placement placement;
-  private final Site site;
+  private final JobContext site;
   private final SequencedSet<Place> unread = new LinkedHashSet<>();
   private final Map<Place, Long> lostMicros = new HashMap<>();
 
@@ -125,8 +125,8 @@ final class Recovery {
     node.setStored();
     long startMs = site.nowMs();
     EarlierPaths paths = node.awaitEarlier();
-    Reading.Listener listener =
-        new Reading.Listener() {
+    LedgerLookup.Listener listener =
+        new LedgerLookup.Listener() {
           private boolean isLarge;
           private Progress late = Progress.getDefaultInstance();
           private Progress counted = Progress.getDefaultInstance();
@@ -171,11 +171,11 @@ final class Recovery {
             isLarge = false;
           }
         };
-    Site.Services services = site.services();
+    JobContext.Services services = site.services();
     services
         .readings()
         .start(
-            new Reading(
+            new LedgerLookup(
                 site.env(),
                 services.payloads(),
                 site.job(),
@@ -203,7 +203,7 @@ final class Recovery {
     if (site.services().payloads().lackedRoomFor(missing)) {
       place.lackedRoom(
           "a peer had no room on its disk for the task's %d MB of data"
-              .formatted(Stalls.megabytes(place.node.task().getPayloadsList())),
+              .formatted(WaitReasons.megabytes(place.node.task().getPayloadsList())),
           true);
       return;
     }
@@ -321,15 +321,15 @@ final class Recovery {
   /** Keeps what is still good of a node that is about to go. */
   private void salvage(Node node) {
     factsOf(node).forEach(fact -> site.store().add(fact, 0));
-    if (node.sound() instanceof Own own) {
-      own.cuts().forEach((id, cut) -> site.store().addCut(id.a(), cut, 0));
+    if (node.sound() instanceof OwnEvidence ownEvidence) {
+      ownEvidence.cuts().forEach((id, cut) -> site.store().addCut(id.a(), cut, 0));
     }
   }
 
   private static Stream<Certified> factsOf(Node node) {
     return switch (node.sound()) {
       case Certified fact -> Stream.of(fact);
-      case Own own -> own.facts().stream();
+      case OwnEvidence ownEvidence -> ownEvidence.facts().stream();
       case null -> Stream.of();
     };
   }

@@ -40,10 +40,10 @@ public final class Reports {
         sum.setRunning(sum.getRunning() + 1);
       }
       if (sum.getWaitReason().isEmpty()) {
-        sum.setWaitReason(Stalls.trouble(place, placement.site));
+        sum.setWaitReason(WaitReasons.trouble(place, placement.site));
       }
       if (isStill && sum.getStall().isEmpty()) {
-        sum.setStall(Stalls.of(place, placement.site));
+        sum.setStall(WaitReasons.of(place, placement.site));
       }
     }
     // Between two steps, or while it is being checked, a peer is still at work.

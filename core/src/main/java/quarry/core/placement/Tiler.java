@@ -2,7 +2,7 @@ package quarry.core.placement;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
@@ -63,7 +63,7 @@ final class Tiler {
   }
 
   private final Placement placement;
-  private final Site site;
+  private final JobContext site;
   private final Map<Node, Candidate> candidates = new LinkedHashMap<>(0);
   private boolean hasGivenUp;
 
@@ -193,7 +193,7 @@ final class Tiler {
     if (tiling != null) {
       site.env().monitor().count("work_graphs_tiled", 1);
       placement.graph.accept(
-          node, Own.ofStep(site.job(), node.id(), node.task(), tiling.applyTo(report)));
+          node, OwnEvidence.ofStep(site.job(), node.id(), node.task(), tiling.applyTo(report)));
     } else if (candidate.samples * SAMPLE_GROWTH * VERTICES_PER_SAMPLE
         <= report.getGraph().getVerticesCount()) {
       Candidate again = new Candidate(report);

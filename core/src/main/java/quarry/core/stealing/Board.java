@@ -29,7 +29,7 @@ import quarry.wire.StealingMessage.Usage;
  * Names idle peers to those below it that have work, and passes what is left of both upward. It
  * also adds up each researcher's cores on the way up, and hands the grid's totals down.
  */
-final class Board implements Uplink.Source {
+final class Board implements BoardReporter.Source {
   static final int MAX_NAMES = 48;
   static final int BUSY_PERIOD_MS = 500;
   static final int QUIET_PERIOD_MS = 5_000;
@@ -69,7 +69,7 @@ final class Board implements Uplink.Source {
   private static final int COST_STEP = 30;
 
   /** A peer, or with {@code post} the lower board that it holds. */
-  private record Key(PeerId peer, @Nullable Post post) {}
+  private record Key(PeerId peer, @Nullable BoardPosition post) {}
 
   /** How often a name has been given out since it was listed, and when last. */
   private record Given(int times, long atMs) {}
@@ -115,8 +115,8 @@ final class Board implements Uplink.Source {
 
   private final Env env;
   private final Members members;
-  private final Post post;
-  private final @Nullable Uplink uplink;
+  private final BoardPosition post;
+  private final @Nullable BoardReporter boardReporter;
   private final LinkedHashMap<Key, Child> children = new LinkedHashMap<>();
   private final Lru<ByteString, Given> given = new Lru<>(MAX_GIVEN);
 
@@ -134,20 +134,20 @@ final class Board implements Uplink.Source {
   /** Each notice that answers no report costs {@link #NOTICE_MS} of this. */
   private long noticesPaidMs = Long.MIN_VALUE;
 
-  Board(Env env, Members members, Post post) {
+  Board(Env env, Members members, BoardPosition post) {
     this.env = env;
     this.members = members;
     this.post = post;
     // Random, so that the board above does not mistake this list for one from before a restart.
     idleVersion = env.random().nextLong(1, 1L << 40);
-    uplink = post.isRoot() ? null : new Uplink(env, members, this, post);
+    boardReporter = post.isRoot() ? null : new BoardReporter(env, members, this, post);
   }
 
-  boolean knows(PeerId peer, @Nullable Post from) {
+  boolean knows(PeerId peer, @Nullable BoardPosition from) {
     return children.containsKey(new Key(peer, from));
   }
 
-  void reported(Identity sender, @Nullable Post from, Report report) {
+  void reported(Identity sender, @Nullable BoardPosition from, Report report) {
     Child child =
         children.computeIfAbsent(new Key(sender.peer(), from), _ -> new Child(sender, report));
     child.expiresMs = env.clock().nowMs() + 5L * report.getPeriodMs() / 2;
@@ -166,7 +166,7 @@ final class Board implements Uplink.Source {
       child.usage = report.getUsage();
       Usage grid = totals();
       if (grid != null && from == null) {
-        child.notice.setUsage(Census.select(grid, child.usage));
+        child.notice.setUsage(CoreUsage.select(grid, child.usage));
       } else if (grid != null) {
         tellTotals(child, Objects.requireNonNull(from), grid);
       }
@@ -175,28 +175,28 @@ final class Board implements Uplink.Source {
     match(List.of(), child);
   }
 
-  private void tellTotals(Child board, Post its, Usage grid) {
+  private void tellTotals(Child board, BoardPosition its, Usage grid) {
     long nowMs = env.clock().nowMs();
-    int gapMs = CensusPace.longestMs(grid);
+    int gapMs = CoreUsagePace.longestMs(grid);
     // Higher boards are few, and their delays would add up.
-    boolean isLowest = its.bits() + 1 >= Post.bitsFor(members.size());
-    if (!isLowest || gapMs == CensusPace.USUAL_MS || nowMs >= board.wholeTotalsDueMs) {
+    boolean isLowest = its.bits() + 1 >= BoardPosition.bitsFor(members.size());
+    if (!isLowest || gapMs == CoreUsagePace.USUAL_MS || nowMs >= board.wholeTotalsDueMs) {
       board.wholeTotalsDueMs = nowMs + gapMs - BUSY_PERIOD_MS;
       board.notice.setUsage(grid);
       return;
     } else if (urgentTotals == null) {
-      List<Long> urgent = CensusPace.unsettled(grid, env.trust()::sharesOf);
-      urgentTotals = Census.select(grid, Usage.newBuilder().addAllResearchers(urgent).build());
+      List<Long> urgent = CoreUsagePace.unsettled(grid, env.trust()::sharesOf);
+      urgentTotals = CoreUsage.select(grid, Usage.newBuilder().addAllResearchers(urgent).build());
     }
     board.notice.setUsage(urgentTotals).setUsageInPart(true);
   }
 
   void noticed(PeerId sender, Notice notice) {
-    if (uplink != null && uplink.heard(sender, notice)) {
+    if (boardReporter != null && boardReporter.heard(sender, notice)) {
       if (notice.hasUsage() && (totals != null || !notice.getUsageInPart())) {
         totals =
             totals != null && notice.getUsageInPart()
-                ? Census.patch(totals, notice.getUsage())
+                ? CoreUsage.patch(totals, notice.getUsage())
                 : notice.getUsage();
         urgentTotals = null;
         totalsAtMs = env.clock().nowMs();
@@ -206,8 +206,8 @@ final class Board implements Uplink.Source {
   }
 
   void unreachable(PeerId peer) {
-    if (uplink != null) {
-      uplink.unreachable(peer);
+    if (boardReporter != null) {
+      boardReporter.unreachable(peer);
     }
   }
 
@@ -217,8 +217,8 @@ final class Board implements Uplink.Source {
     if (children.values().removeIf(child -> child.expiresMs <= nowMs)) {
       idleVersion++;
     }
-    if (uplink != null && children.isEmpty()) {
-      uplink.stop();
+    if (boardReporter != null && children.isEmpty()) {
+      boardReporter.stop();
     }
     return children.isEmpty();
   }
@@ -284,8 +284,8 @@ final class Board implements Uplink.Source {
     if (reporter != null) {
       tell(reporter);
     }
-    if (uplink != null) {
-      uplink.poke();
+    if (boardReporter != null) {
+      boardReporter.poke();
     }
   }
 
@@ -418,7 +418,8 @@ final class Board implements Uplink.Source {
   }
 
   private void tell(Child child) {
-    Wire.send(env, child.identity.peer(), StealingMessage.newBuilder().setNotice(child.notice));
+    StealingMessages.send(
+        env, child.identity.peer(), StealingMessage.newBuilder().setNotice(child.notice));
     child.notice.clearThieves().clearUsage().clearUsageInPart();
   }
 
@@ -436,7 +437,7 @@ final class Board implements Uplink.Source {
   }
 
   @Override
-  public Post board() {
+  public BoardPosition board() {
     return post.parent();
   }
 
@@ -502,7 +503,7 @@ final class Board implements Uplink.Source {
 
   @Override
   public Usage usage() {
-    return Census.sum(
+    return CoreUsage.sum(
         children.values().stream().map(child -> child.usage).toList(), env.trust()::sharesOf);
   }
 

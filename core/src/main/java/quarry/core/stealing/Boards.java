@@ -19,29 +19,29 @@ import quarry.wire.StealingMessage.Report;
 /** The boards that this peer holds. One begins with its first report and ends after its last. */
 final class Boards {
   /** Member lists differ a little, so a post's next few candidates are believed too. */
-  private static final int CANDIDATES = Uplink.HOLDERS + 2;
+  private static final int CANDIDATES = BoardReporter.HOLDERS + 2;
 
   private static final int MAX_PERIOD_MS = 10_000;
   private static final long EXPIRE_MS = 1_000;
 
   private final Env env;
   private final Members members;
-  private final Alarm alarm;
-  private final Map<Post, Board> held = new LinkedHashMap<>(2);
+  private final EarliestTimer earliestTimer;
+  private final Map<BoardPosition, Board> held = new LinkedHashMap<>(2);
 
   Boards(Env env, Members members) {
     this.env = env;
     this.members = members;
-    alarm = new Alarm(env.clock(), this::expire);
+    earliestTimer = new EarliestTimer(env.clock(), this::expire);
   }
 
   void reported(Identity sender, Report report) {
-    Post post = Post.from(report.getBoard());
-    Post from = report.hasFrom() ? Post.from(report.getFrom()) : null;
-    check(sender, post, from, report);
-    Board board = held.get(post);
+    BoardPosition boardPosition = BoardPosition.from(report.getBoard());
+    BoardPosition from = report.hasFrom() ? BoardPosition.from(report.getFrom()) : null;
+    check(sender, boardPosition, from, report);
+    Board board = held.get(boardPosition);
     boolean rightful =
-        (board != null || mayHold(env.self().peer(), post))
+        (board != null || mayHold(env.self().peer(), boardPosition))
             && (from == null
                 || (board != null && board.knows(sender.peer(), from))
                 || mayHold(sender.peer(), from));
@@ -49,12 +49,13 @@ final class Boards {
       env.monitor().count("stealing_reports_misplaced", 1);
       return;
     }
-    held.computeIfAbsent(post, _ -> new Board(env, members, post)).reported(sender, from, report);
-    alarm.ringBy(env.clock().nowMs() + EXPIRE_MS);
+    held.computeIfAbsent(boardPosition, _ -> new Board(env, members, boardPosition))
+        .reported(sender, from, report);
+    earliestTimer.ringBy(env.clock().nowMs() + EXPIRE_MS);
   }
 
   void noticed(PeerId sender, Notice notice) {
-    Board board = held.get(Post.from(notice.getFrom()));
+    Board board = held.get(BoardPosition.from(notice.getFrom()));
     if (board != null) {
       board.noticed(sender, notice);
     }
@@ -65,7 +66,7 @@ final class Boards {
     PeerId thief = PeerId.from(introduction.getThief());
     if (held.values().stream().anyMatch(board -> board.knows(thief, null))) {
       Introduction.Builder onward = introduction.toBuilder().setVictim(victim.bytes());
-      Wire.send(env, thief, StealingMessage.newBuilder().setIntroduction(onward));
+      StealingMessages.send(env, thief, StealingMessage.newBuilder().setIntroduction(onward));
     }
   }
 
@@ -83,11 +84,13 @@ final class Boards {
     }
   }
 
-  private static void check(Identity sender, Post post, @Nullable Post from, Report report) {
+  private static void check(
+      Identity sender, BoardPosition boardPosition, @Nullable BoardPosition from, Report report) {
     Malformed.unless(
         from == null
-            ? post.equals(Post.of(sender.peer(), post.tree(), post.bits()))
-            : !from.isRoot() && post.equals(from.parent()),
+            ? boardPosition.equals(
+                BoardPosition.of(sender.peer(), boardPosition.tree(), boardPosition.bits()))
+            : !from.isRoot() && boardPosition.equals(from.parent()),
         "a report is for another's board");
     Malformed.unless(
         report.getWanted() >= 0
@@ -97,23 +100,23 @@ final class Boards {
         "a report's numbers are out of range");
     checkNames(report.getIdleList());
     if (from == null) {
-      Census.check(
-          report.getUsage(), Shares.MAX_RESEARCHERS * Census.MAX_TURNS, Shares.MAX_CORES * 100L);
+      CoreUsage.check(
+          report.getUsage(), Shares.MAX_RESEARCHERS * CoreUsage.MAX_TURNS, Shares.MAX_CORES * 100L);
     } else {
-      Census.check(report.getUsage(), Census.MAX_ROWS, Integer.MAX_VALUE);
+      CoreUsage.check(report.getUsage(), CoreUsage.MAX_ROWS, Integer.MAX_VALUE);
     }
   }
 
-  private boolean mayHold(PeerId peer, Post post) {
-    return post.bits() <= Post.bitsFor(members.size()) + 1
-        && post.holders(members, CANDIDATES).contains(peer);
+  private boolean mayHold(PeerId peer, BoardPosition boardPosition) {
+    return boardPosition.bits() <= BoardPosition.bitsFor(members.size()) + 1
+        && boardPosition.holders(members, CANDIDATES).contains(peer);
   }
 
   private void expire() {
     held.values().removeIf(Board::expire);
     env.monitor().gauge("stealing_boards_held", held.size());
     if (!held.isEmpty()) {
-      alarm.ringBy(env.clock().nowMs() + EXPIRE_MS);
+      earliestTimer.ringBy(env.clock().nowMs() + EXPIRE_MS);
     }
   }
 }

@@ -153,6 +153,6 @@ final class Crews {
         : Crew.of(
             job.owner(),
             env.clock().wallMs(),
-            fraction(job.owner(), job.collusion(), Calls.isLight(job.submission())));
+            fraction(job.owner(), job.collusion(), CoreRequests.isLight(job.submission())));
   }
 }

@@ -38,7 +38,7 @@ final class Pledges {
   private final Env env;
   private final Workload workload;
   private final Thief thief;
-  private final Alarm alarm;
+  private final EarliestTimer earliestTimer;
   private final Lru<PeerId, Yield> yields = new Lru<>(MAX_YIELDS);
   private @Nullable PeerId patron;
   private @Nullable Hash patronsJob;
@@ -63,7 +63,7 @@ final class Pledges {
     this.env = env;
     this.workload = workload;
     this.thief = thief;
-    alarm = new Alarm(env.clock(), this::changed);
+    earliestTimer = new EarliestTimer(env.clock(), this::changed);
   }
 
   void called(PeerId caller, Call call) {
@@ -94,7 +94,7 @@ final class Pledges {
     long nowMs = env.clock().nowMs();
     if (idle
         && call.hasSubmission()
-        && Calls.isLight(call.getSubmission())
+        && CoreRequests.isLight(call.getSubmission())
         && nowMs >= preparedMs + PREPARE_GAP_MS) {
       preparedMs = nowMs;
       workload.prepare(call.getSubmission(), caller);
@@ -113,7 +113,7 @@ final class Pledges {
     }
     int cores = cores();
     if (cores > pledged && !isFed && nowMs < risenMs + RISE_GAP_MS) {
-      alarm.ringBy(risenMs + RISE_GAP_MS);
+      earliestTimer.ringBy(risenMs + RISE_GAP_MS);
     } else if (cores != pledged || (cores > 0 && !thief.room().equals(pledgedRoom))) {
       risenMs = cores > pledged ? nowMs : risenMs;
       isFed &= cores <= pledged;
@@ -205,7 +205,7 @@ final class Pledges {
         others.stream().filter(step -> step.researcher().equals(researcher)).toList();
     return (!(call.getInCircle() ? others : siblings).isEmpty()
             && workload.yieldsTo(researcher, call.getPriority(), weighed(call)))
-        || (workload.waitMs() <= Claims.SOON_MS
+        || (workload.waitMs() <= ShareRebalancer.SOON_MS
             && siblings.stream().anyMatch(step -> comesAfter(step, call)));
   }
 
@@ -223,6 +223,6 @@ final class Pledges {
 
   private void send(PeerId to, Room room, Pledge.Builder pledge) {
     pledge.setHeapMib(room.heapMib()).addAllFullFor(room.fullFor());
-    Wire.send(env, to, StealingMessage.newBuilder().setPledge(pledge));
+    StealingMessages.send(env, to, StealingMessage.newBuilder().setPledge(pledge));
   }
 }

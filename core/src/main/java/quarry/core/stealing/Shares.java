@@ -53,7 +53,7 @@ final class Shares {
   }
 
   private static final class Account {
-    final @Nullable Told[] told = new Told[Post.TREES];
+    final @Nullable Told[] told = new Told[BoardPosition.TREES];
     final Map<Long, Use> byTurn = new HashMap<>(2);
     long rank;
     int running;
@@ -89,7 +89,7 @@ final class Shares {
   private final Clock clock;
   private final LongToIntFunction sharesOf;
   private final Map<OwnerId, Account> accounts = new LinkedHashMap<>(4);
-  private final @Nullable Told[] levels = new Told[Post.TREES];
+  private final @Nullable Told[] levels = new Told[BoardPosition.TREES];
   private long arrivals;
   private long countedMs;
   private long smoothedMs;
@@ -147,24 +147,25 @@ final class Shares {
     double total =
         accounts.values().stream().mapToDouble(account -> coresHere(account, Long.MAX_VALUE)).sum();
     double scale = 100 * Math.min(1, MAX_CORES / total);
-    NavigableMap<Census.Row, Long> rows = new TreeMap<>();
+    NavigableMap<CoreUsage.Row, Long> rows = new TreeMap<>();
     accounts.forEach((who, account) -> {
       // A row of nothing still asks for the researcher's totals.
       if (account.byTurn.isEmpty()) {
-        rows.putIfAbsent(new Census.Row(who.key().a(), 0), 0L);
+        rows.putIfAbsent(new CoreUsage.Row(who.key().a(), 0), 0L);
       }
       account.byTurn.forEach((turn, use) ->
-          rows.merge(new Census.Row(who.key().a(), turn), (long) (scale * use.cores), Long::sum));
+          rows.merge(
+              new CoreUsage.Row(who.key().a(), turn), (long) (scale * use.cores), Long::sum));
     });
-    Census.foldLateTurns(rows);
-    return Census.table(rows).build();
+    CoreUsage.foldLateTurns(rows);
+    return CoreUsage.table(rows).build();
   }
 
   void heard(int tree, Usage totals) {
-    long untilMs = clock.nowMs() + FRESH_PERIODS * CensusPace.longestMs(totals);
+    long untilMs = clock.nowMs() + FRESH_PERIODS * CoreUsagePace.longestMs(totals);
     levels[tree] = new Told(totals, -1, untilMs);
     accounts.forEach((researcher, account) -> {
-      int row = Census.firstRow(totals, researcher.key().a());
+      int row = CoreUsage.firstRow(totals, researcher.key().a());
       if (row >= 0) {
         account.told[tree] = new Told(totals, row, untilMs);
       }
@@ -233,7 +234,7 @@ final class Shares {
       return 0;
     }
     double counted =
-        believed(account.told, told -> Census.coresUpTo(told.table(), told.firstRow(), turn));
+        believed(account.told, told -> CoreUsage.coresUpTo(told.table(), told.firstRow(), turn));
     return Math.max(counted, coresHere(account, turn)) / sharesOf(researcher);
   }
 
@@ -280,7 +281,7 @@ final class Shares {
         fresh++;
       }
     }
-    return fresh == Post.TREES ? second : highest;
+    return fresh == BoardPosition.TREES ? second : highest;
   }
 
   private static double coresHere(Account account, long turn) {

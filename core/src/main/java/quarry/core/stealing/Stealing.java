@@ -29,7 +29,7 @@ import quarry.wire.StealingMessage.Watch;
  * Finds work for idle cores, and cores for researchers who have too few: over lifelines first, and
  * through three trees of boards behind them. See docs/protocol/stealing.md.
  */
-public final class Stealing implements Finder {
+public final class Stealing implements WorkMatcher {
   /** The first tree hears of an idle core or a spare task after this long, the others later. */
   private static final long FIRST_LISTING_MS = 40;
 
@@ -57,11 +57,11 @@ public final class Stealing implements Finder {
   private final Lifelines lifelines;
   private final Pledges pledges;
   private final PledgedCores pledged;
-  private final Calls calls;
+  private final CoreRequests coreRequests;
   private final Victim victim;
-  private final Claims claims;
+  private final ShareRebalancer shareRebalancer;
   private final Boards boards;
-  private final List<Listing> listings = new ArrayList<>(Post.TREES);
+  private final List<BoardEntry> listings = new ArrayList<>(BoardPosition.TREES);
   private final Lru<OwnerId, Integer> requests = new Lru<>(COUNTED_OWNERS);
   private long requestsSecond;
   private Member.@Nullable Presence presence;
@@ -85,8 +85,8 @@ public final class Stealing implements Finder {
     thief = new Thief(env, members, workload, lifelines, crews);
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
-    calls = new Calls(env, members, lifelines, crews, pledged, this::changed);
-    claims = new Claims(env, members, workload, shares, crews, lifelines, thief);
+    coreRequests = new CoreRequests(env, members, lifelines, crews, pledged, this::changed);
+    shareRebalancer = new ShareRebalancer(env, members, workload, shares, crews, lifelines, thief);
     victim = new Victim(env, members, workload, shares, crews, lifelines);
     boards = new Boards(env, members);
   }
@@ -94,10 +94,10 @@ public final class Stealing implements Finder {
   public void start() {
     movedMs = env.clock().nowMs();
     Subject subject = new Subject();
-    int first = env.random().nextInt(Post.TREES);
-    for (int tree = 0; tree < Post.TREES; tree++) {
-      long delayMs = FIRST_LISTING_MS + LISTING_STAGGER_MS * ((first + tree) % Post.TREES);
-      listings.add(new Listing(env, members, subject, tree, delayMs));
+    int first = env.random().nextInt(BoardPosition.TREES);
+    for (int tree = 0; tree < BoardPosition.TREES; tree++) {
+      long delayMs = FIRST_LISTING_MS + LISTING_STAGGER_MS * ((first + tree) % BoardPosition.TREES);
+      listings.add(new BoardEntry(env, members, subject, tree, delayMs));
     }
     lookAround();
   }
@@ -114,8 +114,8 @@ public final class Stealing implements Finder {
     thief.seek();
     pledges.changed();
     victim.changed(surplus);
-    calls.changed(surplus);
-    listings.forEach(Listing::changed);
+    coreRequests.changed(surplus);
+    listings.forEach(BoardEntry::changed);
   }
 
   @Override
@@ -134,9 +134,9 @@ public final class Stealing implements Finder {
     // Its first batch is not to wait for the names of its checkers.
     crews.of(job).sample(members, env.random(), job.runtime(), 0, _ -> true);
     thief.borrowed(lender.peer(), job.owner());
-    claims.borrowed(lender.peer(), job.owner());
+    shareRebalancer.borrowed(lender.peer(), job.owner());
     if (madeRoom) {
-      calls.joined(job);
+      coreRequests.joined(job);
     }
   }
 
@@ -157,7 +157,7 @@ public final class Stealing implements Finder {
 
   @Override
   public void gather(Demand demand) {
-    calls.gather(demand);
+    coreRequests.gather(demand);
   }
 
   @Override
@@ -209,11 +209,11 @@ public final class Stealing implements Finder {
       case NOTICE -> noticed(from.peer(), message.getNotice());
       case LOST -> {
         if (admits(from)) {
-          Guide.answer(env, members, from.peer(), message.getLost());
+          BoardLocator.answer(env, members, from.peer(), message.getLost());
         }
       }
       case DIRECTIONS -> {
-        Post board = Post.from(message.getDirections().getBoard());
+        BoardPosition board = BoardPosition.from(message.getDirections().getBoard());
         listings.get(board.tree()).directed(from.peer(), board, message.getDirections());
       }
       case KIND_NOT_SET -> env.monitor().count("stealing_messages_unknown", 1);
@@ -270,7 +270,8 @@ public final class Stealing implements Finder {
         demand ->
             there.fits(demand)
                 && (job == null
-                    ? calls.hasGathered(demand.job()) || crews.isWorthFetching(demand, to.owner())
+                    ? coreRequests.hasGathered(demand.job())
+                        || crews.isWorthFetching(demand, to.owner())
                     : job.equals(demand.job().id())));
   }
 
@@ -291,7 +292,7 @@ public final class Stealing implements Finder {
     if (admits(from)) {
       pledged.pledged(from, pledge);
       if (!pledge.getJobId().isEmpty()) {
-        calls.answered(Hash.from(pledge.getJobId()));
+        coreRequests.answered(Hash.from(pledge.getJobId()));
       }
     }
   }
@@ -314,7 +315,7 @@ public final class Stealing implements Finder {
     Malformed.unless(
         claim.getCenticores() >= 0 && claim.getOwedMs() >= 0, "a claim's numbers are out of range");
     if (admits(from)) {
-      claims.claimed(from.peer(), researcher, claim);
+      shareRebalancer.claimed(from.peer(), researcher, claim);
     }
   }
 
@@ -330,17 +331,17 @@ public final class Stealing implements Finder {
   }
 
   private void noticed(PeerId board, Notice notice) {
-    int tree = Post.from(notice.getBoard()).tree();
+    int tree = BoardPosition.from(notice.getBoard()).tree();
     Boards.checkNames(notice.getThievesList());
-    Census.check(notice.getUsage(), Census.MAX_ROWS, Integer.MAX_VALUE);
+    CoreUsage.check(notice.getUsage(), CoreUsage.MAX_ROWS, Integer.MAX_VALUE);
     if (notice.hasFrom()) {
       boards.noticed(board, notice);
     } else if (listings.get(tree).heard(board, notice)) {
       victim.named(tree, notice.getThievesList());
       if (notice.hasUsage()) {
         shares.heard(tree, notice.getUsage());
-        claims.counted(victim.findsIdlePeers());
-        calls.counted(workload.surplus(), shares);
+        shareRebalancer.counted(victim.findsIdlePeers());
+        coreRequests.counted(workload.surplus(), shares);
       }
     }
   }
@@ -373,8 +374,8 @@ public final class Stealing implements Finder {
     movedMs = members.settled() && !hasSlept ? movedMs : nowMs;
     boolean young = nowMs < movedMs + YOUNG_MS;
     // A few members more or fewer can move all the boards of a small grid.
-    if (young || (members.size() != knownPeers && Post.bitsFor(knownPeers) <= 1)) {
-      listings.forEach(Listing::review);
+    if (young || (members.size() != knownPeers && BoardPosition.bitsFor(knownPeers) <= 1)) {
+      listings.forEach(BoardEntry::review);
     }
     knownPeers = members.size();
     lifelines.lookAround();
@@ -388,7 +389,7 @@ public final class Stealing implements Finder {
     return tasks;
   }
 
-  private final class Subject implements Listing.Subject {
+  private final class Subject implements BoardEntry.Subject {
     @Override
     public long idleSinceMs() {
       return thief.takesAnyJobFromMs();

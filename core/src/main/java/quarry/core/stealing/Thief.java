@@ -72,7 +72,7 @@ final class Thief {
   private final Members members;
   private final Workload workload;
   private final Lifelines lifelines;
-  private final Alarm alarm;
+  private final EarliestTimer earliestTimer;
   private final Crews crews;
 
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
@@ -100,7 +100,7 @@ final class Thief {
     this.env = env;
     this.members = members;
     this.workload = workload;
-    alarm = new Alarm(env.clock(), this::seek);
+    earliestTimer = new EarliestTimer(env.clock(), this::seek);
     room = Room.of(Integer.MAX_VALUE);
     env.monitor().watchInvariants(this::checkInvariants);
   }
@@ -159,7 +159,7 @@ final class Thief {
       anyJobFromMs = nowMs + (onlyFor.isEmpty() ? 0 : LOADED_ONLY_MS);
     }
     if (!onlyFor.isEmpty() && nowMs < anyJobFromMs) {
-      alarm.ringBy(anyJobFromMs);
+      earliestTimer.ringBy(anyJobFromMs);
     } else {
       onlyFor = List.of();
     }
@@ -167,7 +167,7 @@ final class Thief {
       return;
     }
     if (asksOnlyColleagues()) {
-      alarm.ringBy(anyJobFromMs + BOARDS_FIRST_MS);
+      earliestTimer.ringBy(anyJobFromMs + BOARDS_FIRST_MS);
     }
     Passed offer = passedUp;
     passedUp = null;
@@ -183,7 +183,7 @@ final class Thief {
       guesses++;
       ask(guess);
     } else if (nowMs < watchAtMs) {
-      alarm.ringBy(watchAtMs);
+      earliestTimer.ringBy(watchAtMs);
     } else {
       Optional.ofNullable(lifelines.draw(idleSinceMs, false, true, this::isCovered))
           .ifPresent(this::watch);
@@ -232,7 +232,8 @@ final class Thief {
   }
 
   private void pass(PeerId victim) {
-    Wire.send(env, victim, StealingMessage.newBuilder().setPass(Pass.getDefaultInstance()));
+    StealingMessages.send(
+        env, victim, StealingMessage.newBuilder().setPass(Pass.getDefaultInstance()));
   }
 
   /** Asks for one task, even with no idle core. Says whether it did. */
@@ -325,7 +326,7 @@ final class Thief {
     lifelines.parkedAt(victim, false);
     long ageMs = nowMs - Math.min(idleSinceMs, nowMs);
     watchAtMs = nowMs + Math.clamp(ageMs / WATCH_SLOWING, WATCH_GAP_MS, LONGEST_WATCH_GAP_MS);
-    alarm.ringBy(watchAtMs);
+    earliestTimer.ringBy(watchAtMs);
     env.monitor().count("stealing_requests_sent", 1);
     Watch.Builder watch =
         Watch.newBuilder()
@@ -333,7 +334,7 @@ final class Thief {
             .setHeapMib(room.heapMib())
             .addAllFullFor(room.fullFor())
             .addAllOnlyFor(onlyFor);
-    Wire.send(env, victim, StealingMessage.newBuilder().setWatch(watch));
+    StealingMessages.send(env, victim, StealingMessage.newBuilder().setWatch(watch));
   }
 
   private void ask(PeerId victim) {
@@ -354,9 +355,9 @@ final class Thief {
     long deadlineMs = env.clock().nowMs() + ANSWER_MS;
     pending.put(victim, new Pending(ask.getTasks(), deadlineMs));
     welcome.put(victim, new Pending(ask.getTasks(), deadlineMs + WELCOME_MS));
-    alarm.ringBy(deadlineMs);
+    earliestTimer.ringBy(deadlineMs);
     env.monitor().count("stealing_requests_sent", 1);
-    Wire.send(env, victim, StealingMessage.newBuilder().setAsk(ask));
+    StealingMessages.send(env, victim, StealingMessage.newBuilder().setAsk(ask));
   }
 
   private void settle(PeerId victim, int tasks) {
@@ -371,7 +372,7 @@ final class Thief {
     while (entries.hasNext()) {
       Map.Entry<PeerId, Pending> asked = entries.next();
       if (asked.getValue().deadlineMs() > nowMs) {
-        alarm.ringBy(asked.getValue().deadlineMs());
+        earliestTimer.ringBy(asked.getValue().deadlineMs());
         return;
       }
       lifelines.drop(asked.getKey());

@@ -49,7 +49,7 @@ final class Victim {
   private final Shares shares;
   private final Crews crews;
   private final Lifelines lifelines;
-  private final Alarm alarm;
+  private final EarliestTimer earliestTimer;
 
   /** The newest, and so the likeliest to be idle still, comes last. */
   private final LinkedHashMap<PeerId, Parked> parked = new LinkedHashMap<>(4);
@@ -57,7 +57,7 @@ final class Victim {
   /** When each offer to a parked thief stops holding back the next. */
   private final Map<PeerId, Long> open = new LinkedHashMap<>(4);
 
-  private final Strangers strangers;
+  private final ReferredThieves referredThieves;
   private @Nullable OwnerId lastOffered;
   private List<Surplus> surplus = List.of();
   private int tasks;
@@ -78,8 +78,8 @@ final class Victim {
     this.members = members;
     this.workload = workload;
     this.shares = shares;
-    alarm = new Alarm(env.clock(), this::offer);
-    strangers = new Strangers(env);
+    earliestTimer = new EarliestTimer(env.clock(), this::offer);
+    referredThieves = new ReferredThieves(env);
   }
 
   long spareSinceMs() {
@@ -90,9 +90,10 @@ final class Victim {
   boolean findsIdlePeers() {
     long nowMs = env.clock().nowMs();
     boolean believed =
-        spareSinceMs > nowMs - Strangers.NAME_LIFE_MS || fedIdleMs > nowMs - Strangers.NAME_LIFE_MS;
+        spareSinceMs > nowMs - ReferredThieves.NAME_LIFE_MS
+            || fedIdleMs > nowMs - ReferredThieves.NAME_LIFE_MS;
     return spareSinceMs > nowMs - OFFER_MS
-        || (believed && strangers.namedMs() > nowMs - Strangers.NAME_LIFE_MS);
+        || (believed && referredThieves.namedMs() > nowMs - ReferredThieves.NAME_LIFE_MS);
   }
 
   /** A few more names than it needs, since some will be stale. */
@@ -161,7 +162,8 @@ final class Victim {
         new Room(ask.getHeapMib(), ask.getFullForList())
             .onlyFor(ask.getOnlyForList())
             .on(thief.peer(), members);
-    boolean mustTakeAny = idle && (!ask.getAwaitsBoards() || strangers.hasInvited(thief.peer()));
+    boolean mustTakeAny =
+        idle && (!ask.getAwaitsBoards() || referredThieves.hasInvited(thief.peer()));
     Set<Long> loaded = new HashSet<>(ask.getLoadedList());
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
@@ -188,7 +190,8 @@ final class Victim {
       }
       Shortfall.Builder shortfall =
           Shortfall.newBuilder().setTasks(ask.getTasks() - lent).setParked(idle);
-      Wire.send(env, thief.peer(), StealingMessage.newBuilder().setShortfall(shortfall));
+      StealingMessages.send(
+          env, thief.peer(), StealingMessage.newBuilder().setShortfall(shortfall));
     }
   }
 
@@ -208,17 +211,17 @@ final class Victim {
 
   void passed(PeerId thief) {
     open.remove(thief);
-    strangers.passed(thief);
+    referredThieves.passed(thief);
   }
 
   void named(int tree, List<Idle> thieves) {
-    strangers.named(tree, thieves);
+    referredThieves.named(tree, thieves);
   }
 
   private void requested(PeerId thief) {
     parked.remove(thief);
     open.remove(thief);
-    strangers.requested(thief);
+    referredThieves.requested(thief);
   }
 
   /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
@@ -290,7 +293,7 @@ final class Victim {
   }
 
   private void offer() {
-    if (tasks + backups == 0 || (parked.isEmpty() && !strangers.hasNames())) {
+    if (tasks + backups == 0 || (parked.isEmpty() && !referredThieves.hasNames())) {
       return;
     }
     long nowMs = env.clock().nowMs();
@@ -300,9 +303,9 @@ final class Victim {
     int wanted = Math.min(Math.max(tasks, 1) + (late ? SPARE_OFFERS : 0), MAX_OPEN_OFFERS);
     while (tasks > 0 && open.size() < wanted && offerToParked(nowMs)) {}
     // Parked thieves may all have found work since, so late tasks do not wait for their answers.
-    strangers.invite(onOffer(), late ? wanted : wanted - open.size(), late);
-    if ((tasks > 0 && !parked.isEmpty()) || strangers.hasNames()) {
-      alarm.ringBy(nowMs + RETRY_MS);
+    referredThieves.invite(onOffer(), late ? wanted : wanted - open.size(), late);
+    if ((tasks > 0 && !parked.isEmpty()) || referredThieves.hasNames()) {
+      earliestTimer.ringBy(nowMs + RETRY_MS);
     }
   }
 
@@ -330,7 +333,7 @@ final class Victim {
   }
 
   private void offerTo(PeerId thief) {
-    Wire.send(env, thief, StealingMessage.newBuilder().setOffer(onOffer()));
+    StealingMessages.send(env, thief, StealingMessage.newBuilder().setOffer(onOffer()));
   }
 
   private Offer onOffer() {

@@ -10,7 +10,7 @@ import quarry.wire.Submission;
 
 /**
  * What the search for work needs to know of this peer's tasks and cores. It may be called from
- * inside {@link Finder#changed}, and may call that back.
+ * inside {@link WorkMatcher#changed}, and may call that back.
  */
 public interface Workload {
   /**
@@ -83,6 +83,8 @@ public interface Workload {
    */
   void prepare(Submission submission, PeerId source);
 
-  /** {@link Finder#thievesWaiting} has risen above the ready tasks, so a cut would be taken. */
+  /**
+   * {@link WorkMatcher#thievesWaiting} has risen above the ready tasks, so a cut would be taken.
+   */
   void thievesArrived();
 }

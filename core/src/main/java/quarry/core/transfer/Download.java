@@ -63,11 +63,11 @@ final class Download {
 
   private final Transfers transfers;
   private final Clock clock;
-  private final Terms terms;
+  private final RetryPolicy retryPolicy;
   private final Payload topic;
-  private final Picker picker;
+  private final PartPicker partPicker;
   private final Sources sources;
-  private final Imports imports;
+  private final RemoteFetchPolicy imports;
 
   /** The oldest first. */
   private final SequencedSet<Fetch> fetches = new LinkedHashSet<>();
@@ -89,14 +89,14 @@ final class Download {
   private Clock.@Nullable Timer alarm;
   private long alarmMs = NEVER;
 
-  Download(Transfers transfers, Terms terms, Payload topic) {
+  Download(Transfers transfers, RetryPolicy retryPolicy, Payload topic) {
     this.transfers = transfers;
-    this.terms = terms;
+    this.retryPolicy = retryPolicy;
     this.topic = topic;
     clock = transfers.env.clock();
-    imports = new Imports(transfers.env.self().peer());
-    picker = new Picker(transfers.env.random());
-    sources = new Sources(transfers, terms.tries(), picker::forget);
+    imports = new RemoteFetchPolicy(transfers.env.self().peer());
+    partPicker = new PartPicker(transfers.env.random());
+    sources = new Sources(transfers, retryPolicy.tries(), partPicker::forget);
   }
 
   void addSources(Fetch fetch, List<PeerId> peers) {
@@ -110,8 +110,8 @@ final class Download {
       Source source = sources.hint(peer);
       if (source != null && (fetch.hinted & source.bit) == 0) {
         fetch.hinted |= source.bit;
-        source.failures = Math.min(source.failures, terms.tries() - 1);
-        picker.reconsider(source);
+        source.failures = Math.min(source.failures, retryPolicy.tries() - 1);
+        partPicker.reconsider(source);
         takeFromSlower(fetch, source);
       }
     }
@@ -132,7 +132,7 @@ final class Download {
   }
 
   void hurry(Fetch fetch) {
-    fetch.wanted.forEach(picker::hurry);
+    fetch.wanted.forEach(partPicker::hurry);
   }
 
   /** A peer that asks this one is fetching too, and will have parts to give in return. */
@@ -170,7 +170,7 @@ final class Download {
       source.distance = Distance.between(from, transfers.env.self());
     }
     hear(source, answer);
-    Wanted wanted = picker.find(answer.getPart());
+    Wanted wanted = partPicker.find(answer.getPart());
     if (wanted != null && wanted.state != Plain.WRITING) {
       answered(wanted, source, answer);
     }
@@ -217,7 +217,7 @@ final class Download {
     while (fetch.passed < fetch.parts.size()) {
       Part part = fetch.parts.get(fetch.passed++);
       if (!transfers.store.has(part)) {
-        fetch.wanted.add(picker.add(fetch, part));
+        fetch.wanted.add(partPicker.add(fetch, part));
         fetch.missing++;
         if (part.getNumber() == Parts.INDEX) {
           return;
@@ -238,7 +238,7 @@ final class Download {
   }
 
   private void hear(Source source, TransferMessage.Answer answer) {
-    picker.reconsider(source);
+    partPicker.reconsider(source);
     isInCrowd |= answer.hasNews() || answer.getBusy() || answer.getSerial() != 0;
     source.hasHadAny |= answer.getBusy() || !answer.getData().isEmpty();
     source.imports = answer.getNews().getImports();
@@ -246,7 +246,7 @@ final class Download {
       source.stock = Stock.GROWING;
       source.seen = answer.getNews().getStored();
       source.nextPollMs = clock.nowMs() + pollGapMs();
-      picker.announce(source, answer.getNews().getPartsList());
+      partPicker.announce(source, answer.getNews().getPartsList());
     } else if (source.stock == Stock.GROWING) {
       source.stock = Stock.PRESUMED;
       source.seen = 0;
@@ -281,7 +281,7 @@ final class Download {
 
   private void lacks(Source source, Wanted wanted) {
     boolean wasAnnounced = wanted.holders.include(source);
-    picker.retract(source, wanted);
+    partPicker.retract(source, wanted);
     if (source.stock == Stock.GROWING && !wasAnnounced) {
       source.nextGuessMs = clock.nowMs() + backOffMs(source.wrongGuesses++);
       retry(wanted);
@@ -304,13 +304,13 @@ final class Download {
 
   /** Says whether it stopped for a full window, which will wake it. */
   private boolean askAll(List<Source> usable) {
-    Wanted first = picker.firstUnasked();
+    Wanted first = partPicker.firstUnasked();
     if (first == null) {
       return false;
     }
     boolean isSmall = first.part.getWhole().getSize() <= Network.BULK_BYTES;
     Window total = transfers.total(isSmall);
-    Picker.View view = viewOf(usable);
+    PartPicker.View view = viewOf(usable);
     // The whole campus waits for what comes from afar, and then for what its importers pass on.
     Distance upstream = imports.isImporter ? Distance.OTHER_CAMPUS : Distance.SAME_CAMPUS;
     usable.sort(Comparator.comparing(source -> !(source.imports && source.distance == upstream)));
@@ -331,10 +331,10 @@ final class Download {
       Wanted next;
       while (total.hasRoom()
           && window.hasRoom()
-          && (next = picker.pick(source, view, isInCrowd)) != null) {
+          && (next = partPicker.pick(source, view, isInCrowd)) != null) {
         ask(next, source, isSmall);
       }
-      if (picker.firstUnasked() == null) {
+      if (partPicker.firstUnasked() == null) {
         return false;
       } else if (!total.hasRoom()) {
         total.await(this);
@@ -352,7 +352,7 @@ final class Download {
     return awaitedSlowness < Integer.MAX_VALUE;
   }
 
-  private Picker.View viewOf(List<Source> usable) {
+  private PartPicker.View viewOf(List<Source> usable) {
     long nowMs = clock.nowMs();
     Predicate<Source> isNear =
         source ->
@@ -360,7 +360,7 @@ final class Download {
                 && source.distance == Distance.SAME_CAMPUS
                 && source.failures == 0
                 && source.busyAnswers < NEAR_TRIES;
-    return new Picker.View(
+    return new PartPicker.View(
         Sources.bitsOf(usable, _ -> true),
         Sources.bitsOf(usable, source -> source.stock == Stock.PRESUMED && !source.isHinted),
         insists() ? 0 : Sources.bitsOf(usable, isNear),
@@ -375,7 +375,8 @@ final class Download {
     }
     source.owedSinceMs.put(wanted.part, clock.nowMs());
     long queuedBytes = source.standing.window(isSmall).usedBytes + wanted.part.getSize();
-    long allowanceMs = source.standing.allowanceMs(queuedBytes, terms.patienceMs() - failingMs());
+    long allowanceMs =
+        source.standing.allowanceMs(queuedBytes, retryPolicy.patienceMs() - failingMs());
     await(wanted, source, isSmall, allowanceMs);
     // Those who are being served keep their turns, so one who is not has to go before them.
     boolean isPressing = insists() || underWay.size() <= HUNGRY_PARTS;
@@ -421,7 +422,7 @@ final class Download {
     if (!isComing(wanted, source)) {
       fail(wanted, true);
     } else {
-      source.standing.failed(source.standing.window(asked.isSmall()), terms.tries() - 1);
+      source.standing.failed(source.standing.window(asked.isSmall()), retryPolicy.tries() - 1);
       if (!isWorthACopy(wanted, asked)) {
         awaitSlowly(wanted, source, asked.isSmall());
         return;
@@ -440,7 +441,7 @@ final class Download {
     long ageMs = clock.nowMs() - sinceMs;
     return transfers.env.network().slowSenders().contains(source.peer)
         ? ageMs < SLOW_QUEUE_MS + wanted.part.getSize() / SLOWEST_BYTES_PER_MS
-        : ageMs < Standing.LONGEST_ALLOWANCE_MS && transfers.downlink.mayBeSlow();
+        : ageMs < SourceReputation.LONGEST_ALLOWANCE_MS && transfers.downlink.mayBeSlow();
   }
 
   /** One of the two copies is thrown away, so other parts are asked for first. */
@@ -452,7 +453,7 @@ final class Download {
                     && other.restsUntilMs <= clock.nowMs()
                     && other.standing.slowness < asked.source().standing.slowness);
     boolean othersFlow =
-        picker.firstUnasked() != null && clock.nowMs() - progressMs < LOOK_AGAIN_MS;
+        partPicker.firstUnasked() != null && clock.nowMs() - progressMs < LOOK_AGAIN_MS;
     if (!hasQuicker
         || othersFlow
         || clock.nowMs() - asked.sentMs() <= 3 * transfers.downlink.usualMs()) {
@@ -498,7 +499,7 @@ final class Download {
           transfers.falsified(source.peer, wanted.part);
         }
         source.lied = true;
-        source.standing.slowness = terms.tries() - 1;
+        source.standing.slowness = retryPolicy.tries() - 1;
         set(wanted, Plain.UNASKED);
         failAllOf(source);
       }
@@ -538,7 +539,7 @@ final class Download {
       source.restsUntilMs = clock.nowMs() + (FIRST_REST_MS << source.failures);
       source.failures++;
       if (silent) {
-        source.standing.failed(source.standing.window(asked.isSmall()), terms.tries() - 1);
+        source.standing.failed(source.standing.window(asked.isSmall()), retryPolicy.tries() - 1);
       }
     }
     retry(wanted);
@@ -556,7 +557,7 @@ final class Download {
     boolean isQueueing =
         Sources.bitsOf(usable, source -> source.stock == Stock.GROWING) != 0
             && Sources.bitsOf(usable, source -> source.busyAnswers > 0) != 0;
-    return failingMs() >= (isQueueing ? terms.crowdPatienceMs() : terms.patienceMs());
+    return failingMs() >= (isQueueing ? retryPolicy.crowdPatienceMs() : retryPolicy.patienceMs());
   }
 
   /** With nothing under way: ends the fetches that have no source left, or have waited enough. */
@@ -571,7 +572,7 @@ final class Download {
     if (mayComeAnyway && !isOver) {
       return;
     }
-    long oldMs = isOver ? clock.nowMs() - terms.patienceMs() : Long.MIN_VALUE;
+    long oldMs = isOver ? clock.nowMs() - retryPolicy.patienceMs() : Long.MIN_VALUE;
     List<Fetch> lost =
         fetches.stream()
             .filter(it -> it.begunMs <= oldMs || (!mayComeAnyway && (it.hinted & named) == 0))
@@ -594,7 +595,7 @@ final class Download {
       charge(wanted, asked, -1);
       underWay.remove(wanted);
     }
-    picker.set(wanted, state);
+    partPicker.set(wanted, state);
     if (state instanceof Asked asked) {
       charge(wanted, asked, 1);
     }
@@ -644,7 +645,7 @@ final class Download {
   }
 
   private boolean insists() {
-    return failingMs() >= terms.insistsAfterMs();
+    return failingMs() >= retryPolicy.insistsAfterMs();
   }
 
   private long failingMs() {

@@ -17,7 +17,7 @@ final class Source {
   }
 
   final PeerId peer;
-  final Standing standing;
+  final SourceReputation standing;
 
   /** Its place in the sets of sources, which are longs. */
   final long bit;
@@ -49,7 +49,7 @@ final class Source {
   long nextPollMs = Long.MIN_VALUE;
   long usefulMs;
 
-  Source(PeerId peer, Standing standing, Distance distance, long bit) {
+  Source(PeerId peer, SourceReputation standing, Distance distance, long bit) {
     this.peer = peer;
     this.standing = standing;
     this.distance = distance;

@@ -88,7 +88,7 @@ final class Sources {
     boolean hasPlace =
         byPeer.size() < Long.SIZE * 3 / 4
             && Long.bitCount(bitsOf(all(), rival))
-                < MAX_REFERRED + (isImporter ? Crowd.MAX_NAMED : 0);
+                < MAX_REFERRED + (isImporter ? Swarm.MAX_NAMED : 0);
     return hasPlace || dropOne(rival.and(Source::seemsUseless)) ? add(peer, distance) : null;
   }
 

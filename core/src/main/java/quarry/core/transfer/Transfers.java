@@ -26,20 +26,20 @@ public final class Transfers {
   private record Receipt(PeerId to, int serial) {}
 
   final Env env;
-  final Store store;
+  final PartStore store;
   final Downlink downlink;
 
   private final Function<TransferMessage, Message> envelope;
   private final Members members;
   private final Uploads uploads;
   private final Map<Payload, Download> downloads = new LinkedHashMap<>();
-  private final Lru<PeerId, Standing> standings = new Lru<>(REMEMBERED_SOURCES);
+  private final Lru<PeerId, SourceReputation> standings = new Lru<>(REMEMBERED_SOURCES);
 
   /** While an answer is handled: its receipt, which the next request to its sender takes along. */
   private @Nullable Receipt owed;
 
   public Transfers(
-      Env env, Members members, Store store, Function<TransferMessage, Message> envelope) {
+      Env env, Members members, PartStore store, Function<TransferMessage, Message> envelope) {
     this.env = env;
     this.members = members;
     this.store = store;
@@ -53,16 +53,18 @@ public final class Transfers {
    * Prepares to get those of a value's parts that the store lacks. A part has one fetch at a time.
    */
   public Fetch fetchValue(Payload value, List<Part> parts, Consumer<Fetch.End> done) {
-    return fetch(value, Terms.VALUES, parts, done);
+    return fetch(value, RetryPolicy.VALUES, parts, done);
   }
 
   /** The same for a file, whose crowd is everyone who wants any file of the job. */
   public Fetch fetchFile(Hash job, List<Part> parts, Consumer<Fetch.End> done) {
-    return fetch(Payload.newBuilder().setHash(job.bytes()).build(), Terms.FILES, parts, done);
+    return fetch(Payload.newBuilder().setHash(job.bytes()).build(), RetryPolicy.FILES, parts, done);
   }
 
-  private Fetch fetch(Payload topic, Terms terms, List<Part> parts, Consumer<Fetch.End> done) {
-    Download download = downloads.computeIfAbsent(topic, _ -> new Download(this, terms, topic));
+  private Fetch fetch(
+      Payload topic, RetryPolicy retryPolicy, List<Part> parts, Consumer<Fetch.End> done) {
+    Download download =
+        downloads.computeIfAbsent(topic, _ -> new Download(this, retryPolicy, topic));
     return new Fetch(download, parts, done, env.clock().nowMs());
   }
 
@@ -94,7 +96,7 @@ public final class Transfers {
   }
 
   private void receive(Identity from, TransferMessage.Answer answer) {
-    Malformed.unless(answer.getOthersCount() <= Crowd.MAX_NAMED, "too many sources named");
+    Malformed.unless(answer.getOthersCount() <= Swarm.MAX_NAMED, "too many sources named");
     Malformed.unless(answer.getNews().getPartsCount() <= Download.MAX_NEWS, "too many parts named");
     Malformed.unless(answer.getData().size() <= answer.getPart().getSize(), "a part is too long");
     owed = answer.getSerial() == 0 ? null : new Receipt(from.peer(), answer.getSerial());
@@ -137,8 +139,8 @@ public final class Transfers {
     return self != null && self.presence().address().isEmpty();
   }
 
-  Standing standingOf(PeerId peer) {
-    return standings.computeIfAbsent(peer, _ -> new Standing());
+  SourceReputation standingOf(PeerId peer) {
+    return standings.computeIfAbsent(peer, _ -> new SourceReputation());
   }
 
   void send(PeerId to, TransferMessage.Builder message) {

@@ -51,43 +51,43 @@ final class Uploads {
 
   private final Transfers transfers;
   private final Env env;
-  private final Store store;
-  private final Lru<Payload, Crowd> crowds = new Lru<>(MAX_CROWDS);
+  private final PartStore partStore;
+  private final Lru<Payload, Swarm> crowds = new Lru<>(MAX_CROWDS);
   private final Uplink uplink = new Uplink();
   private final Ration open = new Ration();
   private Ration sent = new Ration();
   private long period;
   private boolean sweeping;
 
-  Uploads(Transfers transfers, Env env, Store store) {
+  Uploads(Transfers transfers, Env env, PartStore partStore) {
     this.transfers = transfers;
     this.env = env;
-    this.store = store;
+    this.partStore = partStore;
   }
 
   void receive(Identity from, Payload topic, TransferMessage.Want want) {
     long nowMs = env.clock().nowMs();
     Part part = want.getPart();
-    boolean isHere = want.hasPart() && store.has(part);
+    boolean isHere = want.hasPart() && partStore.has(part);
     TransferMessage.Answer.Builder answer = TransferMessage.Answer.newBuilder();
     if (want.hasPart()) {
       answer.setPart(part);
     }
     Download download = transfers.find(topic);
     if (isHere || download != null) {
-      Crowd crowd = crowdOf(topic);
-      crowd.note(from, want.getHidden(), nowMs);
-      if (isHere && admits(from, crowd, want, download, nowMs)) {
+      Swarm swarm = crowdOf(topic);
+      swarm.note(from, want.getHidden(), nowMs);
+      if (isHere && admits(from, swarm, want, download, nowMs)) {
         if (download == null || !isFar(from)) {
-          crowd.served(part, from.peer(), want.getHidden(), nowMs);
+          swarm.served(part, from.peer(), want.getHidden(), nowMs);
         }
-        answer.setSerial(crowd.isLarge() ? uplink.send(from, charge(part), nowMs) : 0);
+        answer.setSerial(swarm.isLarge() ? uplink.send(from, charge(part), nowMs) : 0);
         serve(from, topic, want, answer);
         return;
       } else if (download != null
           && !want.hasPart()
           && download.newsSince(want.getSeen()).getPartsCount() == 0) {
-        crowd.hold(new Crowd.Poll(from, want.getSeen()));
+        swarm.hold(new Swarm.Poll(from, want.getSeen()));
         return;
       }
     }
@@ -100,9 +100,9 @@ final class Uploads {
 
   /** The topic's download has stored a part, or has ended. */
   void answerPolls(Payload topic) {
-    Crowd crowd = crowds.get(topic);
-    if (crowd != null) {
-      for (Crowd.Poll poll : crowd.takePolls()) {
+    Swarm swarm = crowds.get(topic);
+    if (swarm != null) {
+      for (Swarm.Poll poll : swarm.takePolls()) {
         answer(poll.by(), topic, poll.seen(), TransferMessage.Answer.newBuilder());
       }
     }
@@ -110,17 +110,17 @@ final class Uploads {
 
   private boolean admits(
       Identity asker,
-      Crowd crowd,
+      Swarm swarm,
       TransferMessage.Want want,
       @Nullable Download download,
       long nowMs) {
     if (!hasRation(asker.owner(), nowMs)) {
       return false;
-    } else if (!crowd.isLarge()) {
+    } else if (!swarm.isLarge()) {
       return true;
     }
     // The crowd can copy a part that it has. Only seeds and importers can give it the others.
-    boolean isRepeat = crowd.wasServedSince(want.getPart(), nowMs - SPREADS_MS);
+    boolean isRepeat = swarm.wasServedSince(want.getPart(), nowMs - SPREADS_MS);
     boolean isExport = want.getImports() && isFar(asker);
     boolean isScarce = download == null || (download.isImporter() && !isExport);
     if (isRepeat && isScarce) {
@@ -142,7 +142,7 @@ final class Uploads {
     Part part = want.getPart();
     open.add(to.owner(), charge(part));
     sent.add(to.owner(), charge(part));
-    store.read(
+    partStore.read(
         part,
         data -> {
           open.add(to.owner(), -charge(part));
@@ -166,22 +166,22 @@ final class Uploads {
       if (download != null) {
         answer.setNews(download.newsSince(seen));
       }
-      Crowd crowd = crowds.get(topic);
+      Swarm swarm = crowds.get(topic);
       List<PeerId> others = new ArrayList<>();
-      if (crowd != null) {
-        answer.setAppointsImporter(download == null && crowd.isImporter(to));
-        others.addAll(crowd.namesFor(to, answer.getAppointsImporter(), env.clock().nowMs()));
+      if (swarm != null) {
+        answer.setAppointsImporter(download == null && swarm.isImporter(to));
+        others.addAll(swarm.namesFor(to, answer.getAppointsImporter(), env.clock().nowMs()));
         if (answer.getBusy()) {
-          crowd.lastReceiverOf(answer.getPart()).ifPresent(others::add);
+          swarm.lastReceiverOf(answer.getPart()).ifPresent(others::add);
         }
       }
-      store.holders(whole).stream()
+      partStore.holders(whole).stream()
           .filter(it -> !it.equals(to.peer()))
           .limit(HOLDERS_NAMED)
           .forEach(others::add);
       others.stream()
           .distinct()
-          .limit(Crowd.MAX_NAMED)
+          .limit(Swarm.MAX_NAMED)
           .forEach(other -> answer.addOthers(other.bytes()));
     }
     transfers.send(to.peer(), TransferMessage.newBuilder().setAnswer(answer));
@@ -200,16 +200,16 @@ final class Uploads {
         && open.allows(asker, OPEN_BYTES, 4 * OPEN_BYTES);
   }
 
-  private Crowd crowdOf(Payload whole) {
+  private Swarm crowdOf(Payload whole) {
     if (!sweeping) {
       sweeping = true;
       env.clock().after(CROWD_MS, this::sweep);
     }
-    return crowds.computeIfAbsent(whole, _ -> new Crowd(env.random(), env.clock().nowMs()));
+    return crowds.computeIfAbsent(whole, _ -> new Swarm(env.random(), env.clock().nowMs()));
   }
 
   private void sweep() {
-    crowds.values().removeIf(crowd -> env.clock().nowMs() - crowd.askedMs >= CROWD_MS);
+    crowds.values().removeIf(swarm -> env.clock().nowMs() - swarm.askedMs >= CROWD_MS);
     sweeping = !crowds.isEmpty();
     if (sweeping) {
       env.clock().after(CROWD_MS, this::sweep);

@@ -22,7 +22,7 @@ final class Wanted {
   final Fetch fetch;
   final Part part;
   final int shortName;
-  final Picker.Holders holders;
+  final PartPicker.Holders holders;
   State state = Plain.UNASKED;
 
   /** The bits of the sources that have said that they lack it. */
@@ -31,7 +31,7 @@ final class Wanted {
   /** A copy was paid for with the downlink's credit, and is not answered yet. */
   boolean isPaidCopy;
 
-  Wanted(Fetch fetch, Part part, Picker.Holders holders) {
+  Wanted(Fetch fetch, Part part, PartPicker.Holders holders) {
     this.fetch = fetch;
     this.part = part;
     shortName = shortName(part);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
-import quarry.core.kernel.Trickle;
+import quarry.core.kernel.SlowSenderDetector;
 import quarry.model.Hash;
 
 /**
@@ -21,7 +21,7 @@ public final class Announcements {
   private static final long AWAITED_MS = 30_000;
 
   private static final class Sender {
-    final Trickle trickle = new Trickle(AWAITED_MS);
+    final SlowSenderDetector trickle = new SlowSenderDetector(AWAITED_MS);
     @Nullable Hash latest;
     int missingBytes;
   }

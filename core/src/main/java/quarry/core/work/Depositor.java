@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
-import quarry.core.homes.Deposits;
+import quarry.core.homes.LedgerWriter;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -24,10 +24,10 @@ import quarry.wire.Progress;
 final class Depositor {
   private static final int MAX_TRAIL = 64;
 
-  private final Share share;
+  private final JobShare jobShare;
   private final Root root;
   private final Env env;
-  private final Deposits deposits;
+  private final LedgerWriter ledgerWriter;
 
   /** How long others had the task before this peer, by its lender's word. */
   private final long inheritedMs;
@@ -40,12 +40,12 @@ final class Depositor {
   private int ticks;
   private int depositedTick;
 
-  Depositor(Share share, Root root, long inheritedMs) {
-    this.share = share;
+  Depositor(JobShare jobShare, Root root, long inheritedMs) {
+    this.jobShare = jobShare;
     this.root = root;
     this.inheritedMs = inheritedMs;
-    env = share.site.services().env();
-    deposits = depositsOf(root.node().id());
+    env = jobShare.site.services().env();
+    ledgerWriter = depositsOf(root.node().id());
   }
 
   long ageMs() {
@@ -70,11 +70,11 @@ final class Depositor {
 
   /** {@code kept} are the nodes that are about to become holdings of their own. */
   Ledger ledger(Set<Node> kept) {
-    return Ledgers.of(share.placement, root, ageMs(), kept);
+    return Ledgers.of(jobShare.placement, root, ageMs(), kept);
   }
 
   void deposit(Ledger ledger) {
-    deposits.update(ledger);
+    ledgerWriter.update(ledger);
     root.node().setStored();
     root.deposited(env.clock().nowMs());
   }
@@ -100,7 +100,7 @@ final class Depositor {
     if (ticks > 1
         && isDue
         && hasLedger()
-        && ticks - depositedTick >= share.site.account().ticksAtRisk(env.clock().wallMs())) {
+        && ticks - depositedTick >= jobShare.site.account().ticksAtRisk(env.clock().wallMs())) {
       depositedTick = ticks;
       depositedMicros = micros;
       deposit(ledger(Set.of()));
@@ -108,7 +108,7 @@ final class Depositor {
   }
 
   void unreachable(PeerId peer) {
-    deposits.unreachable(peer);
+    ledgerWriter.unreachable(peer);
   }
 
   /** Tells whoever takes the lender's task next that this part of it is done, or in hand. */
@@ -118,7 +118,7 @@ final class Depositor {
       List<Ledger.Entry> entries = new ArrayList<>(trail);
       entries.add(Ledgers.note(root.node(), env.self().peer()));
       List<Payload> named = Facts.payloads(entries.getLast().getFact());
-      depositsOf(lenderTaskId).note(entries, share.site.services().payloads().stock(named));
+      depositsOf(lenderTaskId).note(entries, jobShare.site.services().payloads().stock(named));
     }
   }
 
@@ -129,10 +129,11 @@ final class Depositor {
     // A top join that fails drops its other parts, which the last ledger still has for a reader.
     return !root.isOneStep()
         && (outcome == null || outcome.getFailure().getTopParts() == 0)
-        && (node.isOpen() || (node.isStored() && node.evidence() instanceof Own));
+        && (node.isOpen() || (node.isStored() && node.evidence() instanceof OwnEvidence));
   }
 
-  private Deposits depositsOf(Hash taskId) {
-    return new Deposits(env, share.site.services().standing().members(), share.job, taskId);
+  private LedgerWriter depositsOf(Hash taskId) {
+    return new LedgerWriter(
+        env, jobShare.site.services().standing().members(), jobShare.job, taskId);
   }
 }

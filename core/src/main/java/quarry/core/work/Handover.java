@@ -3,11 +3,11 @@ package quarry.core.work;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
-import quarry.core.kernel.Allowance;
+import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -23,12 +23,12 @@ final class Handover {
   private static final long MAX_BYTES_PER_OWNER = 16 << 20;
 
   private final Env env;
-  private final Allowance allowance;
+  private final ByteQuota byteQuota;
   private final Holdings holdings;
 
   Handover(Env env, Holdings holdings) {
     this.env = env;
-    allowance = new Allowance(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
+    byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
     this.holdings = holdings;
   }
 
@@ -51,7 +51,7 @@ final class Handover {
   void takeOver(Identity from, long ticket) {
     PeerId successor = from.peer();
     Holding holding = holdings.byTicket(ticket);
-    if (holding == null || allowance.isSpent(from.owner())) {
+    if (holding == null || byteQuota.isSpent(from.owner())) {
       return;
     }
     Node node = holding.node();
@@ -71,7 +71,7 @@ final class Handover {
     }
     Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
     Ledger ledger = holding.depositor.ledger(kept);
-    allowance.charge(from.owner(), ledger.getSerializedSize());
+    byteQuota.charge(from.owner(), ledger.getSerializedSize());
     var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
     WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
     if (handsOver) {
@@ -86,7 +86,7 @@ final class Handover {
 
   /** The running steps, and the work that only this peer can get certified. */
   private static Set<Node> cannotMove(Holding holding, boolean keepRunning) {
-    Share share = holding.share;
+    JobShare share = holding.share;
     Set<Node> kept = new LinkedHashSet<>();
     for (Node node :
         holding.node().subtree(node -> node.root() == holding.root && !Ledgers.isHint(node))) {
@@ -94,8 +94,8 @@ final class Handover {
           share.placement.isRunning(node)
               ? keepRunning && !node.isOpen()
               : Ledgers.isHint(node)
-                  ? node.isOpen() || node.evidence() instanceof Own
-                  : node.sound() instanceof Own own && own.weight() >= Timings.CRUMB_MICROS;
+                  ? node.isOpen() || node.evidence() instanceof OwnEvidence
+                  : node.sound() instanceof OwnEvidence own && own.weight() >= Timings.CRUMB_MICROS;
       if (stays
           && node.root() == holding.root
           && !node.isRoot()
@@ -108,7 +108,7 @@ final class Handover {
 
   /** Makes holdings of what stays, for the successor to adopt, and ends the rest. */
   private void dissolve(Holding holding, Set<Node> kept) {
-    Share share = holding.share;
+    JobShare share = holding.share;
     share.wants.handOn();
     List<Node> steps =
         kept.stream().filter(node -> node.isOpen() && !Ledgers.isHint(node)).toList();

@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Account;
+import quarry.core.cores.JobQueue;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.identity.Identity;
@@ -17,11 +17,11 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.loans.Claims;
-import quarry.core.members.Standing;
+import quarry.core.loans.Leases;
+import quarry.core.members.Eligibility;
 import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
-import quarry.core.placement.Standstill;
+import quarry.core.placement.StallWatchdog;
 import quarry.wire.Fact;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -37,12 +37,12 @@ final class Holding {
 
   private static final int MAX_REPORTS_IN_TICK = 32;
 
-  final Share share;
+  final JobShare share;
   final Root root;
-  final Claims claims;
+  final Leases claims;
   final Depositor depositor;
-  final Delivery delivery;
-  private final Standstill standstill;
+  final OutcomeRedelivery delivery;
+  private final StallWatchdog stallWatchdog;
   private final Holdings holdings;
   private final Env env;
 
@@ -63,16 +63,16 @@ final class Holding {
   /** It was certified while it had no lender. */
   private boolean owesNote;
 
-  Holding(Holdings holdings, Share share, Task task, boolean oneStep, long inheritedMs) {
+  Holding(Holdings holdings, JobShare share, Task task, boolean oneStep, long inheritedMs) {
     this.holdings = holdings;
     this.share = share;
 
     env = share.site.services().env();
-    claims = new Claims(holdings::forget);
+    claims = new Leases(holdings::forget);
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
-    delivery = new Delivery(share, root, this::sendAgain);
-    standstill = new Standstill(share.placement, root);
+    delivery = new OutcomeRedelivery(share, root, this::sendAgain);
+    stallWatchdog = new StallWatchdog(share.placement, root);
   }
 
   Node node() {
@@ -90,7 +90,7 @@ final class Holding {
   /** Opens or renews a lender's claim, and says whether there was room for it. */
   boolean renew(Identity lender, long ticket, LoanMessage.Terms terms) {
     boolean isNew = !claims.has(ticket);
-    Claims.Claim claim = claims.renew(lender, ticket, terms);
+    Leases.Claim claim = claims.renew(lender, ticket, terms);
     if (claim == null) {
       return false;
     } else if (isNew && !depositor.origin().equals(terms.getLenderTaskId())) {
@@ -164,7 +164,7 @@ final class Holding {
       return;
     }
     Scheduler scheduler = share.site.services().scheduler();
-    Account account = share.site.account();
+    JobQueue account = share.site.account();
     if (share.placement.isUnstarted(node())
         && (scheduler.isCrowdedOut(account) || (isLate && !scheduler.isMakingRoomFor(account)))) {
       giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(depositor.hasHistory()));
@@ -181,7 +181,7 @@ final class Holding {
   }
 
   void giveBack(LoanMessage.GiveBack.Builder back) {
-    for (Claims.Claim claim : claims.all()) {
+    for (Leases.Claim claim : claims.all()) {
       WorkMessages.send(
           env,
           claim.lender(),
@@ -215,7 +215,7 @@ final class Holding {
     }
     reportsInTick = 0;
     leaveOwedNote();
-    Standing standing = share.site.services().standing();
+    Eligibility standing = share.site.services().standing();
     boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
     orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
     // With a parent here, it needs no lender.
@@ -226,7 +226,7 @@ final class Holding {
       depositor.leaveNote();
     }
     // A lender that has only slept takes it back, and one that no longer needs it says so.
-    for (Claims.Claim claim : claims.isAwaited() ? List.<Claims.Claim>of() : claims.unheard()) {
+    for (Leases.Claim claim : claims.isAwaited() ? List.<Leases.Claim>of() : claims.unheard()) {
       sendReport(claim.lender(), claim.ticket());
     }
     boolean forsaken =
@@ -254,7 +254,7 @@ final class Holding {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
     share.placement.reviewTurns(root, nodes, depositor.ageMs());
-    standstill.tick(nodes, depositor.ageMs());
+    stallWatchdog.tick(nodes, depositor.ageMs());
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();
     share.site.account().attained(doneMicros);
@@ -291,7 +291,7 @@ final class Holding {
       return;
     } else if (root.isOneStep() && node().isOpen()) {
       share.graph.want(node());
-    } else if (node().evidence() instanceof Own own
+    } else if (node().evidence() instanceof OwnEvidence own
         && own.fact().getOutcome().getPayloadsCount() > 0) {
       // Its last parts, from which a large value is made again if its bytes are lost.
       depositor.update();
@@ -350,7 +350,7 @@ final class Holding {
         : result.setHint(Fact.newBuilder().setOutcome(outcome)).setChecking(node().isWanted());
   }
 
-  private void sendResult(Claims.Claim claim) {
+  private void sendResult(Leases.Claim claim) {
     var result = Objects.requireNonNull(result());
     List<Payload> payloads =
         Facts.payloads(result.hasHint() ? result.getHint() : result.getCertified());

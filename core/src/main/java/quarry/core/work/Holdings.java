@@ -10,15 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.Library;
+import quarry.core.cores.LoadedJobs;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.placement.Site;
+import quarry.core.placement.JobContext;
 import quarry.core.stealing.Demand;
-import quarry.core.stealing.Finder;
+import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
@@ -30,13 +30,13 @@ final class Holdings {
   private static final int MAX_EARLIER = 16;
   private static final int MAX_UNSTARTED_PER_SLOT = 4;
 
-  private final Site.Services services;
+  private final JobContext.Services services;
   private final Env env;
-  private final Library library;
-  private final Function<Job, Share> newShare;
+  private final LoadedJobs loadedJobs;
+  private final Function<Job, JobShare> newShare;
 
   /** By the first eight bytes of the job's ID. */
-  private final Map<Long, Share> shares = new LinkedHashMap<>();
+  private final Map<Long, JobShare> shares = new LinkedHashMap<>();
 
   private final Map<Long, Holding> byTicket = new HashMap<>();
 
@@ -49,29 +49,29 @@ final class Holdings {
   final EndedJobs endedJobs = new EndedJobs();
   final ResultOutbox results;
   final LendersCredit credit;
-  private final Borrowed borrowed;
+  private final LoanUsage borrowed;
   private int count;
 
-  Holdings(Site.Services services, Library library, Function<Job, Share> newShare) {
+  Holdings(JobContext.Services services, LoadedJobs loadedJobs, Function<Job, JobShare> newShare) {
     this.services = services;
-    this.library = library;
+    this.loadedJobs = loadedJobs;
     this.newShare = newShare;
     env = services.env();
     results = new ResultOutbox(env);
     credit = new LendersCredit(env.clock());
-    borrowed = new Borrowed(credit);
+    borrowed = new LoanUsage(credit);
   }
 
-  Collection<Share> shares() {
+  Collection<JobShare> shares() {
     return shares.values();
   }
 
-  @Nullable Share shareOf(Job job) {
+  @Nullable JobShare shareOf(Job job) {
     return shareOf(job.id());
   }
 
-  @Nullable Share shareOf(Hash job) {
-    Share share = shares.get(job.a());
+  @Nullable JobShare shareOf(Hash job) {
+    JobShare share = shares.get(job.a());
     return share != null && share.job.id().equals(job) ? share : null;
   }
 
@@ -96,12 +96,12 @@ final class Holdings {
         && count < MAX_HOLDINGS;
   }
 
-  void borrow(Identity lender, LoanMessage.Lend lend, Finder finder) {
-    Job job = library.admit(lend.getSubmission());
+  void borrow(Identity lender, LoanMessage.Lend lend, WorkMatcher workMatcher) {
+    Job job = loadedJobs.admit(lend.getSubmission());
     Malformed.unless(lend.getEarlierCount() <= MAX_EARLIER, "a loan backs up too many others");
     lend.getEarlierList().forEach(ticket -> PeerId.from(ticket.getHolder()));
     checkTerms(lend.getTerms());
-    Share share = job == null ? null : shares.get(job.id().a());
+    JobShare share = job == null ? null : shares.get(job.id().a());
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
     if (job != null
@@ -126,7 +126,7 @@ final class Holdings {
     // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
     boolean welcome =
         lender.peer().equals(env.self().peer())
-            || (finder.claimAsked(lender.peer())
+            || (workMatcher.claimAsked(lender.peer())
                 && job != null
                 && !credit.unmasks(lender, job)
                 && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
@@ -140,7 +140,11 @@ final class Holdings {
         || (share != null && !share.job.id().equals(job.id()))) {
       refuse(lender, lend);
     } else {
-      take(lender, shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)), lend, finder);
+      take(
+          lender,
+          shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)),
+          lend,
+          workMatcher);
     }
   }
 
@@ -149,7 +153,7 @@ final class Holdings {
     var report = LoanMessage.Report.newBuilder();
     for (LoanMessage.Renew.Entry entry : renew.getEntriesList()) {
       checkTerms(entry.getTerms());
-      Share share = shares.get(entry.getJob());
+      JobShare share = shares.get(entry.getJob());
       Holding holding = share == null ? null : share.holdings.get(Hash.from(entry.getTaskId()));
       if (holding != null && claim(holding, lender, entry.getTicket(), entry.getTerms())) {
         borrowed.renewed(holding, env.clock().nowMs());
@@ -162,7 +166,7 @@ final class Holdings {
   }
 
   void hear(Identity from, LoanMessage.Leads leads) {
-    Share share = shares.get(leads.getJob());
+    JobShare share = shares.get(leads.getJob());
     if (share != null && share.job.reliesOn(from, env.trust())) {
       share.site.account().leads().hear(from.peer(), leads.getLeadsList());
     }
@@ -180,7 +184,7 @@ final class Holdings {
     }
   }
 
-  Holding open(Share share, Task task, boolean oneStep, long inheritedMs) {
+  Holding open(JobShare share, Task task, boolean oneStep, long inheritedMs) {
     Holding holding = new Holding(this, share, task, oneStep, inheritedMs);
     share.holdings.put(holding.node().id(), holding);
     count++;
@@ -192,7 +196,7 @@ final class Holdings {
   }
 
   void ended(Holding holding) {
-    Share share = holding.share;
+    JobShare share = holding.share;
     share.holdings.remove(holding.node().id());
     loading.remove(holding);
     arriving.remove(holding);
@@ -202,7 +206,7 @@ final class Holdings {
       shares.remove(share.job.id().a());
       services.scheduler().close(share.site.account());
       for (; share.libraryUses > 0; share.libraryUses--) {
-        library.close(share.job);
+        loadedJobs.close(share.job);
       }
     }
   }
@@ -221,8 +225,9 @@ final class Holdings {
     return claimed;
   }
 
-  private void take(Identity lender, Share share, LoanMessage.Lend lend, Finder finder) {
-    Site site = share.site;
+  private void take(
+      Identity lender, JobShare share, LoanMessage.Lend lend, WorkMatcher workMatcher) {
+    JobContext site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
     site.suspects().hear(lend.getSuspectsList());
 
@@ -241,21 +246,23 @@ final class Holdings {
     heedUnserved(holding, lend);
     claim(holding, lender, lend.getTicket(), lend.getTerms());
     holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
-    finder.borrowed(lender, share.job);
+    workMatcher.borrowed(lender, share.job);
     if (isNew) {
       loading.add(holding);
       arriving.add(holding);
       if (share.hasCode) {
-        start(holding, lend, finder, true);
+        start(holding, lend, workMatcher, true);
       } else {
         share.libraryUses++;
-        library.open(share.job, lender.peer(), hasCode -> start(holding, lend, finder, hasCode));
+        loadedJobs.open(
+            share.job, lender.peer(), hasCode -> start(holding, lend, workMatcher, hasCode));
       }
     }
   }
 
-  private void start(Holding holding, LoanMessage.Lend lend, Finder finder, boolean hasCode) {
-    Share share = holding.share;
+  private void start(
+      Holding holding, LoanMessage.Lend lend, WorkMatcher workMatcher, boolean hasCode) {
+    JobShare share = holding.share;
     share.hasCode |= hasCode;
     if (!loading.remove(holding)) {
       return;
@@ -273,7 +280,7 @@ final class Holdings {
     }
     if (holding.node().id().equals(share.job.rootId())
         && (lend.getEarlierCount() == 0 || isAmongIdlePeers())) {
-      finder.gather(new Demand(share.job, share.site.account().attainedMicros()));
+      workMatcher.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
     holding.watchStart();
   }

@@ -8,9 +8,9 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.checks.DiscordTally;
-import quarry.core.checks.Screening;
-import quarry.core.cores.Account;
+import quarry.core.checks.NondeterminismTally;
+import quarry.core.checks.SelfTest;
+import quarry.core.cores.JobQueue;
 import quarry.core.cores.Slots;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
@@ -22,18 +22,18 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.loans.Deadline;
-import quarry.core.loans.Lending;
-import quarry.core.loans.Lent;
+import quarry.core.loans.BackupDeadline;
+import quarry.core.loans.LendableTask;
 import quarry.core.loans.Loan;
+import quarry.core.loans.TaskLoans;
 import quarry.core.members.Members;
 import quarry.core.members.RuntimeCensus;
 import quarry.core.payloads.Payloads;
+import quarry.core.placement.JobContext;
 import quarry.core.placement.Offering;
 import quarry.core.placement.Reports;
 import quarry.core.placement.Retries;
-import quarry.core.placement.Site;
-import quarry.core.placement.Stalls;
+import quarry.core.placement.WaitReasons;
 import quarry.model.Hash;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
@@ -45,21 +45,21 @@ import quarry.wire.Progress;
  * A keeper's side of one job's root. The first keeper that is there lends it, and the others adopt
  * that loan. None is a coordinator: each lends the root itself if those before it do not.
  */
-final class KeptRoot implements Lent, Offering {
+final class KeptRoot implements LendableTask, Offering {
   private static final int MAX_FALSE_LEADS = 3;
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
 
   final Quarantine quarantine;
-  private final Site.Services services;
+  private final JobContext.Services services;
   private final Env env;
-  private final Account account;
+  private final JobQueue account;
   private final Provenance provenance;
   private final BooleanSupplier isAccepting;
-  private final Lending lending;
+  private final TaskLoans lending;
   private final RootHolders holders;
   private final Retries retries = new Retries();
-  private final DiscordTally discords;
+  private final NondeterminismTally discords;
   private final RootStatus status;
   private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
@@ -71,7 +71,7 @@ final class KeptRoot implements Lent, Offering {
   private List<Payload> unserved = List.of();
   private List<Payload> roomless = List.of();
   private Progress last = Progress.getDefaultInstance();
-  private Deadline.Due due = Deadline.Due.NOTHING;
+  private BackupDeadline.Due due = BackupDeadline.Due.NOTHING;
   private boolean onOffer;
   private boolean closed;
   private boolean isResumed;
@@ -83,23 +83,23 @@ final class KeptRoot implements Lent, Offering {
   private int holdersLost;
   private int ticks;
   private int told;
-  private final Arrivals arrivals;
+  private final StartupDetector startupDetector;
 
   KeptRoot(
-      Site.Services services,
+      JobContext.Services services,
       Provenance provenance,
-      Screening screening,
+      SelfTest selfTest,
       BooleanSupplier isAccepting,
-      Arrivals arrivals,
+      StartupDetector startupDetector,
       Job job) {
-    this.arrivals = arrivals;
+    this.startupDetector = startupDetector;
     this.services = services;
     this.provenance = provenance;
     this.isAccepting = isAccepting;
     env = services.env();
     account = services.scheduler().open(job);
-    discords = new DiscordTally(env, services.standing().members(), job);
-    quarantine = new Quarantine(env, job, screening, () -> committee, this::released);
+    discords = new NondeterminismTally(env, services.standing().members(), job);
+    quarantine = new Quarantine(env, job, selfTest, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
@@ -228,7 +228,7 @@ final class KeptRoot implements Lent, Offering {
             .findFirst()
             .ifPresent(it -> tellOthers(it.holder().bytes()));
       }
-      if (due == Deadline.Due.ANY_CORE
+      if (due == BackupDeadline.Due.ANY_CORE
           && services.scheduler().slots().yieldsTo(account)
           && wouldTake()) {
         lend(env.self(), false);
@@ -244,18 +244,18 @@ final class KeptRoot implements Lent, Offering {
   }
 
   @Override
-  public Account account() {
+  public JobQueue account() {
     return account;
   }
 
   @Override
   public int tasks() {
-    return onOffer || due == Deadline.Due.ANY_CORE ? 1 : 0;
+    return onOffer || due == BackupDeadline.Due.ANY_CORE ? 1 : 0;
   }
 
   @Override
   public int backups() {
-    return !onOffer && due == Deadline.Due.AN_IDLE_CORE ? 1 : 0;
+    return !onOffer && due == BackupDeadline.Due.AN_IDLE_CORE ? 1 : 0;
   }
 
   @Override
@@ -315,18 +315,18 @@ final class KeptRoot implements Lent, Offering {
   }
 
   @Override
-  public Deadline.Pace pace() {
+  public BackupDeadline.Pace pace() {
     return pace(rank());
   }
 
   @Override
-  public void due(Deadline.Due now) {
+  public void due(BackupDeadline.Due now) {
     // Long steps free many cores at once, long after every keeper's turn has come. Only one offers.
     boolean leavesIt =
-        now == Deadline.Due.AN_IDLE_CORE
+        now == BackupDeadline.Due.AN_IDLE_CORE
             && 1000 * pace(0).stepMs() >= Timings.LONG_CHECK_MICROS
             && rank() > 0;
-    due = holders.review() || leavesIt ? Deadline.Due.NOTHING : now;
+    due = holders.review() || leavesIt ? BackupDeadline.Due.NOTHING : now;
   }
 
   @Override
@@ -350,7 +350,7 @@ final class KeptRoot implements Lent, Offering {
   public void vacated(Loan loan, LoanMessage.@Nullable GiveBack back) {
     long nowMs = env.clock().nowMs();
     last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
-    due = Deadline.Due.NOTHING;
+    due = BackupDeadline.Due.NOTHING;
     holdersLost += back == null && loan.isConfirmed() ? 1 : 0;
     lending.setHasHistory(true);
     lost = back == null || back.getDeposited() ? List.of(loan.asTicket()) : List.of();
@@ -388,7 +388,7 @@ final class KeptRoot implements Lent, Offering {
   }
 
   private void end(Certified fact, PeerId holder) {
-    due = Deadline.Due.NOTHING;
+    due = BackupDeadline.Due.NOTHING;
     onOffer = false;
     lending.close(false);
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
@@ -480,7 +480,7 @@ final class KeptRoot implements Lent, Offering {
 
   /** After a power cut, a job that started at once would find most of its homes still down. */
   private boolean isGridReturning() {
-    return isResumed && arrivals.areUnderWay();
+    return isResumed && startupDetector.areUnderWay();
   }
 
   /** Takes the root here if this peer would, since that is soonest; otherwise it awaits a thief. */
@@ -516,7 +516,7 @@ final class KeptRoot implements Lent, Offering {
   private String whyUnheld() {
     if (!roomless.isEmpty()) {
       return "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
-          .formatted(Stalls.megabytes(roomless));
+          .formatted(WaitReasons.megabytes(roomless));
     } else if (outcome != null && quarantine.isHolding()) {
       return quarantine.reason();
     } else if (outcome != null) {
@@ -529,10 +529,11 @@ final class KeptRoot implements Lent, Offering {
         : RootStatus.untaken(services.scheduler().obstacles(), account);
   }
 
-  private Deadline.Pace pace(int rank) {
+  private BackupDeadline.Pace pace(int rank) {
     long stepMs =
         Math.clamp(last.getLongestStepMicros() / 1000, 0, env.clock().nowMs() - lending.sinceMs());
-    return new Deadline.Pace(stepMs, account.attainedMicros(), rank * Timings.KEEPER_STAGGER_MS);
+    return new BackupDeadline.Pace(
+        stepMs, account.attainedMicros(), rank * Timings.KEEPER_STAGGER_MS);
   }
 
   /** How many keepers before this one seem to be there. */

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quarry.core.checks.DiscordTally;
+import quarry.core.checks.NondeterminismTally;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Rounds;
+import quarry.core.kernel.PacedTicks;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
@@ -20,7 +20,7 @@ import quarry.wire.Progress;
 final class KeptRoots implements Roots {
   private static final int MESSAGES_PER_TICK = 256;
 
-  private final Rounds<KeptRoot> rounds = new Rounds<>(MESSAGES_PER_TICK);
+  private final PacedTicks<KeptRoot> rounds = new PacedTicks<>(MESSAGES_PER_TICK);
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
   private final Provenance provenance;
@@ -80,6 +80,6 @@ final class KeptRoots implements Roots {
   @Override
   public boolean isDiscredited(Job job, Fact outcome) {
     // A job that does not repeat convicts the very members who sign that it does not.
-    return !DiscordTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome);
+    return !NondeterminismTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome);
   }
 }

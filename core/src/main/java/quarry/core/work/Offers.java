@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
-import quarry.core.cores.Account;
-import quarry.core.cores.Library;
+import quarry.core.cores.JobQueue;
+import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.Scheduler;
 import quarry.core.cores.Slots;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.placement.JobContext;
 import quarry.core.placement.Offering;
-import quarry.core.placement.Site;
 import quarry.core.stealing.Demand;
 import quarry.core.stealing.Room;
 import quarry.core.stealing.Workload;
@@ -22,26 +22,26 @@ import quarry.wire.Submission;
 
 /** Tells the search for work what this peer has to give and room to take. */
 final class Offers implements Workload {
-  private final Site.Services services;
+  private final JobContext.Services services;
   private final Slots slots;
   private final Holdings holdings;
   private final KeptRoots roots;
   private final Certifier certifier;
-  private final Library library;
+  private final LoadedJobs loadedJobs;
   private final Runnable wake;
 
   Offers(
-      Site.Services services,
+      JobContext.Services services,
       Holdings holdings,
       KeptRoots roots,
       Certifier certifier,
-      Library library,
+      LoadedJobs loadedJobs,
       Runnable wake) {
     this.services = services;
     this.holdings = holdings;
     this.roots = roots;
     this.certifier = certifier;
-    this.library = library;
+    this.loadedJobs = loadedJobs;
     this.wake = wake;
     slots = services.scheduler().slots();
   }
@@ -49,8 +49,8 @@ final class Offers implements Workload {
   @Override
   public List<Surplus> surplus() {
     List<Surplus> surplus = new ArrayList<>();
-    for (Share share : holdings.shares()) {
-      add(surplus, share.placement.offering(), roots.of(share.job.id()));
+    for (JobShare jobShare : holdings.shares()) {
+      add(surplus, jobShare.placement.offering(), roots.of(jobShare.job.id()));
     }
     for (KeptRoot root : roots.all()) {
       if (root.tasks() + root.backups() > 0 && holdings.shareOf(root.job()) == null) {
@@ -76,8 +76,8 @@ final class Offers implements Workload {
 
   @Override
   public boolean isFilledBriefly(Hash job) {
-    Share share = holdings.shareOf(job);
-    return share != null && share.placement.runsWholeTile();
+    JobShare jobShare = holdings.shareOf(job);
+    return jobShare != null && jobShare.placement.runsWholeTile();
   }
 
   @Override
@@ -131,11 +131,11 @@ final class Offers implements Workload {
       return false;
     }
     KeptRoot root = roots.of(job.id());
-    Share share = holdings.shareOf(job);
-    boolean barred = share != null && share.site.suspects().bars(thief.peer());
+    JobShare jobShare = holdings.shareOf(job);
+    boolean barred = jobShare != null && jobShare.site.suspects().bars(thief.peer());
     boolean lent =
         !barred
-            && ((share != null && share.placement.offering().lend(thief, backups))
+            && ((jobShare != null && jobShare.placement.offering().lend(thief, backups))
                 || (root != null && root.lend(thief, backups)));
     if (lent) {
       wake.run();
@@ -145,23 +145,23 @@ final class Offers implements Workload {
 
   @Override
   public void prepare(Submission submission, PeerId source) {
-    Job job = slots.count() > 0 ? library.admit(submission) : null;
+    Job job = slots.count() > 0 ? loadedJobs.admit(submission) : null;
     if (job != null) {
-      library.open(
+      loadedJobs.open(
           job,
           source,
           hasCode -> {
             if (hasCode) {
               services.env().workers().prepare(job);
             }
-            library.close(job);
+            loadedJobs.close(job);
           });
     }
   }
 
   @Override
   public void thievesArrived() {
-    holdings.shares().forEach(share -> share.placement.feed());
+    holdings.shares().forEach(jobShare -> jobShare.placement.feed());
   }
 
   private static void add(List<Surplus> surplus, Offering one, @Nullable Offering other) {
@@ -173,7 +173,7 @@ final class Offers implements Workload {
     }
   }
 
-  private static Demand demandOf(Account account) {
+  private static Demand demandOf(JobQueue account) {
     return new Demand(account.job(), account.attainedMicros());
   }
 }

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import quarry.core.checks.Dissents;
+import quarry.core.checks.DissentingVotes;
 import quarry.core.checks.Items;
-import quarry.core.checks.Screening;
+import quarry.core.checks.SelfTest;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -54,12 +54,12 @@ final class OpenDisputes {
 
   private final Env env;
   private final Job job;
-  private final Screening screening;
+  private final SelfTest selfTest;
   private final Map<Hash, Dispute> byBasis = new LinkedHashMap<>();
   private long settledMs = Long.MIN_VALUE;
 
-  OpenDisputes(Env env, Job job, Screening screening) {
-    this.screening = screening;
+  OpenDisputes(Env env, Job job, SelfTest selfTest) {
+    this.selfTest = selfTest;
     this.env = env;
     this.job = job;
   }
@@ -81,7 +81,8 @@ final class OpenDisputes {
             .count();
     if (byBasis.size() < MAX_OPEN && told < MAX_PER_MEMBER && !byBasis.containsKey(basis)) {
       Dispute opened = new Dispute(parties, votes);
-      if (notice.hasItem() && notice.getItem().getSerializedSize() <= Dissents.MAX_ITEM_BYTES) {
+      if (notice.hasItem()
+          && notice.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES) {
         Items.verifyAgainst(job, votes, notice.getItem(), env);
         opened.item = notice.getItem();
       }
@@ -119,7 +120,7 @@ final class OpenDisputes {
       }
       if (dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size()
           && dispute.item != null) {
-        screening.arbitrate(job, dispute.votes, dispute.item, longestStepMs);
+        selfTest.arbitrate(job, dispute.votes, dispute.item, longestStepMs);
         dispute.item = null;
       }
       var request = SpecimenMessage.newBuilder().setBasis(basis.bytes());
@@ -144,7 +145,7 @@ final class OpenDisputes {
         byBasis.values().remove(dispute);
         settledMs = env.clock().nowMs();
         if (dispute.item != null) {
-          screening.supplySpecimen(job, dispute.item);
+          selfTest.supplySpecimen(job, dispute.item);
         }
       }
     }

@@ -13,11 +13,11 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
-import quarry.core.checks.Alarms;
-import quarry.core.checks.Screening;
-import quarry.core.checks.Screening.Suspicion;
+import quarry.core.checks.SelfTest;
+import quarry.core.checks.SelfTest.Suspicion;
+import quarry.core.checks.UntestedVoterAlarms;
+import quarry.core.facts.FactSources;
 import quarry.core.facts.KnownVoters;
-import quarry.core.facts.Sources;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -114,7 +114,7 @@ final class Quarantine {
 
   private final Env env;
   private final Job job;
-  private final Screening screening;
+  private final SelfTest selfTest;
   private final Supplier<List<PeerId>> keepers;
   private final Runnable over;
   private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
@@ -129,13 +129,13 @@ final class Quarantine {
   private Clock.Timer timer = () -> {};
 
   /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
-  Quarantine(Env env, Job job, Screening screening, Supplier<List<PeerId>> keepers, Runnable over) {
+  Quarantine(Env env, Job job, SelfTest selfTest, Supplier<List<PeerId>> keepers, Runnable over) {
     this.env = env;
     this.job = job;
-    this.screening = screening;
+    this.selfTest = selfTest;
     this.keepers = keepers;
     this.over = over;
-    disputes = new OpenDisputes(env, job, screening);
+    disputes = new OpenDisputes(env, job, selfTest);
   }
 
   /** The outcome has come, with its holder's last report. */
@@ -227,8 +227,8 @@ final class Quarantine {
     if (keepers.get().contains(keeper) && !alarms.containsKey(keeper)) {
       List<Vote> votes = new ArrayList<>(alarms.values());
       votes.add(vote);
-      if (Alarms.areEnough(job, votes, env)) {
-        screening.raise(job, votes);
+      if (UntestedVoterAlarms.areEnough(job, votes, env)) {
+        selfTest.raise(job, votes);
       } else {
         alarms.put(keeper, vote);
       }
@@ -247,7 +247,7 @@ final class Quarantine {
   private void awaitDisputes(Disputed disputed) {
     Held held = disputed.held();
     long nowMs = env.clock().nowMs();
-    Optional<Suspicion> lie = screening.suspicionIn(job, held.stepMs());
+    Optional<Suspicion> lie = selfTest.suspicionIn(job, held.stepMs());
     long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
     if (disputes.pursue(held.stepMs())) {
       untilMs =
@@ -268,7 +268,7 @@ final class Quarantine {
     long nowMs = env.clock().nowMs();
     // At f = 0 the convict's parts are void already, and nothing stands behind the others.
     List<Fact.Voter> voters =
-        job.collusion() == 0 ? List.of() : Sources.voters(List.of(held.outcome()));
+        job.collusion() == 0 ? List.of() : FactSources.voters(List.of(held.outcome()));
     long dueMs = nowMs + lie.foundMs() - env.clock().wallMs() + lie.testMs();
     long untilMs =
         mayRedo(held)
@@ -296,14 +296,14 @@ final class Quarantine {
 
   private boolean isComplete(RollCall call) {
     long members = untested(call).map(Fact.Voter::getMember).distinct().count();
-    boolean listsAll = call.called() > 0 && call.called() < Sources.MAX_VOTERS;
+    boolean listsAll = call.called() > 0 && call.called() < FactSources.MAX_VOTERS;
     return (listsAll && members <= job.collusion())
         || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
   }
 
   private void callRoll(RollCall call) {
     Held held = call.held();
-    Suspicion lie = screening.suspicionIn(job, held.stepMs()).orElse(null);
+    Suspicion lie = selfTest.suspicionIn(job, held.stepMs()).orElse(null);
     long nowMs = env.clock().nowMs();
     if (lie == null || isComplete(call)) {
       release();
@@ -340,19 +340,22 @@ final class Quarantine {
   }
 
   private void soundAlarm(Alarmed alarmed) {
-    if (env.clock().nowMs() >= alarmed.untilMs() || screening.hasOutbreak(job)) {
+    if (env.clock().nowMs() >= alarmed.untilMs() || selfTest.hasOutbreak(job)) {
       release();
       return;
     }
     var message = SpecimenMessage.newBuilder();
-    message.getAlarmBuilder().setJobId(job.id().bytes()).setVote(Alarms.sign(job, env));
+    message
+        .getAlarmBuilder()
+        .setJobId(job.id().bytes())
+        .setVote(UntestedVoterAlarms.sign(job, env));
     keepers.get().forEach(keeper -> WorkMessages.send(env, keeper, message));
     reviewAfter(Timings.TICK_MS);
   }
 
   private boolean mayRedo(Held held) {
     return held.cpuMicros() / 1000 <= MAX_REDONE_CPU.toMillis()
-        && env.clock().wallMs() + 2 * held.ageMs() < Alarms.lapseMs(job);
+        && env.clock().wallMs() + 2 * held.ageMs() < UntestedVoterAlarms.lapseMs(job);
   }
 
   private void release() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.stealing.Finder;
+import quarry.core.stealing.WorkMatcher;
 import quarry.wire.LoanMessage;
 
 /** Keeps an event's results until its end, when it is known which cores they have left idle. */
@@ -26,9 +26,10 @@ final class ResultOutbox {
     byLender.computeIfAbsent(lender, _ -> new ArrayList<>()).add(result);
   }
 
-  void flush(Finder finder) {
+  void flush(WorkMatcher workMatcher) {
     byLender.forEach((lender, results) -> {
-      results.set(0, results.getFirst().toBuilder().setFreedCores(finder.pledgeTo(lender)).build());
+      results.set(
+          0, results.getFirst().toBuilder().setFreedCores(workMatcher.pledgeTo(lender)).build());
       int from = 0;
       long bytes = 0;
       for (int i = 0; i < results.size(); i++) {

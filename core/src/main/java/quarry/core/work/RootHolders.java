@@ -5,9 +5,9 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
-import quarry.core.loans.Lending;
 import quarry.core.loans.Loan;
-import quarry.core.members.Standing;
+import quarry.core.loans.TaskLoans;
+import quarry.core.members.Eligibility;
 import quarry.core.placement.Retries;
 
 /**
@@ -29,8 +29,8 @@ final class RootHolders {
   }
 
   private final Clock clock;
-  private final Standing standing;
-  private final Lending lending;
+  private final Eligibility eligibility;
+  private final TaskLoans taskLoans;
   private final int liars;
   private final Lru<Long, Past> pasts = new Lru<>(MAX_OWNERS);
 
@@ -48,10 +48,10 @@ final class RootHolders {
   /** How many more earlier holders get a new deadline before this keeper lends the root itself. */
   private int repeats = MAX_REPEATS;
 
-  RootHolders(Clock clock, Standing standing, Lending lending, int collusion) {
+  RootHolders(Clock clock, Eligibility eligibility, TaskLoans taskLoans, int collusion) {
     this.clock = clock;
-    this.standing = standing;
-    this.lending = lending;
+    this.eligibility = eligibility;
+    this.taskLoans = taskLoans;
     liars = Math.max(1, collusion);
   }
 
@@ -59,12 +59,12 @@ final class RootHolders {
    * Whether a senior keeper's word is enough for this peer to replace a holder that is not late.
    */
   boolean mayReplace(PeerId holder) {
-    return leads > 0 && !lending.hasTried(holder);
+    return leads > 0 && !taskLoans.hasTried(holder);
   }
 
   /** Another keeper has named it, and it has a loan from this one. */
   void named(PeerId holder) {
-    if (!holder.equals(named) && !lending.hasTried(holder)) {
+    if (!holder.equals(named) && !taskLoans.hasTried(holder)) {
       named = holder;
       awaitedUntilMs = leads > 0 ? clock.nowMs() + MAX_AWAIT_MS : Long.MIN_VALUE;
       leads = Math.max(0, leads - 1);
@@ -78,7 +78,7 @@ final class RootHolders {
   boolean review() {
     PeerId holder = named;
     Loan loan =
-        lending.loans().stream().filter(it -> it.holder().equals(holder)).findAny().orElse(null);
+        taskLoans.loans().stream().filter(it -> it.holder().equals(holder)).findAny().orElse(null);
     if (loan != null && !loan.isConfirmed()) {
       return clock.nowMs() < awaitedUntilMs;
     }
@@ -93,7 +93,7 @@ final class RootHolders {
     repeats -= past.hasHeld ? 1 : 0;
     leads = Math.min(MAX_LEADS, leads + (past.hasHeld ? 0 : 1));
     past.hasHeld = true;
-    lending.restartFor(loan.holder());
+    taskLoans.restartFor(loan.holder());
     return true;
   }
 
@@ -109,7 +109,7 @@ final class RootHolders {
   boolean failed(PeerId holder, String why) {
     Past past = pastOf(holder);
     past.restsUntilMs = clock.nowMs() + past.retries.failed(why);
-    long owner = standing.ownerOf(holder);
+    long owner = eligibility.ownerOf(holder);
     if (troubled.contains(owner)) {
       return false;
     }
@@ -121,11 +121,11 @@ final class RootHolders {
   }
 
   boolean isResting(PeerId thief) {
-    Past past = pasts.get(standing.ownerOf(thief));
+    Past past = pasts.get(eligibility.ownerOf(thief));
     return past != null && clock.nowMs() < past.restsUntilMs;
   }
 
   private Past pastOf(PeerId peer) {
-    return pasts.computeIfAbsent(standing.ownerOf(peer), _ -> new Past());
+    return pasts.computeIfAbsent(eligibility.ownerOf(peer), _ -> new Past());
   }
 }

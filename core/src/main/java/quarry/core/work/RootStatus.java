@@ -1,12 +1,12 @@
 package quarry.core.work;
 
 import java.util.function.Supplier;
-import quarry.core.cores.Account;
-import quarry.core.cores.Obstacles;
+import quarry.core.cores.JobQueue;
+import quarry.core.cores.NoCoreReasons;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
-import quarry.core.placement.Stalls;
+import quarry.core.placement.WaitReasons;
 import quarry.wire.Progress;
 
 /** A keeper's word on why its job stands still. It always has one. */
@@ -78,9 +78,9 @@ final class RootStatus {
   }
 
   /** Any keeper that could take the root would have, so this one's obstacle is a true example. */
-  static String untaken(Obstacles obstacles, Account account) {
-    String obstacle = obstacles.of(account);
-    int memoryMib = account.job().body().getMemoryMib();
+  static String untaken(NoCoreReasons noCoreReasons, JobQueue jobQueue) {
+    String obstacle = noCoreReasons.of(jobQueue);
+    int memoryMib = jobQueue.job().body().getMemoryMib();
     return "no peer has taken the root task yet"
         + (memoryMib > 0 ? ", which needs " + memoryMib + " MiB" : "")
         + (obstacle.isEmpty() ? "" : "; the keeper that says so " + obstacle);
@@ -89,7 +89,7 @@ final class RootStatus {
   static String held(Loan loan) {
     Progress progress = loan.progress();
     if (loan.isSilent()) {
-      return Stalls.of(loan);
+      return WaitReasons.of(loan);
     } else if (!progress.getStall().isEmpty()) {
       return progress.getStall();
     } else if (progress.getRunning() > 0) {

@@ -9,23 +9,23 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
+import quarry.core.checks.BatchAuditor;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.Checker;
-import quarry.core.checks.Screening;
-import quarry.core.checks.Scrutiny;
-import quarry.core.checks.Witness;
+import quarry.core.checks.SelfTest;
+import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.InputFetcher;
-import quarry.core.cores.Library;
-import quarry.core.cores.Obstacles;
+import quarry.core.cores.LoadedJobs;
+import quarry.core.cores.NoCoreReasons;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
-import quarry.core.homes.Glances;
 import quarry.core.homes.Home;
-import quarry.core.homes.Readings;
-import quarry.core.homes.Salvage;
+import quarry.core.homes.LedgerLookups;
+import quarry.core.homes.LedgerPeeks;
+import quarry.core.homes.OrphanedCheckDeposits;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -34,11 +34,11 @@ import quarry.core.kernel.FollowedClock;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Lender;
 import quarry.core.members.Bulletins;
+import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
-import quarry.core.members.Standing;
 import quarry.core.payloads.Payloads;
-import quarry.core.placement.Site;
-import quarry.core.stealing.Finder;
+import quarry.core.placement.JobContext;
+import quarry.core.stealing.WorkMatcher;
 import quarry.core.stealing.Workload;
 import quarry.core.tiles.TilingWorkers;
 import quarry.model.Hash;
@@ -61,19 +61,19 @@ public final class Work {
   private final Provenance provenance;
   private final Certifier certifier;
   private final Checker checker;
-  private final Witness witness;
-  private final Screening screening;
+  private final BatchAuditor batchAuditor;
+  private final SelfTest selfTest;
   private final Lender lender;
   private final Home home;
-  private final Readings readings;
-  private final Glances glances;
+  private final LedgerLookups ledgerLookups;
+  private final LedgerPeeks glances;
   private final Holdings holdings;
   private final Handover handover;
   private final KeptRoots roots;
   private final Offers offers;
   private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
-  private @Nullable Finder finder;
-  private Ends ends = (_, _) -> {};
+  private @Nullable WorkMatcher finder;
+  private JobEndDiscovery jobEndDiscovery = (_, _) -> {};
   private long awakeAtMs;
   private boolean ticking;
   private boolean waking;
@@ -90,12 +90,12 @@ public final class Work {
         plain
             .withClock(new FollowedClock(plain.clock(), this::settle))
             .withWorkers(new TilingWorkers(plain.workers(), plain.clock()));
-    Standing standing = new Standing(env, members);
+    Eligibility standing = new Eligibility(env, members);
     lies = new LieProofs(plain, bulletins);
     provenance = new Provenance(standing, lies, defences);
-    Scrutiny scrutiny = new Scrutiny(env, lies, defences);
+    VoteThreshold scrutiny = new VoteThreshold(env, lies, defences);
     scheduler = new Scheduler(env, payloads, this::settle);
-    Library library = new Library(plain, blobs, this::settle);
+    LoadedJobs library = new LoadedJobs(plain, blobs, this::settle);
     certifier = new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies);
     checker =
         new Checker(
@@ -103,38 +103,38 @@ public final class Work {
             scheduler,
             library,
             certifier,
-            new Salvage(env, members)::offer,
+            new OrphanedCheckDeposits(env, members)::offer,
             this::stopIfEnded);
-    witness = new Witness(env, members, library, checker);
-    screening = new Screening(bulletins, certifier, provenance.knownVoters(), this::doubt);
-    provenance.screenBy(screening::hasOutbreak);
+    batchAuditor = new BatchAuditor(env, members, library, checker);
+    selfTest = new SelfTest(bulletins, certifier, provenance.knownVoters(), this::doubt);
+    provenance.screenBy(selfTest::hasOutbreak);
     if (defences.specimens()) {
-      certifier.onProof(screening::publish);
+      certifier.onProof(selfTest::publish);
     }
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
-    readings = new Readings(env, members);
-    glances = new Glances(plain, members, provenance);
+    ledgerLookups = new LedgerLookups(env, members);
+    glances = new LedgerPeeks(plain, members, provenance);
     var services =
-        new Site.Services(
+        new JobContext.Services(
             env,
             standing,
             scheduler,
             payloads,
             lender,
-            readings,
+            ledgerLookups,
             scrutiny,
             () -> finder().thievesWaiting(),
             () -> finder().pledgingPeers());
     holdings =
         new Holdings(
-            services, library, job -> new Share(services, certifier, screening, provenance, job));
+            services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));
     handover = new Handover(env, holdings);
-    Arrivals arrivals = new Arrivals(env.clock(), members);
+    StartupDetector arrivals = new StartupDetector(env.clock(), members);
     roots =
         new KeptRoots(
             job ->
-                new KeptRoot(services, provenance, screening, holdings::isAccepting, arrivals, job),
+                new KeptRoot(services, provenance, selfTest, holdings::isAccepting, arrivals, job),
             provenance,
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
@@ -157,8 +157,8 @@ public final class Work {
     return provenance;
   }
 
-  public void start(Finder finder, Ends ends, int slots) {
-    this.ends = ends;
+  public void start(WorkMatcher finder, JobEndDiscovery jobEndDiscovery, int slots) {
+    this.jobEndDiscovery = jobEndDiscovery;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
     certifier.drawFrom(finder::crewOf);
@@ -178,7 +178,7 @@ public final class Work {
     settle();
   }
 
-  public Obstacles obstacles() {
+  public NoCoreReasons obstacles() {
     return scheduler.obstacles();
   }
 
@@ -209,12 +209,12 @@ public final class Work {
   public void unreachable(PeerId peer) {
     holdings.all().forEach(holding -> holding.unreachable(peer));
     lender.unreachable(peer);
-    readings.unreachable(peer);
+    ledgerLookups.unreachable(peer);
     certifier.unreachable(peer);
     settle();
   }
 
-  public Glances glances() {
+  public LedgerPeeks glances() {
     return glances;
   }
 
@@ -257,7 +257,7 @@ public final class Work {
         if (message.getFound().getForClient()) {
           glances.found(from.peer(), message.getFound());
         } else {
-          readings.found(from, message.getFound());
+          ledgerLookups.found(from, message.getFound());
         }
       }
       case KIND_NOT_SET -> ignoreUnknown();
@@ -268,7 +268,7 @@ public final class Work {
     switch (message.getKindCase()) {
       case WAIT_MS, OUTBID, REFUSE, VERDICT, STILL_WANTED, TOO_OLD ->
           certifier.receive(from, message);
-      case SHOW -> witness.receive(from, message);
+      case SHOW -> batchAuditor.receive(from, message);
       case KIND_NOT_SET -> ignoreUnknown();
       case REQUEST -> {
         checker.receive(from, message);
@@ -281,7 +281,7 @@ public final class Work {
   private void receive(Identity from, SpecimenMessage message) {
     ByteString keptJob = Quarantine.jobOf(message);
     if (keptJob == null) {
-      screening.receive(from, message);
+      selfTest.receive(from, message);
     } else {
       Optional.ofNullable(roots.of(Hash.from(keptJob)))
           .ifPresent(root -> root.quarantine.hear(from, message));
@@ -300,8 +300,8 @@ public final class Work {
     }
     settling = true;
     try {
-      List<Share> shares = List.copyOf(holdings.shares());
-      shares.forEach(Share::settle);
+      List<JobShare> shares = List.copyOf(holdings.shares());
+      shares.forEach(JobShare::settle);
       lender.flush();
       scheduler.fill();
       holdings.results.flush(finder());
@@ -349,11 +349,11 @@ public final class Work {
 
   /** For when those who would pass on the job's end may be asleep, or this peer may have been. */
   private void stopIfEnded(Job job) {
-    ends.ifEnded(
+    jobEndDiscovery.ifEnded(
         job.id(),
         end -> {
           holdings.endedJobs.add(job);
-          Share share = holdings.shareOf(job);
+          JobShare share = holdings.shareOf(job);
           if (share != null) {
             List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
           }
@@ -373,7 +373,7 @@ public final class Work {
     askAfterEnds();
     noticeSleep();
     ticking = false;
-    for (Share share : List.copyOf(holdings.shares())) {
+    for (JobShare share : List.copyOf(holdings.shares())) {
       share.tick();
       if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
           || (isInTheWay(share) && holdings.endedJobs.isDueAsking(share.job))) {
@@ -390,14 +390,14 @@ public final class Work {
     roots.tick();
   }
 
-  private boolean isInTheWay(Share share) {
+  private boolean isInTheWay(JobShare share) {
     return scheduler.slots().running().contains(share.site.account())
         && (holdings.shares().size() > 1
             || roots.all().stream()
                 .anyMatch(it -> it.tasks() > 0 && !it.job().id().equals(share.job.id())));
   }
 
-  private Finder finder() {
+  private WorkMatcher finder() {
     return Objects.requireNonNull(finder, "the work core has not been started");
   }
 }

@@ -12,7 +12,7 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 class LeadsTest {
-  private final Leads leads = new Leads();
+  private final SearchBounds leads = new SearchBounds();
 
   @Test
   void aFalseLeadIsNotPassedOnAndHidesNoTrueOne() {

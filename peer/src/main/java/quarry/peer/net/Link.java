@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
-import quarry.core.kernel.Trickle;
+import quarry.core.kernel.SlowSenderDetector;
 import quarry.core.transport.Connection;
 import quarry.core.transport.LinkTimers;
 import quarry.core.transport.RateLimit;
@@ -50,7 +50,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   private final Clock clock;
   private final RateLimit rate;
   private final Listener listener;
-  private final Trickle trickle = new Trickle();
+  private final SlowSenderDetector slowSenderDetector = new SlowSenderDetector();
 
   private final LinkTimers timers = new LinkTimers();
   private int stalledTicks;
@@ -165,7 +165,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   }
 
   boolean sendsSlowly() {
-    return trickle.isSlow(clock.nowMs());
+    return slowSenderDetector.isSlow(clock.nowMs());
   }
 
   @Override
@@ -220,7 +220,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
 
   @Override
   public void read(@Nullable Frame frame) {
-    trickle.note(wire.decoder().missingBytes(), clock.nowMs());
+    slowSenderDetector.note(wire.decoder().missingBytes(), clock.nowMs());
     long delayMs =
         rate.delayMs(
             clock.nowMs(),

@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.TestCooperative;
@@ -27,7 +27,7 @@ final class SmallGrid implements AutoCloseable {
 
   SmallGrid(Path folder) throws IOException {
     cache = folder.resolve("cache");
-    Shape shape = Shape.forOwners(SIZE);
+    FaultTolerance shape = FaultTolerance.forOwners(SIZE);
     Cooperative operator =
         Cooperative.create(
             folder.resolve("cooperative"),

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
-import quarry.core.keepers.Limits;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.KeeperLimits;
 import quarry.core.members.Member;
 import quarry.sim.history.History;
 import quarry.sim.history.Report;
@@ -56,7 +56,7 @@ public final class Grid {
   private final List<Order> orders = new ArrayList<>();
   private Consumer<Host> onNewHost = _ -> {};
   private Defences defences = Defences.DEFAULT;
-  private Limits limits = Limits.DEFAULT;
+  private KeeperLimits limits = KeeperLimits.DEFAULT;
   private @Nullable Waits waits;
   private @Nullable VoteJudge judge;
 
@@ -85,10 +85,12 @@ public final class Grid {
     world.setEngine(engine);
     random = world.newRandom();
     offered = new OfferedCores(world);
-    Shape shape = Shape.forOwners(fleet.peers());
+    FaultTolerance faultTolerance = FaultTolerance.forOwners(fleet.peers());
     world
         .cooperative()
-        .amend(body -> body.setLyingKeepers(shape.lying()).setCrashedKeepers(shape.crashed()));
+        .amend(body ->
+            body.setLyingKeepers(faultTolerance.lying())
+                .setCrashedKeepers(faultTolerance.crashed()));
   }
 
   /** A grid that runs on many threads if it is large: see {@link World#parallel}. */
@@ -134,11 +136,11 @@ public final class Grid {
   }
 
   /** For the peers that start from now on. */
-  public void setLimits(Limits limits) {
+  public void setLimits(KeeperLimits limits) {
     this.limits = limits;
   }
 
-  Limits limits() {
+  KeeperLimits limits() {
     return limits;
   }
 

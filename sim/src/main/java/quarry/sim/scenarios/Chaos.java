@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import quarry.core.keepers.Limits;
+import quarry.core.keepers.KeeperLimits;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.faults.RandomFaults;
@@ -179,9 +179,10 @@ public final class Chaos {
   private void limitHosts() {
     grid.pick(grid.fleet().peers() / 4, _ -> true).forEach(it -> it.machine().heap().setMib(512));
     if (random.nextBoolean()) {
-      Limits.Load usual = Limits.DEFAULT.perKeeper();
-      Limits.Load few = new Limits.Load(random.nextInt(1, 4), usual.records(), usual.bytes());
-      grid.setLimits(new Limits(Limits.DEFAULT.perResearcher(), few));
+      KeeperLimits.Load usual = KeeperLimits.DEFAULT.perKeeper();
+      KeeperLimits.Load few =
+          new KeeperLimits.Load(random.nextInt(1, 4), usual.records(), usual.bytes());
+      grid.setLimits(new KeeperLimits(KeeperLimits.DEFAULT.perResearcher(), few));
     }
   }
 

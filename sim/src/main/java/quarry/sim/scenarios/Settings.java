@@ -1,7 +1,7 @@
 package quarry.sim.scenarios;
 
 import java.util.function.Consumer;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.sim.scenarios.fleet.FleetOptions;
 
 /**
@@ -36,7 +36,7 @@ public record Settings(
 
   /** The size of a job's committee, and so of the smallest grid that can save it. */
   static int keepers(int collusion) {
-    return new Shape(Math.max(1, collusion), 2).size();
+    return new FaultTolerance(Math.max(1, collusion), 2).size();
   }
 
   public Settings(int peers, long seed, int collusion) {

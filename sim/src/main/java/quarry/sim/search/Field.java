@@ -16,8 +16,8 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.stealing.BoardPosition;
 import quarry.core.stealing.Demand;
-import quarry.core.stealing.Post;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.Message;
@@ -131,10 +131,11 @@ public final class Field {
   public List<Machine> boardsAbove(Pool pool, int tree) {
     Members members = directory.seenFrom(pool.machine(), random);
     List<Machine> boards = new ArrayList<>();
-    Post post = Post.of(pool.machine().id(), tree, Post.bitsFor(members.size()));
-    for (; ; post = post.parent()) {
-      post.holders(members, 1).forEach(peer -> boards.add(pool(peer).machine()));
-      if (post.isRoot()) {
+    BoardPosition boardPosition =
+        BoardPosition.of(pool.machine().id(), tree, BoardPosition.bitsFor(members.size()));
+    for (; ; boardPosition = boardPosition.parent()) {
+      boardPosition.holders(members, 1).forEach(peer -> boards.add(pool(peer).machine()));
+      if (boardPosition.isRoot()) {
         return boards;
       }
     }

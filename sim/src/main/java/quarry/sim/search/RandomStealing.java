@@ -11,7 +11,7 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Crew;
 import quarry.core.stealing.Demand;
-import quarry.core.stealing.Finder;
+import quarry.core.stealing.WorkMatcher;
 import quarry.core.stealing.Workload;
 import quarry.wire.Message;
 import quarry.wire.StealingMessage;
@@ -22,7 +22,7 @@ import quarry.wire.StealingMessage.Shortfall;
  * Cilk's way, kept for comparison. An idle peer asks random peers: a few one after the other, and
  * then ten a second.
  */
-final class RandomStealing implements Finder {
+final class RandomStealing implements WorkMatcher {
   private static final int QUICK_TRIES = 4;
   private static final long PROBE_MS = 100;
 

@@ -7,8 +7,8 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
 import quarry.core.members.Members;
-import quarry.core.stealing.Finder;
 import quarry.core.stealing.Stealing;
+import quarry.core.stealing.WorkMatcher;
 import quarry.core.stealing.Workload;
 import quarry.wire.StealingMessage;
 
@@ -19,7 +19,7 @@ public enum Scheme {
   RANDOM;
 
   record Search(
-      Finder finder,
+      WorkMatcher finder,
       Runnable start,
       BiConsumer<Identity, StealingMessage> receive,
       Consumer<PeerId> unreachable) {}

@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
-import quarry.core.kernel.Trickle;
+import quarry.core.kernel.SlowSenderDetector;
 import quarry.core.transport.Connection;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.LinkTimers;
@@ -203,8 +203,8 @@ final class Link implements Connection<Frame> {
   private void expect(int bytes, long withinMs) {
     long endMs = owner.clock.nowMs() + withinMs;
     arrivingUntilMs = Math.max(arrivingUntilMs, endMs);
-    if (Trickle.isSlow(bytes, withinMs)) {
-      slowUntilMs = Math.max(slowUntilMs, endMs + Trickle.LASTS_MS);
+    if (SlowSenderDetector.isSlow(bytes, withinMs)) {
+      slowUntilMs = Math.max(slowUntilMs, endMs + SlowSenderDetector.LASTS_MS);
       owner.links.noteSlow(this);
     }
   }

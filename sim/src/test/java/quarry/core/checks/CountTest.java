@@ -15,8 +15,8 @@ import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
-import quarry.core.members.Standing;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Basis;
@@ -32,40 +32,40 @@ class CountTest {
   private static final CheckItem ITEM = CheckItem.newBuilder().setTask(TASK).build();
 
   private final Script script = new Script();
-  private final Count count =
-      new Count(
+  private final VoteCount count =
+      new VoteCount(
           script.job,
           script.env.trust(),
           script.standing,
-          new Scrutiny(script.env, script.peer.work().lies(), Defences.DEFAULT));
+          new VoteThreshold(script.env, script.peer.work().lies(), Defences.DEFAULT));
 
   @Test
   void twoVotesCarryUnlessAnyoneDiffersAndThenItTakesAPanel() {
-    assertThat(of("a", false)).isEqualTo(new Count.Lacking(1));
-    assertThat(of("a", true)).isEqualTo(new Count.Lacking(1));
+    assertThat(of("a", false)).isEqualTo(new VoteCount.Lacking(1));
+    assertThat(of("a", true)).isEqualTo(new VoteCount.Lacking(1));
     assertCarried(of("aa", false), "a");
-    assertThat(of("aba", false)).isEqualTo(new Count.Lacking(2));
+    assertThat(of("aba", false)).isEqualTo(new VoteCount.Lacking(2));
     assertCarried(of("abaaa", false), "a");
     assertCarried(of("abbbb", false), "b");
-    assertThat(of("abbaaa", false)).isEqualTo(new Count.Lacking(1));
+    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(1));
   }
 
   @Test
   void liarsWhoDisagreeNeitherSplitNorStopASmallGrid() {
-    assertThat(of("abcde", false)).isInstanceOf(Count.Lacking.class);
+    assertThat(of("abcde", false)).isInstanceOf(VoteCount.Lacking.class);
     assertCarried(of("abcdeaaa", true), "a");
   }
 
   @Test
   void inALargeGridAPanelsWorthOfDissentersFailsNoJob() {
-    Question even = question("abababababab");
+    PendingClaim even = question("abababababab");
 
-    assertThat(countAmong(100).of(even, false)).isInstanceOf(Count.Split.class);
-    assertThat(countAmong(30_000).of(even, false)).isInstanceOf(Count.Lacking.class);
-    assertThat(countAmong(30_000).of(even, true)).isInstanceOf(Count.Split.class);
+    assertThat(countAmong(100).of(even, false)).isInstanceOf(VoteCount.Split.class);
+    assertThat(countAmong(30_000).of(even, false)).isInstanceOf(VoteCount.Lacking.class);
+    assertThat(countAmong(30_000).of(even, true)).isInstanceOf(VoteCount.Split.class);
   }
 
-  private Count countAmong(int peers) {
+  private VoteCount countAmong(int peers) {
     Members many =
         (Members)
             Proxy.newProxyInstance(
@@ -75,22 +75,24 @@ class CountTest {
                     method.getName().equals("size")
                         ? peers
                         : method.invoke(script.members, arguments));
-    Scrutiny scrutiny = new Scrutiny(script.env, script.peer.work().lies(), Defences.DEFAULT);
-    return new Count(script.job, script.env.trust(), new Standing(script.env, many), scrutiny);
+    VoteThreshold scrutiny =
+        new VoteThreshold(script.env, script.peer.work().lies(), Defences.DEFAULT);
+    return new VoteCount(
+        script.job, script.env.trust(), new Eligibility(script.env, many), scrutiny);
   }
 
   @Test
   void theShunnedStillCountAgainstAnAnswer() {
     script.env.trust().setCaught(script.who(1).owner(), script.job.researcher(), true);
 
-    assertThat(of("abbaaa", false)).isEqualTo(new Count.Lacking(1));
-    assertThat(of("abab", true)).isInstanceOf(Count.Split.class);
+    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(1));
+    assertThat(of("abab", true)).isInstanceOf(VoteCount.Split.class);
   }
 
   @Test
   void twoSidesAreAProofThatMakesAKeeperSign() {
-    Discord proof = discord(script.job, 1, ((Count.Split) of("abab", true)).sides());
-    DiscordTally tally = tally(script.job);
+    Discord proof = discord(script.job, 1, ((VoteCount.Split) of("abab", true)).sides());
+    NondeterminismTally tally = tally(script.job);
 
     assertThat(tally.hear(proof, List.of(script.id(0)))).isNull();
     Discord own = script.takeSent().getFirst().message().getWork().getDiscord();
@@ -100,11 +102,11 @@ class CountTest {
 
   @Test
   void answersThatAllDifferAreOnlyTheWordOfWhoeverDrewThem() {
-    assertThat(of("abcde", true)).isInstanceOf(Count.Lacking.class);
-    assertThat(of("abcdefghi", false)).isEqualTo(new Count.Split(List.of()));
+    assertThat(of("abcde", true)).isInstanceOf(VoteCount.Lacking.class);
+    assertThat(of("abcdefghi", false)).isEqualTo(new VoteCount.Split(List.of()));
 
     Job job = script.job(0, 2, 0);
-    DiscordTally tally = tally(job);
+    NondeterminismTally tally = tally(job);
     for (int host : List.of(1, 1, 2)) {
       assertThat(tally.hear(discord(job, host, List.of()), List.of(script.id(0)))).isNull();
     }
@@ -130,8 +132,8 @@ class CountTest {
     }
     assertThat(tally(script.job).hear(discord(script.job, 1, sides("aaab")), committee)).isNull();
     assertThat(script.takeSent()).isEmpty();
-    assertThat(Discords.leastSide(script.job(0, 2, 0))).isEqualTo(3);
-    assertThat(Discords.leastSide(script.job(0, 0, 0))).isEqualTo(2);
+    assertThat(NondeterminismReports.leastSide(script.job(0, 2, 0))).isEqualTo(3);
+    assertThat(NondeterminismReports.leastSide(script.job(0, 0, 0))).isEqualTo(2);
   }
 
   @ParameterizedTest
@@ -172,24 +174,24 @@ class CountTest {
         .setLie(script.vote(answer("a"), Facts.hash(basis), 0));
   }
 
-  private DiscordTally tally(Job job) {
-    return new DiscordTally(script.env, script.members, job);
+  private NondeterminismTally tally(Job job) {
+    return new NondeterminismTally(script.env, script.members, job);
   }
 
   private Discord discord(Job job, int host, List<Discord.Side> sides) {
     Env env = script.grid.hosts().get(host).machine().env();
-    return Discords.signed(job, env).setTask(TASK).addAllSides(sides).build();
+    return NondeterminismReports.signed(job, env).setTask(TASK).addAllSides(sides).build();
   }
 
   private List<Discord.Side> sides(String votes) {
     return question(votes).sides(_ -> true);
   }
 
-  private void assertCarried(Count.Verdict verdict, String letter) {
-    assertThat(((Count.Carried) verdict).answer()).isEqualTo(Facts.answer(answer(letter)));
+  private void assertCarried(VoteCount.Verdict verdict, String letter) {
+    assertThat(((VoteCount.Carried) verdict).answer()).isEqualTo(Facts.answer(answer(letter)));
   }
 
-  private Count.Verdict of(String votes, boolean nobodyLeft) {
+  private VoteCount.Verdict of(String votes, boolean nobodyLeft) {
     return count.of(question(votes), nobodyLeft);
   }
 
@@ -201,9 +203,9 @@ class CountTest {
     assertThat(question("abb").answer(dissent)).isEqualTo(answer("b"));
   }
 
-  private Question question(String votes) {
-    Question question =
-        new Question(script.job, ITEM, answer(votes.substring(0, 1)), List.of(), (_, _) -> {});
+  private PendingClaim question(String votes) {
+    PendingClaim question =
+        new PendingClaim(script.job, ITEM, answer(votes.substring(0, 1)), List.of(), (_, _) -> {});
     for (int host = 0; host < votes.length(); host++) {
       Fact fact = answer(votes.substring(host, host + 1));
       question.record(

@@ -27,25 +27,25 @@ class DeckTest {
   private static final String RUNTIME = "java-25.4";
 
   private final Script script = new Script();
-  private final Deck deck = new Deck(script.env, script.members, "");
+  private final CheckerDraw deck = new CheckerDraw(script.env, script.members, "");
 
   @Test
   void winningEveryCanvassGetsAPeerNoMoreTurns() {
     assertEqualTurns(deck, 10);
-    assertEqualTurns(new Deck(script.env, script.members, "", true), 3);
+    assertEqualTurns(new CheckerDraw(script.env, script.members, "", true), 3);
   }
 
-  private void assertEqualTurns(Deck deck, int pool) {
+  private void assertEqualTurns(CheckerDraw deck, int pool) {
     Map<PeerId, Integer> turns = new HashMap<>();
     PeerId eager = null;
     for (int batch = 0; batch < 1000; batch++) {
-      List<Deck.Card> cards = deck.draw(4, _ -> true);
+      List<CheckerDraw.Card> cards = deck.draw(4, _ -> true);
       eager = eager == null ? cards.getFirst().member().peer() : eager;
-      Deck.Card taken = cards.getFirst();
-      for (Deck.Card card : cards) {
+      CheckerDraw.Card taken = cards.getFirst();
+      for (CheckerDraw.Card card : cards) {
         taken = card.member().peer().equals(eager) ? card : taken;
       }
-      for (Deck.Card card : cards) {
+      for (CheckerDraw.Card card : cards) {
         if (!card.equals(taken)) {
           deck.putBack(card);
         }
@@ -85,7 +85,8 @@ class DeckTest {
     grid.forEveryHost(host -> announce(host, host == lacking ? List.of() : List.of(RUNTIME)));
     grid.start();
     Host own = hosts.getFirst();
-    Deck mixed = new Decks(own.machine().env(), own.peer().membership().members()).of(RUNTIME);
+    CheckerDraw mixed =
+        new CheckerDraws(own.machine().env(), own.peer().membership().members()).of(RUNTIME);
     for (int draw = 0; draw < 100; draw++) {
       mixed.draw(1, _ -> true);
     }
@@ -105,7 +106,8 @@ class DeckTest {
     Grid grid = new Grid(1, Fleet.uniform(70)).start();
     Host own = grid.hosts().getFirst();
     Crew crew = Crew.of(own.machine().identity().owner(), 0, 0.2);
-    Deck ofCrew = new Deck(own.machine().env(), own.peer().membership().members(), "").from(crew);
+    CheckerDraw ofCrew =
+        new CheckerDraw(own.machine().env(), own.peer().membership().members(), "").from(crew);
     Predicate<Identity> beyond = it -> !crew.contains(it.owner());
 
     assertThat(ofCrew.draw(1, beyond)).isEmpty();

@@ -30,14 +30,14 @@ class SchedulerTest {
               Misconduct.workers(script.env.workers(), (_, order, done) -> run(order, done))),
           script.peer.payloads(),
           this::fill);
-  private final Account large = open(1, LARGE_MICROS);
+  private final JobQueue large = open(1, LARGE_MICROS);
 
   @Test
   void aSlotThatFreesBesideAnExpressStepIsFilledAtOnceUnlessThatStepIsLong() {
-    Turn step = queue(large, "step", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    QueuedStep step = queue(large, "step", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
     fill();
-    queue(large, "express", Turn.Kind.URGENT, 1);
-    queue(large, "second express", Turn.Kind.URGENT, 1);
+    queue(large, "express", QueuedStep.Kind.URGENT, 1);
+    queue(large, "second express", QueuedStep.Kind.URGENT, 1);
     fill();
     assertThat(log).as("one in the slot, and one beside it").containsExactly("step", "express");
 
@@ -49,9 +49,9 @@ class SchedulerTest {
 
   @Test
   void urgentStepsGoFirstThenChecksThenTheRest() {
-    queue(large, "ordinary", Turn.Kind.ORDINARY, Long.MAX_VALUE);
-    queue(large, "check", Turn.Kind.CHECK, 100_000);
-    queue(large, "urgent", Turn.Kind.URGENT, Long.MAX_VALUE);
+    queue(large, "ordinary", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "check", QueuedStep.Kind.CHECK, 100_000);
+    queue(large, "urgent", QueuedStep.Kind.URGENT, Long.MAX_VALUE);
     fill();
     end("urgent");
     end("check");
@@ -60,10 +60,10 @@ class SchedulerTest {
 
   @Test
   void aLongStepPausesForASmallJobAndThenGoesOn() {
-    queue(large, "long", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "long", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
     fill();
     script.pass(2 * Timings.LONG_STEP_MS);
-    queue(open(2, 0), "small", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(open(2, 0), "small", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
     fill();
     end("small");
     assertThat(log).containsExactly("long", "small", "long pauses", "long goes on");
@@ -72,8 +72,8 @@ class SchedulerTest {
   @Test
   void aThrottledJobStillHasItsChecksRun() {
     scheduler.throttleBy(large::equals);
-    queue(large, "ordinary", Turn.Kind.ORDINARY, Long.MAX_VALUE);
-    queue(large, "check", Turn.Kind.CHECK, 100_000);
+    queue(large, "ordinary", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "check", QueuedStep.Kind.CHECK, 100_000);
     fill();
     end("check");
     assertThat(log).containsExactly("check");
@@ -81,8 +81,8 @@ class SchedulerTest {
 
   @Test
   void aRestingStepGivesUpItsSlot() {
-    Turn orphan = queue(large, "orphan", Turn.Kind.ORDINARY, Long.MAX_VALUE);
-    queue(large, "next", Turn.Kind.ORDINARY, Long.MAX_VALUE);
+    QueuedStep orphan = queue(large, "orphan", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "next", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
     fill();
     scheduler.setResting(orphan, true);
     fill();
@@ -91,7 +91,7 @@ class SchedulerTest {
 
   @Test
   void graphsThatFillOneResearchersPartLeaveRoomForOthersAndForTheirOwnSmallSteps() {
-    Account other = open(2, 0);
+    JobQueue other = open(2, 0);
     long firstBytes = fillWithGraphs(large);
     long secondBytes = fillWithGraphs(other);
     assertThat(secondBytes).isGreaterThan(64 << 20);
@@ -101,7 +101,7 @@ class SchedulerTest {
   }
 
   /** Gives what they take. */
-  private long fillWithGraphs(Account account) {
+  private long fillWithGraphs(JobQueue account) {
     AtomicLong bytes = new AtomicLong();
     account.weighBy(bytes::get);
     for (int i = 0; i < 1000 && scheduler.hasRoomForGraph(account, 2 << 20); i++) {
@@ -110,9 +110,9 @@ class SchedulerTest {
     return bytes.get();
   }
 
-  private Account open(int owner, long attainedMicros) {
+  private JobQueue open(int owner, long attainedMicros) {
     scheduler.slots().setCount(1);
-    Account account = scheduler.open(script.job(owner, 1, 0));
+    JobQueue account = scheduler.open(script.job(owner, 1, 0));
     account.attained(attainedMicros);
     return account;
   }
@@ -125,9 +125,9 @@ class SchedulerTest {
     running.remove(name).accept(StepReport.getDefaultInstance());
   }
 
-  private Turn queue(Account account, String name, Turn.Kind kind, long micros) {
-    Turn.Errand errand =
-        new Turn.Errand() {
+  private QueuedStep queue(JobQueue account, String name, QueuedStep.Kind kind, long micros) {
+    QueuedStep.Errand errand =
+        new QueuedStep.Errand() {
           @Override
           public void fetched(Payloads.Fetched fetched) {}
 
@@ -139,7 +139,7 @@ class SchedulerTest {
           @Override
           public void done(StepReport report) {}
         };
-    return scheduler.queue(new Turn(account, kind, 0, micros, List.of(), errand));
+    return scheduler.queue(new QueuedStep(account, kind, 0, micros, List.of(), errand));
   }
 
   private Workers.Step run(StepOrder order, Consumer<StepReport> done) {

@@ -50,7 +50,7 @@ class DerivationTest {
       solved.clear();
       Task root = Script.task("root", 0);
       Outcome truth = solve(root);
-      Own own = gather(root);
+      OwnEvidence own = gather(root);
       CheckItem item = own.item();
 
       Derivation checker =
@@ -73,15 +73,16 @@ class DerivationTest {
   }
 
   /** The root's step, and for each other task its step, its graph, its outcome or nothing. */
-  private Own gather(Task root) {
+  private OwnEvidence gather(Task root) {
     SplittableRandom random = new SplittableRandom(seed);
-    Own.Parts parts = new Own.Parts();
+    OwnEvidence.Parts parts = new OwnEvidence.Parts();
     List<Task> tasks = new ArrayList<>(solved.keySet());
     tasks.sort((a, b) -> script.job.taskId(a).compareTo(script.job.taskId(b)));
     for (Task task : tasks) {
       StepReport report = step(task);
       switch (task.equals(root) ? 0 : random.nextInt(6)) {
-        case 0, 1 -> parts.add(Own.ofStep(script.job, script.job.taskId(task), task, report));
+        case 0, 1 ->
+            parts.add(OwnEvidence.ofStep(script.job, script.job.taskId(task), task, report));
         case 2 ->
             parts.add(
                 script.certified(

@@ -25,26 +25,27 @@ class SourcesTest {
       top = above(top, fact(3, 5), fact(6, 4));
     }
 
-    assertThat(Sources.liarsBehind(script.job, fact(3, 4), are(3, 4))).hasSize(2);
-    assertThat(Sources.liarsBehind(script.job, fact(3, 4, 5), are(3, 4))).isEmpty();
-    assertThat(Sources.liarsBehind(script.job, top, are(3, 4))).isEmpty();
-    assertThat(Sources.liarsInvolved(script.job, top, are(3, 4))).containsOnly(name(3), name(4));
-    assertThat(Sources.liarsInvolved(script.job, top, are(3, 7))).isEmpty();
+    assertThat(FactSources.liarsBehind(script.job, fact(3, 4), are(3, 4))).hasSize(2);
+    assertThat(FactSources.liarsBehind(script.job, fact(3, 4, 5), are(3, 4))).isEmpty();
+    assertThat(FactSources.liarsBehind(script.job, top, are(3, 4))).isEmpty();
+    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 4)))
+        .containsOnly(name(3), name(4));
+    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 7))).isEmpty();
   }
 
   @Test
   void withNoCollusionAllowedForOnlyACheckedPartOutlivesItsHost() {
     Fact top = above(above(fact(3), fact(4, 5)));
 
-    assertThat(Sources.liarsBehind(audited, top, are(3))).containsExactly(name(3));
-    assertThat(Sources.liarsBehind(audited, top, are(4))).isEmpty();
+    assertThat(FactSources.liarsBehind(audited, top, are(3))).containsExactly(name(3));
+    assertThat(FactSources.liarsBehind(audited, top, are(4))).isEmpty();
   }
 
   @Test
   void everyHostOfAWholeUniversitySystemIsListed() {
     Fact top = above(padded(fact(5), 100_000), above(fact(3)));
 
-    assertThat(Sources.liarsBehind(audited, top, are(3))).isNotEmpty();
+    assertThat(FactSources.liarsBehind(audited, top, are(3))).isNotEmpty();
   }
 
   @Test
@@ -52,10 +53,10 @@ class SourcesTest {
     Fact top = above(padded(fact(5), 200_000), fact(3));
 
     assertThat(top.getSerializedSize()).isLessThan(1_500_000);
-    assertThat(top.getVotersBelowList()).hasSize(Sources.MAX_VOTERS);
-    assertThat(Sources.liarsBehind(audited, top, are(3))).isNotEmpty();
-    assertThat(Sources.liarsBehind(audited, top, are(5))).isNotEmpty();
-    assertThat(Sources.liarsInvolved(script.job, top, are(3, 5))).isNotEmpty();
+    assertThat(top.getVotersBelowList()).hasSize(FactSources.MAX_VOTERS);
+    assertThat(FactSources.liarsBehind(audited, top, are(3))).isNotEmpty();
+    assertThat(FactSources.liarsBehind(audited, top, are(5))).isNotEmpty();
+    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 5))).isNotEmpty();
   }
 
   @Test
@@ -84,8 +85,8 @@ class SourcesTest {
   /** With the lists of both kinds of job. */
   private Fact above(Fact... parts) {
     return fact(1, 2).toBuilder()
-        .addAllSources(Sources.uncheckedHosts(audited, List.of(parts)))
-        .addAllVotersBelow(Sources.voters(List.of(parts)))
+        .addAllSources(FactSources.uncheckedHosts(audited, List.of(parts)))
+        .addAllVotersBelow(FactSources.voters(List.of(parts)))
         .build();
   }
 
@@ -94,6 +95,6 @@ class SourcesTest {
   }
 
   private long name(int host) {
-    return Sources.shortName(script.who(host).owner());
+    return FactSources.shortName(script.who(host).owner());
   }
 }

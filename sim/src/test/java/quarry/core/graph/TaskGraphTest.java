@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.model.Values;
@@ -47,7 +47,7 @@ class TaskGraphTest {
 
     graph.accept(node(RIGHT), script.certified(RIGHT, Fact.newBuilder().setOutcome(Y)));
     assertThat(overturned).containsExactly(script.id(1));
-    Own own = (Own) top.evidence();
+    OwnEvidence own = (OwnEvidence) top.evidence();
     assertThat(own.fact().getOutcome()).isEqualTo(list(X, Y));
     assertThat(own.item().getStepsCount()).as("the small step is folded in").isEqualTo(2);
     assertThat(own.item().getFactsCount()).isOne();
@@ -60,7 +60,7 @@ class TaskGraphTest {
     spawn(TOP, Vertex.Kind.ALL, LEFT);
     Outcome value = X.toBuilder().addPayloads(large).build();
     graph.accept(node(LEFT), script.certified(LEFT, Fact.newBuilder().setOutcome(value)));
-    assertThat(((Own) top.evidence()).weight()).isGreaterThan(Timings.CRUMB_MICROS);
+    assertThat(((OwnEvidence) top.evidence()).weight()).isGreaterThan(Timings.CRUMB_MICROS);
   }
 
   @Test
@@ -119,7 +119,7 @@ class TaskGraphTest {
     assertThat(top.evidence()).isInstanceOf(Evidence.Hinted.class);
 
     graph.accept(node(SHARED), script.certified(SHARED, Fact.newBuilder().setOutcome(X)));
-    assertThat(top.evidence()).isInstanceOf(Own.class);
+    assertThat(top.evidence()).isInstanceOf(OwnEvidence.class);
     assertThat(node(SHARED)).isNull();
   }
 
@@ -130,7 +130,8 @@ class TaskGraphTest {
     spawn(RIGHT, Vertex.Kind.ALL, SHARED);
     graph.accept(node(LEFT), script.certified(LEFT, Fact.newBuilder().setOutcome(list(X))));
     step(SHARED, StepReport.newBuilder().setOutcome(X));
-    assertThat(((Own) top.evidence()).fact().getOutcome()).isEqualTo(list(list(X), list(X)));
+    assertThat(((OwnEvidence) top.evidence()).fact().getOutcome())
+        .isEqualTo(list(list(X), list(X)));
   }
 
   @Test
@@ -164,7 +165,8 @@ class TaskGraphTest {
   }
 
   private void step(Task task, StepReport.Builder report) {
-    graph.accept(node(task), Own.ofStep(script.job, script.job.taskId(task), task, report.build()));
+    graph.accept(
+        node(task), OwnEvidence.ofStep(script.job, script.job.taskId(task), task, report.build()));
   }
 
   private static Outcome list(Outcome... elements) {

@@ -26,15 +26,15 @@ class ReadingTest {
   private final FactStore store =
       new FactStore(
           script.job, new Provenance(script.standing, script.peer.work().lies(), Defences.DEFAULT));
-  private final Reading reading =
-      new Reading(
+  private final LedgerLookup reading =
+      new LedgerLookup(
           script.env,
           script.peer.payloads(),
           script.job,
           script.job.taskId(TOP),
           10_000,
           store,
-          new Reading.Listener() {
+          new LedgerLookup.Listener() {
             @Override
             public void over(Ledger last, List<PeerId> silentHolders) {
               heard.add("over");

@@ -39,17 +39,17 @@ class AgreementTest {
   private static final List<Hash> HASHES = MOTIONS.stream().map(Statements::motion).toList();
 
   /** {@code catchesUp} is false only to plant a bug. */
-  private record Faults(Shape shape, int liars, int oldDisks, boolean catchesUp) {}
+  private record Faults(FaultTolerance shape, int liars, int oldDisks, boolean catchesUp) {}
 
   @Test
   void aLiarAndAnOldDiskNeverSplitACommitteeAndItDecidesOnceThingsCalmDown() {
-    assertThat(splits(new Faults(new Shape(1, 0), 1, 1, true), 1_000)).isZero();
-    assertThat(splits(new Faults(new Shape(1, 2), 1, 1, true), 100)).isZero();
+    assertThat(splits(new Faults(new FaultTolerance(1, 0), 1, 1, true), 1_000)).isZero();
+    assertThat(splits(new Faults(new FaultTolerance(1, 2), 1, 1, true), 100)).isZero();
   }
 
   @Test
   void twoOldDisksNeverSplitACommittee() {
-    assertThat(splits(new Faults(new Shape(1, 0), 0, 2, true), 500)).isZero();
+    assertThat(splits(new Faults(new FaultTolerance(1, 0), 0, 2, true), 500)).isZero();
   }
 
   @Test
@@ -60,12 +60,12 @@ class AgreementTest {
     Seating.Builder seating = Seating.newBuilder().setCrashed(1);
     signers.forEach(
         it -> seating.addSeats(Seat.newBuilder().setKeeper(it.identity().credential())));
-    Question question =
-        new Question(
+    ConsensusInstance question =
+        new ConsensusInstance(
             new Hash(0, 0, 0, 0), new Committee(seating.build(), cooperative.signatures()));
-    IntFunction<Agreement> emptied =
+    IntFunction<ConsensusReplica> emptied =
         seat ->
-            new Agreement(
+            new ConsensusReplica(
                 question,
                 seat,
                 signers.get(seat),
@@ -73,13 +73,13 @@ class AgreementTest {
                 null,
                 new CatchUp(question, 1));
     Stand closed = Stand.newBuilder().setClosed(true).setEcho(1).build();
-    Agreement first = emptied.apply(0);
+    ConsensusReplica first = emptied.apply(0);
     first.hear(1, closed);
     first.hear(2, closed);
     first.step();
     assertThat(first.status()).isEqualTo(Stand.Status.VOTING);
 
-    Agreement second = emptied.apply(1);
+    ConsensusReplica second = emptied.apply(1);
     second.hear(0, first.stand().setEcho(1).build());
     second.hear(2, closed);
     second.step();
@@ -88,8 +88,8 @@ class AgreementTest {
 
   @Test
   void theScheduleFindsOneLiarTooManyAndAKeeperThatVotesWithoutCatchingUp() {
-    assertThat(splits(new Faults(new Shape(1, 0), 2, 0, true), 200)).isPositive();
-    assertThat(splits(new Faults(new Shape(1, 0), 1, 1, false), 1_000)).isPositive();
+    assertThat(splits(new Faults(new FaultTolerance(1, 0), 2, 0, true), 200)).isPositive();
+    assertThat(splits(new Faults(new FaultTolerance(1, 0), 1, 1, false), 1_000)).isPositive();
   }
 
   @Test
@@ -100,16 +100,18 @@ class AgreementTest {
         Seating.newBuilder()
             .addSeats(Seat.newBuilder().setKeeper(signer.identity().credential()))
             .build();
-    Question question =
-        new Question(new Hash(0, 0, 0, 0), new Committee(seating, cooperative.signatures()));
+    ConsensusInstance question =
+        new ConsensusInstance(
+            new Hash(0, 0, 0, 0), new Committee(seating, cooperative.signatures()));
     Lock lock = Lock.newBuilder().setMotion(HASHES.getFirst().bytes()).build();
     Votes disk =
         Votes.newBuilder()
             .setEntry(ViewChange.newBuilder().setLock(lock))
             .setEntryMotion(MOTIONS.getFirst())
             .build();
-    Agreement agreement =
-        new Agreement(question, 0, signer, new EmptyAgenda(), disk, new CatchUp(question, 1));
+    ConsensusReplica agreement =
+        new ConsensusReplica(
+            question, 0, signer, new EmptyAgenda(), disk, new CatchUp(question, 1));
 
     agreement.hear(
         0, Stand.newBuilder().setEntry(ViewChange.newBuilder().setView(1)).setLock(lock).build());
@@ -125,17 +127,19 @@ class AgreementTest {
         Seating.newBuilder()
             .addSeats(Seat.newBuilder().setKeeper(signer.identity().credential()))
             .build();
-    Question question =
-        new Question(new Hash(0, 0, 0, 0), new Committee(seating, cooperative.signatures()));
+    ConsensusInstance question =
+        new ConsensusInstance(
+            new Hash(0, 0, 0, 0), new Committee(seating, cooperative.signatures()));
     Votes disk = Votes.newBuilder().setClosed(true).build();
-    Agreement agreement =
-        new Agreement(question, 0, signer, new EmptyAgenda(), disk, new CatchUp(question, 1));
+    ConsensusReplica agreement =
+        new ConsensusReplica(
+            question, 0, signer, new EmptyAgenda(), disk, new CatchUp(question, 1));
     assertThat(agreement.unsaved()).isEqualTo(disk);
     agreement.markSaved(disk);
     assertThat(agreement.unsaved()).isNull();
   }
 
-  private static final class EmptyAgenda implements Agreement.Agenda {
+  private static final class EmptyAgenda implements ConsensusReplica.Agenda {
     @Override
     public Motion find(Hash motion) {
       return null;
@@ -170,7 +174,7 @@ class AgreementTest {
   private static final class Run {
     private final Faults faults;
     private final List<Signer> signers;
-    private final Question question;
+    private final ConsensusInstance question;
     private final SplittableRandom random;
     private final List<Keeper> keepers = new ArrayList<>();
     private final List<Letter> post = new ArrayList<>();
@@ -181,7 +185,7 @@ class AgreementTest {
     Run(Faults faults, List<Signer> signers, Committee committee, int seed) {
       this.faults = faults;
       this.signers = signers;
-      question = new Question(new Hash(2L * seed, 0, 0, 0), committee);
+      question = new ConsensusInstance(new Hash(2L * seed, 0, 0, 0), committee);
       random = new SplittableRandom(seed);
       for (int seat = 0; seat < question.size(); seat++) {
         for (int twin = 0; twin < (seat < faults.liars() ? 2 : 1); twin++) {
@@ -250,12 +254,12 @@ class AgreementTest {
       }
     }
 
-    private final class Keeper implements Agreement.Agenda {
+    private final class Keeper implements ConsensusReplica.Agenda {
       final int seat;
       final int favourite;
       final long[] challenges = new long[question.size()];
       final List<Votes> disks = new ArrayList<>(List.of(Votes.getDefaultInstance()));
-      Agreement agreement;
+      ConsensusReplica agreement;
       int side;
 
       Keeper(int seat, int favourite) {
@@ -268,7 +272,7 @@ class AgreementTest {
         CatchUp catchUp =
             atOnce || !faults.catchesUp() ? null : new CatchUp(question, random.nextLong() | 1);
         disks.add(disk);
-        agreement = new Agreement(question, seat, signers.get(seat), this, disk, catchUp);
+        agreement = new ConsensusReplica(question, seat, signers.get(seat), this, disk, catchUp);
       }
 
       void advance() {

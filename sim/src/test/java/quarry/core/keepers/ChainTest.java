@@ -96,7 +96,7 @@ class ChainTest {
         Statements.commit(Statements.question(chain.id(), 0), 0, Statements.motion(motion));
     Decision.Builder decision = Decision.newBuilder().setMotion(motion);
     for (int seat = 0; seat < keepers.size(); seat++) {
-      decision.addCommits(Agreement.ballot(seat, keepers.get(seat).sign(commit).getBytes()));
+      decision.addCommits(ConsensusReplica.ballot(seat, keepers.get(seat).sign(commit).getBytes()));
     }
     return Chain.verify(chain.then(decision.build()).record(), cooperative.signatures());
   }

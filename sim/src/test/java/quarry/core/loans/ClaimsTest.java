@@ -15,7 +15,7 @@ class ClaimsTest {
 
   private final Script script = new Script();
   private final List<Long> forgotten = new ArrayList<>();
-  private final Claims claims = new Claims(forgotten::add);
+  private final Leases claims = new Leases(forgotten::add);
 
   @Test
   void aLenderFallsSilentOnceThenLapsesAndMayStillComeBack() {
@@ -27,7 +27,7 @@ class ClaimsTest {
 
     tick(Timings.LAPSE_TICKS);
     assertThat(claims.isEmpty()).isTrue();
-    assertThat(claims.unheard()).extracting(Claims.Claim::ticket).containsExactly(1L);
+    assertThat(claims.unheard()).extracting(Leases.Claim::ticket).containsExactly(1L);
     assertThat(forgotten).isEmpty();
 
     claims.renew(script.who(1), 1, PLAIN);

@@ -25,8 +25,8 @@ class LendingTest {
   private final Script script = new Script();
   private final List<String> heard = new ArrayList<>();
   private final Lender lender = new Lender(script.env, script.standing);
-  private final Lending lending = lender.lending(new Listener());
-  private Deadline.Due due = Deadline.Due.NOTHING;
+  private final TaskLoans lending = lender.lending(new Listener());
+  private BackupDeadline.Due due = BackupDeadline.Due.NOTHING;
 
   @Test
   void aSilentHolderIsGivenUpAndTakenBackWhenItSpeaks() {
@@ -89,7 +89,7 @@ class LendingTest {
       ticket = lending.loans().getFirst().ticket;
       tick();
     }
-    assertThat(due).isEqualTo(Deadline.Due.ANY_CORE);
+    assertThat(due).isEqualTo(BackupDeadline.Due.ANY_CORE);
   }
 
   @Test
@@ -152,10 +152,10 @@ class LendingTest {
 
     script.pass(10_000);
     report(2, second, LoanMessage.Stage.FIRST_STEP);
-    assertThat(due).isEqualTo(Deadline.Due.NOTHING);
+    assertThat(due).isEqualTo(BackupDeadline.Due.NOTHING);
     script.pass(20_000);
     report(2, second, LoanMessage.Stage.FIRST_STEP);
-    assertThat(due).isEqualTo(Deadline.Due.AN_IDLE_CORE);
+    assertThat(due).isEqualTo(BackupDeadline.Due.AN_IDLE_CORE);
   }
 
   private long lend(int host) {
@@ -188,7 +188,7 @@ class LendingTest {
         .toList();
   }
 
-  private final class Listener implements Lent {
+  private final class Listener implements LendableTask {
     @Override
     public Job job() {
       return script.job;
@@ -218,12 +218,12 @@ class LendingTest {
     }
 
     @Override
-    public Deadline.Pace pace() {
-      return new Deadline.Pace(100, 0, 0);
+    public BackupDeadline.Pace pace() {
+      return new BackupDeadline.Pace(100, 0, 0);
     }
 
     @Override
-    public void due(Deadline.Due now) {
+    public void due(BackupDeadline.Due now) {
       due = now;
     }
 

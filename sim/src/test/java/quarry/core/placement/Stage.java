@@ -2,7 +2,7 @@ package quarry.core.placement;
 
 import java.util.List;
 import quarry.core.Script;
-import quarry.core.checks.Scrutiny;
+import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
 import quarry.core.facts.FactStore;
@@ -10,7 +10,7 @@ import quarry.core.facts.Provenance;
 import quarry.core.graph.Node;
 import quarry.core.graph.Prover;
 import quarry.core.graph.TaskGraph;
-import quarry.core.homes.Readings;
+import quarry.core.homes.LedgerLookups;
 import quarry.core.loans.Lender;
 import quarry.core.loans.Suspects;
 import quarry.wire.Graph;
@@ -21,7 +21,7 @@ import quarry.wire.Vertex;
 /** One job's placement on the machine of a script. Nothing runs there, and nothing is proved. */
 abstract class Stage implements Prover {
   final Script script = new Script();
-  final Site site = newSite();
+  final JobContext site = newSite();
   final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
   final Placement placement = new Placement(site, graph, (_, _) -> {});
 
@@ -36,18 +36,18 @@ abstract class Stage implements Prover {
     return StepReport.newBuilder().setGraph(spawned.addVertices(all)).build();
   }
 
-  private Site newSite() {
+  private JobContext newSite() {
     var lies = script.peer.work().lies();
     var scheduler = new Scheduler(script.env, script.peer.payloads(), () -> {});
-    return new Site(
-        new Site.Services(
+    return new JobContext(
+        new JobContext.Services(
             script.env,
             script.standing,
             scheduler,
             script.peer.payloads(),
             new Lender(script.env, script.standing),
-            new Readings(script.env, script.members),
-            new Scrutiny(script.env, lies, Defences.DEFAULT),
+            new LedgerLookups(script.env, script.members),
+            new VoteThreshold(script.env, lies, Defences.DEFAULT),
             () -> 0,
             () -> 0),
         scheduler.open(script.job),

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.facts.FactStore;
-import quarry.core.facts.Own;
+import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Root;
 import quarry.core.kernel.Timings;
 import quarry.wire.Fact;
@@ -22,14 +22,15 @@ class StandstillTest extends Stage {
       IntStream.range(0, 4).mapToObj(i -> Script.task("part " + i, 1)).toList();
 
   private Root root;
-  private Standstill standstill;
+  private StallWatchdog standstill;
 
   @BeforeEach
   void lendAll() {
     graph.start(placement, this);
     root = graph.hold(TOP, false, () -> {});
-    standstill = new Standstill(placement, root);
-    graph.accept(root.node(), Own.ofStep(script.job, root.node().id(), TOP, spawning(PARTS)));
+    standstill = new StallWatchdog(placement, root);
+    graph.accept(
+        root.node(), OwnEvidence.ofStep(script.job, root.node().id(), TOP, spawning(PARTS)));
     PARTS.forEach(_ -> placement.offering().lend(script.who(1), false));
   }
 

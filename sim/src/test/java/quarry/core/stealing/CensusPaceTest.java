@@ -10,28 +10,30 @@ import quarry.wire.StealingMessage.Usage;
 class CensusPaceTest {
   /** Each row is a researcher, a turn and its cores. The level is 100 cores. */
   private static Usage table(int gridCores, long... rows) {
-    NavigableMap<Census.Row, Long> centicores = new TreeMap<>();
+    NavigableMap<CoreUsage.Row, Long> centicores = new TreeMap<>();
     for (int i = 0; i < rows.length; i += 3) {
-      centicores.put(new Census.Row(rows[i], rows[i + 1]), 100 * rows[i + 2]);
+      centicores.put(new CoreUsage.Row(rows[i], rows[i + 1]), 100 * rows[i + 2]);
     }
-    return Census.table(centicores).setLevel(100 * 100).setTotal(100 * gridCores).build();
+    return CoreUsage.table(centicores).setLevel(100 * 100).setTotal(100 * gridCores).build();
   }
 
   @Test
   void onlySettledSharesOfALargeGridAreReportedSeldom() {
-    assertThat(CensusPace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1))
-        .isGreaterThan(CensusPace.USUAL_MS);
-    assertThat(CensusPace.periodMs(table(500, 1, 0, 100), _ -> 1)).isEqualTo(CensusPace.USUAL_MS);
-    assertThat(CensusPace.periodMs(table(5000, 1, 0, 100, 2, 0, 10), _ -> 1))
-        .isEqualTo(CensusPace.USUAL_MS);
-    assertThat(CensusPace.periodMs(table(5000, 1, 0, 100), _ -> 3)).isEqualTo(CensusPace.USUAL_MS);
+    assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1))
+        .isGreaterThan(CoreUsagePace.USUAL_MS);
+    assertThat(CoreUsagePace.periodMs(table(500, 1, 0, 100), _ -> 1))
+        .isEqualTo(CoreUsagePace.USUAL_MS);
+    assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 100, 2, 0, 10), _ -> 1))
+        .isEqualTo(CoreUsagePace.USUAL_MS);
+    assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 100), _ -> 3))
+        .isEqualTo(CoreUsagePace.USUAL_MS);
   }
 
   @Test
   void aPartReplacesAllTheRowsOfItsResearchersAndNoOthers() {
     Usage old = table(5000, -3, 0, 7, 2, 0, 8, 2, 1, 9, 5, 0, 10, 5, 2, 1);
     Usage part = table(5100, -4, 0, 1, 2, 3, 2, 4, 0, 3, 4, 1, 4, 6, 0, 5);
-    assertThat(Census.patch(old, part))
+    assertThat(CoreUsage.patch(old, part))
         .isEqualTo(
             table(5100, -4, 0, 1, -3, 0, 7, 2, 3, 2, 4, 0, 3, 4, 1, 4, 5, 0, 10, 5, 2, 1, 6, 0, 5));
   }

@@ -41,15 +41,15 @@ class SharesTest {
         IntStream.range(0, 400)
             .mapToObj(i -> new Demand(Batch.job(researcher(i), i, 0), 0))
             .toList();
-    NavigableMap<Census.Row, Long> cores = new TreeMap<>();
+    NavigableMap<CoreUsage.Row, Long> cores = new TreeMap<>();
     for (int i = 0; i < RESEARCHERS; i++) {
-      cores.put(new Census.Row(researcher(i).key().a(), 0), 10_000L * (i + 1));
+      cores.put(new CoreUsage.Row(researcher(i).key().a(), 0), 10_000L * (i + 1));
     }
     for (int ageMs = 0; ageMs < 3_000; ageMs += 10) {
       var clock = new RunningClock();
       var shares = new Shares(clock, _ -> 1);
       shares.changed(jobs.subList(0, RESEARCHERS).reversed(), List.of());
-      shares.heard(0, Census.table(cores).build());
+      shares.heard(0, CoreUsage.table(cores).build());
       clock.nowMs += ageMs;
       assertThat(jobs.stream().sorted(shares.poorestFirst()).toList()).hasSameSizeAs(jobs);
     }

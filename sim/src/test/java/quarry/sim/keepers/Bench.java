@@ -21,8 +21,8 @@ import quarry.core.client.NotFinal;
 import quarry.core.client.Submitted;
 import quarry.core.identity.Signatures;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Limits;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.KeeperLimits;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
@@ -44,7 +44,7 @@ final class Bench {
   static final ByteString ANSWER = ByteString.copyFromUtf8("42");
 
   final World world;
-  final Limits limits;
+  final KeeperLimits limits;
   final List<Station> stations = new ArrayList<>();
   final Laptop laptop;
   final SlowLink slowLink;
@@ -62,14 +62,14 @@ final class Bench {
   private int drafts;
 
   Bench(long seed, int peers) {
-    this(seed, peers, Limits.DEFAULT);
+    this(seed, peers, KeeperLimits.DEFAULT);
   }
 
-  Bench(long seed, int peers, Limits limits) {
+  Bench(long seed, int peers, KeeperLimits limits) {
     this.limits = limits;
     world = new World(seed);
     slowLink = new SlowLink(world);
-    Shape shape = Shape.forOwners(peers);
+    FaultTolerance shape = FaultTolerance.forOwners(peers);
     world
         .cooperative()
         .amend(body -> body.setLyingKeepers(shape.lying()).setCrashedKeepers(shape.crashed()));

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Limits;
+import quarry.core.keepers.KeeperLimits;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -27,11 +27,11 @@ import quarry.wire.Message;
 
 /** Each message costs a simulated peer time, so repeats for many jobs can crowd out all else. */
 class CrowdOfJobsTest {
-  private static final Limits.Load FULL = Limits.DEFAULT.perKeeper();
+  private static final KeeperLimits.Load FULL = KeeperLimits.DEFAULT.perKeeper();
 
   @Test
   void manyJobsOutliveARestartAndAPairOfLosses() {
-    Bench bench = new Bench(1, 10, new Limits(FULL, FULL)).start();
+    Bench bench = new Bench(1, 10, new KeeperLimits(FULL, FULL)).start();
     List<Chain> jobs = new ArrayList<>();
     while (jobs.size() < 800) {
       jobs.add(bench.save());
@@ -59,7 +59,7 @@ class CrowdOfJobsTest {
 
   @Test
   void questionsToTheDeadDoNotPutOffTheVacatingOfASeat() {
-    Bench bench = new Bench(1, 5, new Limits(FULL, FULL)).start();
+    Bench bench = new Bench(1, 5, new KeeperLimits(FULL, FULL)).start();
     List<Chain> jobs = Stream.generate(bench::save).limit(480).toList();
     bench.world.runFor(8_000);
     bench.stations.subList(3, 5).forEach(station -> station.machine.powerOff());

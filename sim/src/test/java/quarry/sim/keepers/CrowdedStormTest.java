@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Limits;
+import quarry.core.keepers.KeeperLimits;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimPayloads.Content;
@@ -33,10 +33,10 @@ class CrowdedStormTest {
   }
 
   private static final class CrowdedStorm extends StormTest.Storm {
-    private static final Limits.Load FEW = new Limits.Load(2, 1000, 1 << 30);
+    private static final KeeperLimits.Load FEW = new KeeperLimits.Load(2, 1000, 1 << 30);
 
     CrowdedStorm(int seed) {
-      super(seed, _ -> new Bench(seed, 24, new Limits(FEW, FEW)));
+      super(seed, _ -> new Bench(seed, 24, new KeeperLimits(FEW, FEW)));
     }
 
     @Override

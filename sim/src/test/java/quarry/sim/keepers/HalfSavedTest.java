@@ -12,7 +12,7 @@ import quarry.core.client.Submitted;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Limits;
+import quarry.core.keepers.KeeperLimits;
 import quarry.core.members.Member;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;
@@ -208,8 +208,8 @@ class HalfSavedTest {
 
   @Test
   void halfSavedJobsOfABurstDoNotKeepEachOtherOut() {
-    Limits.Load few = new Limits.Load(5, 1000, 1 << 30);
-    Bench bench = new Bench(0, 8, new Limits(few, few)).start();
+    KeeperLimits.Load few = new KeeperLimits.Load(5, 1000, 1 << 30);
+    Bench bench = new Bench(0, 8, new KeeperLimits(few, few)).start();
     bench.world.network().setWeather(new SimNetwork.Weather(0, 0, 300));
     List<Bench.Attempt> attempts = new ArrayList<>();
     for (int i = 0; i < 200; i++) {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import quarry.core.client.Client;
 import quarry.core.client.Gateways;
-import quarry.core.client.Memory;
+import quarry.core.client.ProfileMemory;
 import quarry.core.kernel.Env;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
@@ -20,7 +20,7 @@ final class Laptop {
   Station ownPeer;
 
   /** None by default, so that a test sees what the grid itself says. */
-  Memory memory = Memory.NONE;
+  ProfileMemory memory = ProfileMemory.NONE;
 
   private final SimNetwork network;
   private final SlowLink slowLink;

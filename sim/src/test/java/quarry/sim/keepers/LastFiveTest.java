@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
@@ -91,7 +91,7 @@ class LastFiveTest {
     Station absent = bench.stations.getFirst();
     absent.machine.crash();
     Chain job = bench.save();
-    assertThat(job.committee().shape().spare()).isEqualTo(Shape.Spare.VACANT);
+    assertThat(job.committee().shape().spare()).isEqualTo(FaultTolerance.Spare.VACANT);
     for (int i = 0; i < 2; i++) {
       absent.machine.restart();
       bench.world.runFor(30_000);

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import quarry.core.client.Answer;
-import quarry.core.client.Memory;
+import quarry.core.client.ProfileMemory;
 import quarry.model.Hash;
 
 /** A profile's memory, on storage that a test can break. */
-final class MapMemory implements Memory {
+final class MapMemory implements ProfileMemory {
   final Map<Hash, ByteString> values = new HashMap<>();
   boolean isReadable = true;
   boolean isWritable = true;

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
-import quarry.core.client.Memory;
+import quarry.core.client.ProfileMemory;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.SimDisk;
@@ -127,7 +127,7 @@ class ProfileMemoryTest {
 
     assertThat(state()).isEqualTo(State.CANCELLED);
     bench.world.runFor(15_000);
-    bench.laptop.memory = Memory.NONE;
+    bench.laptop.memory = ProfileMemory.NONE;
     assertThat(ask()).isInstanceOf(Answer.Unknown.class);
   }
 
@@ -163,14 +163,14 @@ class ProfileMemoryTest {
     Hash newer = bench.save(bench.draft().setName("run")).id();
     goBack(before);
     assertThat(meant("run")).isEqualTo(newer);
-    bench.laptop.memory = Memory.NONE;
+    bench.laptop.memory = ProfileMemory.NONE;
     assertThat(meant("run")).isEqualTo(older);
   }
 
   @Test
   void butGoesOnToANewerOneFromAnotherProfile() {
     bench.save(bench.draft().setName("run"));
-    bench.laptop.memory = Memory.NONE;
+    bench.laptop.memory = ProfileMemory.NONE;
     Hash newer = bench.save(bench.draft().setName("run")).id();
     bench.laptop.memory = profile;
     assertThat(meant("run")).isEqualTo(newer);
@@ -209,7 +209,7 @@ class ProfileMemoryTest {
   }
 
   private State stateForAnotherProfile() {
-    bench.laptop.memory = Memory.NONE;
+    bench.laptop.memory = ProfileMemory.NONE;
     State state = state();
     bench.laptop.memory = profile;
     return state;

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
-import quarry.core.kernel.Trickle;
+import quarry.core.kernel.SlowSenderDetector;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.Message;
@@ -44,7 +44,7 @@ final class SlowLink {
   private final World world;
   private final Direction up = new Direction();
   private final Direction down = new Direction();
-  private final Map<Ends, Trickle> trickles = new HashMap<>();
+  private final Map<Ends, SlowSenderDetector> trickles = new HashMap<>();
   private final Set<PeerId> behind = new HashSet<>();
   private long kilobitsPerS;
 
@@ -119,7 +119,7 @@ final class SlowLink {
       Load load = loads.element();
       load.missingBytes = Math.max(0, load.missingBytes - PACKET_BYTES);
       trickles
-          .computeIfAbsent(turn.getKey(), _ -> new Trickle())
+          .computeIfAbsent(turn.getKey(), _ -> new SlowSenderDetector())
           .note(load.missingBytes, world.nowMs());
       if (load.missingBytes == 0) {
         loads.remove().pass.run();

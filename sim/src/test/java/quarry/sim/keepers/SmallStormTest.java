@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Shape;
+import quarry.core.keepers.FaultTolerance;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;
@@ -53,7 +53,7 @@ class SmallStormTest {
 
     LosingStorm(int seed, int members) {
       super(seed, _ -> new Bench(seed, members));
-      most = Shape.forOwners(members).crashed();
+      most = FaultTolerance.forOwners(members).crashed();
     }
 
     @Override
@@ -131,7 +131,7 @@ class SmallStormTest {
 
     ForgetfulStorm(int seed, int members) {
       super(seed, _ -> new Bench(seed, members));
-      most = Shape.forOwners(members).crashed();
+      most = FaultTolerance.forOwners(members).crashed();
     }
 
     @Override

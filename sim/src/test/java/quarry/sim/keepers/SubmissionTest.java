@@ -15,7 +15,7 @@ import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
-import quarry.core.keepers.Limits;
+import quarry.core.keepers.KeeperLimits;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;
@@ -185,8 +185,9 @@ class SubmissionTest {
 
   @Test
   void overloadIsBusyForOneResearcherThenForAllAndPassesWhenJobsEnd() {
-    Limits.Load few = new Limits.Load(2, 1000, 1 << 30);
-    Bench bench = new Bench(1, 8, new Limits(few, new Limits.Load(3, 1000, 1 << 30))).start();
+    KeeperLimits.Load few = new KeeperLimits.Load(2, 1000, 1 << 30);
+    Bench bench =
+        new Bench(1, 8, new KeeperLimits(few, new KeeperLimits.Load(3, 1000, 1 << 30))).start();
     Chain first = bench.save();
     bench.save();
     Submitted.Busy mine = busy(bench.submit(bench.client(), bench.draft()));
@@ -205,8 +206,8 @@ class SubmissionTest {
 
   @Test
   void aBurstPastTheLimitsIsHeldToThemAndSavedAsJobsEnd() {
-    Limits.Load few = new Limits.Load(5, 1000, 1 << 30);
-    Bench bench = new Bench(1, 12, new Limits(few, few)).start();
+    KeeperLimits.Load few = new KeeperLimits.Load(5, 1000, 1 << 30);
+    Bench bench = new Bench(1, 12, new KeeperLimits(few, few)).start();
     List<Bench.Attempt> attempts = new ArrayList<>();
     for (int i = 0; i < 60; i++) {
       attempts.add(bench.begin(bench.client(bench.stations.get(i % 12)), bench.draft()));

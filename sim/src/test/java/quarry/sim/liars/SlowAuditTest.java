@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.loans.Deadline;
+import quarry.core.loans.BackupDeadline;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -46,7 +46,7 @@ class SlowAuditTest {
 
   @Test
   void falseNoticesDelayAJobByAFewStepsAndOnlyAtFZero() {
-    long mostMs = 4 * Deadline.ofStep(2_000);
+    long mostMs = 4 * BackupDeadline.ofStep(2_000);
 
     assertThat(endMs(0, 600) - endMs(0, 0)).isBetween(mostMs - 3_000, mostMs + 3_000);
     assertThat(endMs(1, 600)).isLessThan(endMs(1, 0) + 3_000);

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
-import quarry.core.stealing.Post;
+import quarry.core.stealing.BoardPosition;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.sim.liars.Cast;
@@ -81,7 +81,7 @@ class BadMessagesTest {
   @Test
   void nonsenseIsRefused() {
     Idle name = Idle.newBuilder().setPeer(sender.peer().bytes()).build();
-    int othersPrefix = 1 - Post.of(sender.peer(), 0, 1).prefix();
+    int othersPrefix = 1 - BoardPosition.of(sender.peer(), 0, 1).prefix();
     List<StealingMessage.Builder> messages =
         List.of(
             message().setAsk(Ask.newBuilder().setTasks(0)),

@@ -1,0 +1,240 @@
+package quarry.core.checks;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.core.stealing.Crew;
+
+/**
+ * The peers that this one has drawn to check its jobs of one runtime, and has not used yet. Each
+ * draw is used exactly once. A peer that claims to be free can so change which batch it gets, but
+ * not how many.
+ *
+ * <p>Draws come from a small pool that is replaced one by one, so that links stay open and job code
+ * stays warm, yet no pairing lasts.
+ */
+final class CheckerDraw {
+  private static final int POOL_SIZE = 10;
+
+  /** Each checker of a host comes to fetch all the inputs that this host reads again and again. */
+  private static final int POOL_SIZE_FOR_LARGE_INPUTS = 3;
+
+  private static final double WIDENING = 1.4;
+
+  /** A crew is widened until a host has so many others to draw from. */
+  private static final int MIN_POOL = 4;
+
+  /** For so long, a crew that seems empty may only be one whose names have yet to come. */
+  private static final long NAMES_MS = 5_000;
+
+  /** A draw that has lost so many times to one that could start sooner is used as it is. */
+  private static final int MAX_PASSES = 16;
+
+  /** More than an honest witness lets pass with no audit. */
+  private static final int ITEMS_PER_WITNESS = 100;
+
+  /** One turn of one peer as a checker. */
+  record Card(Member member, int passes) {
+    boolean isOverdue() {
+      return passes >= MAX_PASSES;
+    }
+  }
+
+  private final Env env;
+  private final Members members;
+  private final String runtime;
+  private final boolean isForLargeInputs;
+  private final List<Member> pool = new ArrayList<>();
+  private final List<Card> cards = new ArrayList<>();
+
+  /** Peers that have lately let a check wait, and until when they are left out of the pool. */
+  private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
+
+  private long replacedMs;
+  private Crew crew = Crew.WHOLE_GRID;
+
+  /** How many times the crew it draws from. */
+  private double reach = 1;
+
+  private long widenedMs;
+  private long narrowsFromMs = Long.MIN_VALUE;
+
+  /** The witness that is shown every batch for now, and how many items it has seen. */
+  private @Nullable Member witness;
+
+  private int shown;
+
+  CheckerDraw(Env env, Members members, String runtime) {
+    this(env, members, runtime, false);
+  }
+
+  CheckerDraw(Env env, Members members, String runtime, boolean isForLargeInputs) {
+    this.isForLargeInputs = isForLargeInputs;
+    this.env = env;
+    this.members = members;
+    this.runtime = runtime;
+    widenedMs = env.clock().nowMs();
+  }
+
+  /** Later draws are from this crew. */
+  CheckerDraw from(Crew crew) {
+    this.crew = crew;
+    return this;
+  }
+
+  boolean isOfCrew() {
+    return !crew.isWholeGrid();
+  }
+
+  /** Takes up to {@code count} cards of different people, all of them wanted. */
+  List<Card> draw(int count, Predicate<Identity> wanted) {
+    refresh();
+    Set<Person> taken = new HashSet<>();
+    Predicate<Member> fit = it -> wanted.test(it.identity()) && !taken.contains(it.person());
+    List<Card> drawn = new ArrayList<>();
+    for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
+      Card card = each.next();
+      if (fit.test(card.member())) {
+        each.remove();
+        taken.add(card.member().person());
+        drawn.add(card);
+      }
+    }
+    if (drawn.isEmpty()) {
+      sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
+    }
+    if (drawn.isEmpty()) {
+      if (sample(MIN_POOL, _ -> true).size() == MIN_POOL) {
+        // They are enough, and it is this batch that has used them all up.
+        narrowsFromMs = env.clock().nowMs() + Timings.WIDENED_MS;
+      }
+      widen();
+      if (crew.times(reach).isWholeGrid()) {
+        members.sampleFurther();
+      }
+    }
+    return drawn;
+  }
+
+  /** The same witness as last time, if it will do: only it can tell how long ago an audit was. */
+  List<Card> drawWitness(Predicate<Identity> wanted) {
+    if (witness != null && !isGone(witness) && wanted.test(witness.identity())) {
+      return List.of(new Card(witness, 0));
+    }
+    List<Card> drawn = draw(1, wanted);
+    witness = drawn.isEmpty() ? null : drawn.getFirst().member();
+    shown = 0;
+    return drawn;
+  }
+
+  /** A witness may be one that audits nothing, so it is replaced when it must have audited. */
+  void witnessed(PeerId peer, int items) {
+    if (isWitness(peer)) {
+      shown += items;
+      witness = shown >= ITEMS_PER_WITNESS ? null : witness;
+    }
+  }
+
+  private boolean isWitness(PeerId peer) {
+    return witness != null && witness.peer().equals(peer);
+  }
+
+  /** Returns a card that was not used. */
+  void putBack(Card card) {
+    cards.addFirst(new Card(card.member(), card.passes() + 1));
+  }
+
+  /** The peer has refused, or has kept a check waiting. */
+  void bench(PeerId peer) {
+    bench(peer, POOL_SIZE * Timings.POOL_MS);
+  }
+
+  void bench(PeerId peer, long forMs) {
+    benchedMs.merge(peer, env.clock().nowMs() + forMs, Math::max);
+    witness = isWitness(peer) ? null : witness;
+    pool.removeIf(member -> member.peer().equals(peer));
+    cards.removeIf(card -> card.member().peer().equals(peer));
+  }
+
+  private List<Member> sample(int count, Predicate<Member> wanted) {
+    return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
+  }
+
+  /** Too few of the crew can be had. All hosts of a job turn to the same next members. */
+  private void widen() {
+    long nowMs = env.clock().nowMs();
+    Crew reached = crew.times(reach);
+    if (nowMs - widenedMs >= Timings.TICK_MS
+        && !reached.isWholeGrid()
+        && (nowMs - widenedMs >= NAMES_MS
+            || !reached.sample(members, env.random(), "", 1, _ -> true).isEmpty())) {
+      widenedMs = nowMs;
+      reach *= WIDENING;
+    }
+  }
+
+  /**
+   * Each member beyond the crew must fetch the job, so they are left once the nearer ones will do.
+   */
+  private void narrow() {
+    long nowMs = env.clock().nowMs();
+    while (reach > 1
+        && nowMs >= narrowsFromMs
+        && crew.times(reach / WIDENING)
+                .sample(members, env.random(), runtime, MIN_POOL, this::isOffBench)
+                .size()
+            == MIN_POOL) {
+      reach = Math.max(1, reach / WIDENING);
+    }
+  }
+
+  private boolean isOffBench(Member member) {
+    return benchedMs.getOrDefault(member.peer(), Long.MIN_VALUE) <= env.clock().nowMs();
+  }
+
+  private void refresh() {
+    narrow();
+    pool.removeIf(this::isGone);
+    cards.removeIf(card -> isGone(card.member()));
+    long nowMs = env.clock().nowMs();
+    if (pool.isEmpty()) {
+      replacedMs = nowMs;
+    } else if (nowMs - replacedMs
+        >= (isOfCrew() || isForLargeInputs ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
+      replacedMs = nowMs;
+      pool.removeFirst();
+    }
+    if (cards.size() >= Math.max(1, pool.size())) {
+      return;
+    }
+    Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
+    pool.forEach(member -> taken.add(member.person()));
+    int size = isForLargeInputs ? POOL_SIZE_FOR_LARGE_INPUTS : POOL_SIZE;
+    pool.addAll(sample(size - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
+    if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
+      widen();
+    }
+    List<Member> round = new ArrayList<>(pool);
+    Collections.shuffle(round, env.random());
+    round.forEach(member -> cards.add(new Card(member, 0)));
+  }
+
+  private boolean isGone(Member member) {
+    return !crew.times(reach * WIDENING).contains(member.owner())
+        || !members.isAlive(member.peer())
+        || !env.trust().reliesOn(member.identity());
+  }
+}

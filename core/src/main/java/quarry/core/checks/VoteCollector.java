@@ -1,0 +1,584 @@
+package quarry.core.checks;
+
+import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cores.JobQueue;
+import quarry.core.facts.Conviction;
+import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
+import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.CheckMessage;
+import quarry.wire.Discord;
+import quarry.wire.Fact;
+import quarry.wire.Progress;
+import quarry.wire.Vote;
+
+/** Collects votes on one signed batch. It engages more checkers when one is late or disagrees. */
+final class VoteCollector {
+  /** What kind of batch it is. */
+  enum Purpose {
+    /** Its host has other work to go on with. */
+    ROUTINE,
+    /** Something waits for it. */
+    AWAITED,
+    /** It calls a panel on another peer's vote, and its answer is not used. */
+    DISPUTE
+  }
+
+  /** After so many checkers beyond f have failed to fetch, the next ones are not asked at once. */
+  private static final int QUICK_FETCHES = 3;
+
+  /** A checker that is alive gets so many times its patience, if this peer has no core to spare. */
+  private static final int FULL_GRID_PATIENCE = 8;
+
+  /** After so many it looks among other unlisted peers, and does not first ask the whole list. */
+  private static final int MANY_REFUSALS = 32;
+
+  private static final long TINY_JOB_BYTES = 64 << 10;
+
+  /** A crew that has no room gains none by being asked faster, and each try may cost a link. */
+  private static final int REFUSALS_PER_PAUSE = 3;
+
+  private static final class Engagement {
+    final List<PendingClaim> questions;
+    final long sinceMs;
+    final long lastMs;
+    final boolean isFirstRound;
+    long dueMs;
+    long heardMs;
+    boolean excused;
+
+    Engagement(List<PendingClaim> questions, long nowMs, long patienceMs, boolean isFirstRound) {
+      this.isFirstRound = isFirstRound;
+      this.questions = questions;
+      dueMs = nowMs + patienceMs;
+      sinceMs = nowMs;
+      heardMs = nowMs;
+      lastMs = nowMs + FULL_GRID_PATIENCE * Math.max(patienceMs, Timings.CHECK_SLACK_MS);
+    }
+  }
+
+  final long id;
+  final JobQueue account;
+  final Purpose purpose;
+  final long sinceMs;
+  final long micros;
+  final boolean isInCrew;
+  private final Certifier certifier;
+  private final Env env;
+  private final Job job;
+  private final List<PendingClaim> questions;
+  private final VoteCount voteCount;
+
+  private final CheckerSearch checkerSearch;
+  private final VoterRounds voterRounds;
+
+  /** Whether the other vote is only a {@link BatchAuditor}'s. */
+  private final boolean witnessed;
+
+  private final Map<PeerId, Engagement> engaged = new LinkedHashMap<>();
+
+  /** The time by the clock of each checker that has found the items too old. */
+  private final Map<Person, Long> laterClocks = new HashMap<>(0);
+
+  private CheckerDraw checkerDraw;
+  private Clock.@Nullable Timer timer;
+  private List<Identity> parties = List.of();
+  private int engagements;
+  private int refusals;
+
+  /** How many verdicts have lacked a vote for want of data that this peer has. */
+  private int unfetched;
+
+  private boolean closed;
+
+  VoteCollector(
+      Certifier certifier, JobQueue account, List<PendingClaim> questions, Purpose purpose) {
+    this.certifier = certifier;
+    this.account = account;
+    this.questions = questions;
+    this.purpose = purpose;
+    env = certifier.env;
+    job = account.job();
+    id = env.random().nextLong();
+    sinceMs = env.clock().nowMs();
+    micros = micros(questions);
+    voteCount = new VoteCount(job, env.trust(), certifier.standing, certifier.scrutiny);
+    checkerDraw = certifier.decks.of(job);
+    isInCrew = checkerDraw.isOfCrew();
+    voterRounds = new VoterRounds(env.clock());
+    checkerSearch = new CheckerSearch(env, checkerDraw, voterRounds);
+    witnessed =
+        purpose != Purpose.DISPUTE
+            && questions.stream()
+                .noneMatch(pendingClaim -> pendingClaim.own.getOutcome().hasFailure())
+            && certifier.scrutiny.settlesForWitness(job);
+  }
+
+  /** This peer signs first, and only then learns who will check it. */
+  void start(List<Identity> parties) {
+    this.parties = parties;
+    for (Identity party : parties) {
+      voterRounds.heard(party.person());
+      voterRounds.contacted(party.peer());
+      voterRounds.replied(party.peer());
+    }
+    PeerId self = env.self().peer();
+    List<Facts.Claim> claims =
+        questions.stream()
+            .map(q -> new Facts.Claim(q.taskId, q.basis, Facts.mask(q.ownAnswer, self)))
+            .toList();
+    List<Vote> votes = Facts.sign(claims, env.signer());
+    for (int i = 0; i < claims.size(); i++) {
+      questions.get(i).record(env.self(), claims.get(i).mask(), votes.get(i));
+      questions.get(i).whenWithdrawn(this::closeIfOver);
+    }
+    advance();
+  }
+
+  boolean hasChecker() {
+    return !engaged.isEmpty();
+  }
+
+  boolean asksAbout(Hash basis) {
+    return open().stream().anyMatch(pendingClaim -> pendingClaim.basis.equals(basis));
+  }
+
+  boolean isStranded() {
+    return env.clock().nowMs() - sinceMs > Timings.STRANDED_MS + 4 * micros / 1000;
+  }
+
+  boolean isUnfetched() {
+    return unfetched > job.collusion();
+  }
+
+  void receive(Identity from, CheckMessage message) {
+    voterRounds.replied(from.peer());
+    switch (message.getKindCase()) {
+      case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
+      case OUTBID -> outbid(from);
+      case TOO_OLD -> tooOld(from, message.getTooOld());
+      case STILL_WANTED ->
+          Optional.ofNullable(engaged.get(from.peer()))
+              .ifPresent(it -> it.heardMs = env.clock().nowMs());
+      case VERDICT -> record(from, message.getVerdict());
+      default -> forget(from.peer());
+    }
+    advance();
+  }
+
+  void unreachable(PeerId peer) {
+    if (forget(peer)) {
+      advance();
+    }
+  }
+
+  /** A bid, or an engaged checker's word that it will be late. That buys it one check's time. */
+  private void waits(PeerId from, long waitMs) {
+    Engagement engagement = engaged.get(from);
+    if (!checkerSearch.bid(from, waitMs) && engagement != null && !engagement.excused) {
+      engagement.excused = true;
+      engagement.dueMs += Math.min(waitMs, Timings.CHECK_SLACK_MS + micros / 1000);
+    }
+  }
+
+  /** Its draw is spent, or it could pick among batches that it has seen. */
+  private void outbid(Identity from) {
+    if (engaged.remove(from.peer()) != null) {
+      engagements--;
+    }
+  }
+
+  private void tooOld(Identity from, long wallMs) {
+    if (engaged.remove(from.peer()) != null) {
+      engagements--;
+      if (witnessed) {
+        // Or the batch would go back to it with each new date.
+        checkerDraw.bench(from.peer());
+      }
+      if (purpose != Purpose.DISPUTE) {
+        laterClocks.put(from.person(), wallMs);
+      }
+    }
+  }
+
+  /** This peer's clock is behind its checkers', or the batch has waited for days. */
+  private void askAgainWithTheirDate() {
+    List<PendingClaim> open = open();
+    open.forEach(pendingClaim -> pendingClaim.redate(job, Collections.max(laterClocks.values())));
+    certifier.start(job, open, purpose, env.self());
+    close();
+  }
+
+  private boolean forget(PeerId peer) {
+    Person asked = checkerSearch.drop(peer);
+    if (asked != null) {
+      voterRounds.tried(asked);
+    }
+    boolean wasEngaged = engaged.remove(peer) != null;
+    engagements -= wasEngaged ? 1 : 0;
+    boolean involved = wasEngaged || asked != null;
+    if (involved) {
+      checkerDraw.bench(peer);
+      refusals++;
+      if (checkerDraw.isOfCrew()
+          && refusals % REFUSALS_PER_PAUSE == 0
+          && purpose == Purpose.ROUTINE) {
+        voterRounds.pause();
+      } else if (!checkerDraw.isOfCrew() && refusals >= MANY_REFUSALS) {
+        certifier.standing.members().sampleFurther();
+      }
+    }
+    return involved;
+  }
+
+  private void record(Identity from, CheckMessage.Verdict verdict) {
+    Engagement engagement = engaged.remove(from.peer());
+    if (engagement == null) {
+      return;
+    }
+    List<PendingClaim> sent = engagement.questions;
+    Malformed.unless(verdict.getEntriesCount() == sent.size(), "a verdict has the wrong length");
+    if (witnessed) {
+      checkerDraw.witnessed(from.peer(), sent.size());
+    } else if (isTiny()) {
+      certifier.verdictTimes.add(env.clock().nowMs() - engagement.sinceMs);
+    }
+    boolean isWhole = true;
+    Progress.Builder first = sent.getFirst().cost;
+    first.setBytesMoved(first.getBytesMoved() + Math.clamp(verdict.getBytesFetched(), 0, 1L << 32));
+    for (int i = 0; i < sent.size(); i++) {
+      PendingClaim pendingClaim = sent.get(i);
+      CheckMessage.Verdict.Entry entry = verdict.getEntries(i);
+      pendingClaim.cost.setCheckCpuMicros(
+          pendingClaim.cost.getCheckCpuMicros()
+              + Math.clamp(entry.getCpuMicros(), 0, Integer.MAX_VALUE));
+      if (entry.hasVote()) {
+        record(from, pendingClaim, entry);
+        continue;
+      }
+      checkerDraw.bench(from.peer());
+      if (!entry.hasLacks()) {
+        pendingClaim.unproven(from.person(), entry.getTrouble());
+      } else if (pendingClaim.payloads.contains(entry.getLacks())
+          && certifier.payloads.missingBytes(List.of(entry.getLacks())) > 0) {
+        pendingClaim.unproven(from.person(), "its data is at no peer that answers");
+      } else {
+        isWhole = false;
+      }
+    }
+    if (isWhole) {
+      voterRounds.heard(from.person());
+    } else if (++unfetched > job.collusion() + QUICK_FETCHES) {
+      voterRounds.pause();
+    }
+  }
+
+  private void record(Identity from, PendingClaim pendingClaim, CheckMessage.Verdict.Entry entry) {
+    Fact fact = entry.hasDissent() ? entry.getDissent() : pendingClaim.own;
+    Hash answer = entry.hasDissent() ? Facts.answer(fact) : pendingClaim.ownAnswer;
+    Hash mask = Facts.mask(answer, from.peer());
+    Hash basis = witnessed ? Facts.SEEN : pendingClaim.basis;
+    Facts.Claim claim = new Facts.Claim(pendingClaim.taskId, basis, mask);
+    Malformed.unless(
+        Facts.voter(claim, entry.getVote(), env.trust().signatures()).equals(from)
+            && fact.getTaskId().equals(pendingClaim.own.getTaskId())
+            && entry.getVote().getBasis().equals(basis.bytes())
+            && !(witnessed && entry.hasDissent()),
+        "a verdict is on something else");
+    pendingClaim.record(from, mask, entry.getVote());
+    pendingClaim.addAnswer(answer, fact);
+    if (!answer.equals(pendingClaim.ownAnswer)) {
+      voterRounds.dissented(peer -> engaged.containsKey(peer) || pendingClaim.hasVoteOf(peer));
+      Vote own = pendingClaim.ballotOf(env.self()).vote();
+      certifier.differed(job, pendingClaim.item, pendingClaim.own, own, mask, entry.getVote());
+    }
+    if (!witnessed && pendingClaim.item.getStepsCount() > 0) {
+      certifier.payloads.heldBy(job, Facts.payloads(fact), from.peer());
+    }
+  }
+
+  void advance() {
+    int missing = decide(false);
+    if (closeIfOver()) {
+      return;
+    } else if (laterClocks.size() > job.collusion()) {
+      askAgainWithTheirDate();
+      return;
+    }
+
+    long nowMs = env.clock().nowMs();
+    List.copyOf(engaged.keySet()).stream()
+        .filter(peer -> !certifier.standing.members().isAlive(peer))
+        .forEach(this::forget);
+    for (Engagement engagement : engaged.values()) {
+      // In a full grid a second checker would be no quicker, and both would most likely run.
+      // A second witness would sign at once, and let the job end before the first one's audit.
+      if (engagement.dueMs <= nowMs
+          && (certifier.isGridFull() || (witnessed && engagement.excused))) {
+        long heardByMs = engagement.heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
+        engagement.dueMs =
+            Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
+      }
+      missing -= engagement.dueMs > nowMs ? 1 : 0;
+    }
+    if (purpose == Purpose.DISPUTE || open().stream().anyMatch(PendingClaim::isContested)) {
+      // A few liars may be most of a crew, so a panel comes from the whole grid.
+      checkerDraw = certifier.decks.of(job.runtime());
+      checkerSearch.drawFrom(checkerDraw);
+    }
+    missing -= engageSoonest(missing);
+    if (missing <= 0 || nowMs >= checkerSearch.dueMs()) {
+      endCanvass();
+    }
+    voterRounds.advance();
+    // Everyone would refuse a peer that is shunned, which says nothing of who is left.
+    boolean mayAsk = voteCount.counts(env.self()) && !voterRounds.isPaused();
+    while (mayAsk && missing > 0 && !checkerSearch.isUnderWay()) {
+      if (!startCanvass(missing)) {
+        ranOut(nowMs);
+        break;
+      }
+      missing -= engageSoonest(missing);
+    }
+    if (missing <= 0) {
+      endCanvass();
+    }
+    if (!closeIfOver()) {
+      wakeLater(nowMs);
+    }
+  }
+
+  /** Settles the questions whose votes allow it, and says how many more the others need. */
+  private int decide(boolean nobodyLeft) {
+    int missing = 0;
+    for (PendingClaim pendingClaim : questions) {
+      // The accused is convicted already, or this peer is, and a lift must not let that recur.
+      boolean isMoot = purpose == Purpose.DISPUTE && !parties.stream().allMatch(voteCount::counts);
+      if (!pendingClaim.isOpen()) {
+        continue;
+      }
+      switch (verdictOn(pendingClaim, nobodyLeft)) {
+        case VoteCount.Carried(Hash answer, List<Vote> votes) -> {
+          if (mayConvict(votes.size(), pendingClaim.against(answer).size(), nobodyLeft)) {
+            certifier.convict(job, pendingClaim, answer, votes);
+            certifier.carried(job, pendingClaim, answer, votes);
+          } else if (nobodyLeft || isMoot) {
+            certifier.carried(job, pendingClaim, answer, votes);
+          } else {
+            missing = Math.max(missing, 1);
+          }
+        }
+        case VoteCount.Lacking(int votes)
+            when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
+            missing = Math.max(missing, votes);
+        case VoteCount.Split(List<Discord.Side> sides) when !pendingClaim.isSpecimen -> {
+          certifier.discords.report(job, pendingClaim.item, sides);
+          pendingClaim.settle(null);
+        }
+        default -> {
+          env.monitor().event("checks_unproven", "task " + pendingClaim.taskId);
+          pendingClaim.settle(null);
+        }
+      }
+    }
+    return missing;
+  }
+
+  /**
+   * Machines with one bug may be cut off together, and then a panel is no random draw. So it needs
+   * one more reply for each peer that is silent, or else twice the votes. See
+   * journal/small-sides.md.
+   */
+  private boolean mayConvict(int votes, int outvoted, boolean nobodyLeft) {
+    int panel = Conviction.panelSize(job.collusion(), env.trust());
+    return outvoted == 0
+        || votes >= Math.min(Facts.MAX_VOTES, 2 * panel)
+        || (!certifier.gridSize.hasHalved()
+            && voterRounds.replyMargin() >= (nobodyLeft ? 1 : panel + outvoted));
+  }
+
+  /**
+   * Those who have refused may only be busy, so their absence fails nothing until it has lasted.
+   */
+  private VoteCount.Verdict verdictOn(PendingClaim pendingClaim, boolean nobodyLeft) {
+    VoteCount.Verdict verdict = voteCount.of(pendingClaim, nobodyLeft);
+    boolean isHasty =
+        nobodyLeft
+            && (verdict instanceof VoteCount.Split
+                || (verdict instanceof VoteCount.Unproven
+                    && pendingClaim.unproven() <= job.collusion()))
+            && !voterRounds.ranOutFor(Timings.ABSENT_MS + 4 * micros / 1000)
+            && !certifier
+                .standing
+                .members()
+                .sampleWith(
+                    job.runtime(),
+                    1,
+                    it -> !voterRounds.hasHeard(it.person()) && voteCount.counts(it.identity()))
+                .isEmpty();
+    return isHasty ? voteCount.of(pendingClaim, false) : verdict;
+  }
+
+  private boolean startCanvass(int missing) {
+    Predicate<Identity> wanted = it -> voterRounds.mayAsk(it.person()) && voteCount.counts(it);
+    if (witnessed) {
+      return checkerSearch.startWithWitness(wanted);
+    }
+    long openMicros = micros(open());
+    // A short check runs beside the slots.
+    long worthMicros =
+        purpose == Purpose.AWAITED ? Timings.CANVASS_MICROS : Timings.LONG_CHECK_MICROS;
+    CheckMessage.Builder ask = CheckMessage.newBuilder().setInquiry(id);
+    ask.getAskBuilder()
+        .setMicros(openMicros)
+        .setResearcher(job.owner().bytes())
+        .setCollusion(job.collusion())
+        .setAttainedMicros(account.attainedMicros());
+    // Bids in a crew would cost more traffic than its checks. Its busy members refuse instead.
+    boolean takesBids =
+        openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && checkerDraw.isOfCrew());
+    return checkerSearch.start(missing, wanted, takesBids ? ask : null);
+  }
+
+  private void endCanvass() {
+    checkerSearch.end().forEach(silent -> voterRounds.tried(silent.person()));
+  }
+
+  /** Only those of the first round are waited for, or liars could take turns at being awaited. */
+  private void ranOut(long nowMs) {
+    voterRounds.ranOut();
+    if (engaged.values().stream().noneMatch(it -> it.isFirstRound && it.dueMs > nowMs)) {
+      decide(true);
+      // The word of f or fewer may be false, and a new date voids the votes so far.
+      if (!laterClocks.isEmpty() && voterRounds.ranOutFor(Timings.ABSENT_MS) && !closeIfOver()) {
+        askAgainWithTheirDate();
+      }
+    }
+  }
+
+  private int engageSoonest(int missing) {
+    int taken = 0;
+    while (taken < missing) {
+      CheckerSearch.Bid bid = checkerSearch.take();
+      if (bid == null) {
+        break;
+      }
+      voterRounds.tried(bid.card().member().person());
+      Engagement earlier = engaged.get(bid.card().member().peer());
+      // A request or its verdict may have been lost, and the same again costs a checker nothing.
+      if (earlier == null || earlier.dueMs <= env.clock().nowMs()) {
+        engage(bid, earlier == null ? open() : earlier.questions);
+        taken++;
+      }
+    }
+    return taken;
+  }
+
+  private void engage(CheckerSearch.Bid bid, List<PendingClaim> open) {
+    PeerId checker = bid.card().member().peer();
+    voterRounds.contacted(checker);
+    long waitMs = bid.waitMs();
+    var request =
+        CheckMessage.Request.newBuilder()
+            .setSubmission(job.submission())
+            .setDispute(purpose == Purpose.DISPUTE)
+            .setAttainedMicros(account.attainedMicros())
+            .addAllStock(
+                certifier.payloads.stock(open.stream().flatMap(q -> q.payloads.stream()).toList()));
+    if (bid.isOffer() && micros(open) >= Timings.LONG_CHECK_MICROS) {
+      // Hosts that finish together get the same bids, and would all queue at one peer.
+      request.setMaxWaitMs(waitMs == 0 ? 0 : waitMs + Timings.CHECK_SLACK_MS);
+    }
+    for (PendingClaim pendingClaim : open) {
+      PendingClaim.Ballot own = pendingClaim.ballotOf(env.self());
+      request
+          .addEntriesBuilder()
+          .setItem(pendingClaim.item)
+          .setMask(own.mask().bytes())
+          .setVote(own.vote())
+          .setAnswer(witnessed ? pendingClaim.ownAnswer.bytes() : ByteString.EMPTY);
+    }
+    // Patience grows with each checker, in case it is this peer's estimate that is wrong.
+    long expectedMs = Math.min(waitMs, Timings.LONGEST_STEP_MS / 2) + micros(open) / 1000;
+    long slackMs =
+        engagements == 0 && isTiny() ? certifier.verdictTimes.slackMs() : Timings.CHECK_SLACK_MS;
+    long patienceMs = (slackMs + 2 * expectedMs) * (1 + engagements++ / voteCount.votesNeeded());
+    engaged.put(
+        checker, new Engagement(open, env.clock().nowMs(), patienceMs, voterRounds.isFirstRound()));
+    CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
+    WorkMessages.send(
+        env, checker, witnessed ? message.setShow(request) : message.setRequest(request));
+  }
+
+  /** Whether a second checker would have little to run, and no data or large code to fetch. */
+  private boolean isTiny() {
+    return micros <= Timings.SMALL_BATCH_MICROS
+        && account.attainedMicros() <= Timings.BATCH_MICROS
+        && job.collusion() > 0
+        && purpose != Purpose.DISPUTE
+        && job.blobBytes() + job.inputBytes() <= TINY_JOB_BYTES
+        && questions.stream().allMatch(pendingClaim -> pendingClaim.payloads.isEmpty());
+  }
+
+  private void wakeLater(long nowMs) {
+    long delayMs = checkerSearch.isUnderWay() ? checkerSearch.dueMs() - nowMs : Timings.TICK_MS;
+    for (Engagement engagement : engaged.values()) {
+      delayMs = engagement.dueMs > nowMs ? Math.min(delayMs, engagement.dueMs - nowMs) : delayMs;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+    timer = env.clock().after(delayMs, this::advance);
+  }
+
+  private boolean closeIfOver() {
+    if (!closed && questions.stream().noneMatch(PendingClaim::isOpen)) {
+      close();
+    }
+    return closed;
+  }
+
+  private void close() {
+    closed = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    endCanvass();
+    engaged.forEach((peer, engagement) -> {
+      WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
+      long nowMs = env.clock().nowMs();
+      if (nowMs >= Math.max(engagement.dueMs, engagement.sinceMs + Timings.CHECK_SLACK_MS)) {
+        checkerDraw.bench(peer);
+      } else if (nowMs >= engagement.dueMs) {
+        // Only until gossip would tell of a frozen one, or draws would favour the quickest.
+        checkerDraw.bench(peer, Timings.POOL_MS);
+      }
+    });
+
+    certifier.closed(this);
+  }
+
+  private List<PendingClaim> open() {
+    return questions.stream().filter(PendingClaim::isOpen).toList();
+  }
+
+  private static long micros(List<PendingClaim> questions) {
+    return questions.stream().mapToLong(pendingClaim -> pendingClaim.item.getCpuMicros()).sum();
+  }
+}

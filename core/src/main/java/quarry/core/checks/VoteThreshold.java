@@ -1,0 +1,101 @@
+package quarry.core.checks;
+
+import quarry.core.facts.Conviction;
+import quarry.core.facts.Defences;
+import quarry.core.facts.LieProofs;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+
+/** How many owners must vote for a batch. It may add checks, and never goes below f + 1. */
+public final class VoteThreshold {
+  /** A panel gets one more member for each so many peers in the grid. */
+  private static final int PEERS_PER_EXTRA_PANELLIST = 32;
+
+  private static final int MAX_EXTRA_PANELLISTS = 2;
+
+  /** And the side that loses needs one more for each so many, before it fails a job. */
+  private static final int PEERS_PER_EXTRA_DISSENTER = 256;
+
+  private static final int MAX_EXTRA_DISSENTERS = 3;
+
+  /** The share of steps that are certified although only a hint is needed. */
+  private static final double HINT_AUDIT_RATE = 0.003;
+
+  /** The chance that a lender has a hint certified, if it took as long as one step. */
+  private static final double HINT_DOUBT_RATE = 0.01;
+
+  private static final long ROLL_CALL_GAP_MS = 10_000;
+  private static final int ROLL_CALL_GAP_STEPS = 50;
+
+  private final Env env;
+  private final LieProofs lies;
+  private final Defences defences;
+  private long nextRollCallMs = Long.MIN_VALUE;
+  private long hints;
+  private long batches;
+  private boolean audited;
+
+  public VoteThreshold(Env env, LieProofs lies, Defences defences) {
+    this.env = env;
+    this.lies = lies;
+    this.defences = defences;
+  }
+
+  int votesFor(Job job) {
+    return job.collusion() + (job.collusion() == 0 || extraVote() ? 2 : 1);
+  }
+
+  /** Whether a witness will do. A machine's first batch is checked, in case it is broken. */
+  boolean settlesForWitness(Job job) {
+    boolean witness = job.collusion() == 0 && audited;
+    audited |= job.collusion() == 0;
+    return witness;
+  }
+
+  /**
+   * How many must agree once anyone has disagreed. Where there are owners to spare it is more than
+   * a proof needs, since liars who agree and make a panel convict an honest peer.
+   */
+  int panelFor(Job job, int gridSize) {
+    int extra = Math.min(MAX_EXTRA_PANELLISTS, gridSize / PEERS_PER_EXTRA_PANELLIST);
+    return Conviction.panelSize(job.collusion(), env.trust()) + extra;
+  }
+
+  /**
+   * How many must be outvoted to show that a task has two answers. In a large grid, the machines
+   * with one bug cause thousands of disputes, and one of those would draw a panel's worth of them.
+   */
+  int splitFor(Job job, int gridSize) {
+    return panelFor(job, gridSize)
+        + Math.min(MAX_EXTRA_DISSENTERS, gridSize / PEERS_PER_EXTRA_DISSENTER);
+  }
+
+  /**
+   * Whether to certify a step whose result is only needed as a hint so far. Hints convict nobody,
+   * so a machine also signs its first step, and one more when others turn out to be liars.
+   */
+  public boolean auditsHint(long stepMicros) {
+    long nowMs = env.clock().nowMs();
+    boolean called = nowMs >= nextRollCallMs && lies.foundWithin(ROLL_CALL_GAP_MS);
+    if (called) {
+      nextRollCallMs = nowMs + Math.max(ROLL_CALL_GAP_MS, ROLL_CALL_GAP_STEPS * stepMicros / 1000);
+    }
+    boolean first = hints++ == 0;
+    return (defences.rollCall() && (first || called))
+        || env.random().nextDouble() < HINT_AUDIT_RATE;
+  }
+
+  /**
+   * Whether to have a thief's hint certified though nothing needs that yet. The sooner it came, the
+   * less an honest proof costs, and the more such hints a liar could give.
+   */
+  public boolean doubtsHint(long tookMs, long stepMs) {
+    return env.random().nextDouble() * Math.max(1, tookMs) < HINT_DOUBT_RATE * stepMs;
+  }
+
+  private boolean extraVote() {
+    return batches++ < defences.newcomerBatches()
+        || lies.foundWithin(defences.outbreakMs())
+        || env.random().nextDouble() < defences.sampleShare();
+  }
+}

@@ -1,0 +1,85 @@
+package quarry.core.client;
+
+import quarry.model.Malformed;
+import quarry.model.inputs.InputIndex;
+
+/**
+ * How long a client waits for one gateway that is passing inputs on to the keepers. Progress earns
+ * time, so a gateway that only claims it can delay a job no more than a slow link would. The client
+ * also stays only a little ahead of that progress at first, so that it loses little by leaving.
+ */
+final class InputPlacementTimeout {
+  /** Enough for a gateway to pass over two keepers that hold a segment up. */
+  private static final long LONGEST_MS = 45_000;
+
+  /** With the time that the client takes for a segment, enough to pass over one lying keeper. */
+  private static final long FIRST_STALL_MS = 5_000;
+
+  /** Later segments share the links, and a gateway takes 15 s to pass over a dead keeper. */
+  private static final long STALL_MS = 18_000;
+
+  private static final long FIRST_LEAD_BYTES = 4L * InputIndex.SEGMENT_BYTES;
+
+  private final long inputBytes;
+  private long placedBytes;
+  private long creditMs;
+  private long sentBytes;
+  private long sendingMs;
+
+  // The last real progress, and how long the gateway has had something to pass on since.
+  private long progressBytes;
+  private long stalledMs;
+
+  InputPlacementTimeout(long inputBytes) {
+    this.inputBytes = inputBytes;
+    creditMs =
+        Math.clamp(
+            inputBytes / RequestSizer.USUAL_BYTES_PER_MS, GatewayRetry.PATIENCE_MS, LONGEST_MS);
+  }
+
+  /** Throws {@link Malformed} once the gateway has been waited for long enough. */
+  void heard(long claimedBytes, long waitedMs) {
+    long nowPlaced = Math.clamp(claimedBytes, placedBytes, inputBytes);
+    long earnedMs = (nowPlaced - placedBytes) / RequestSizer.USUAL_BYTES_PER_MS;
+    placedBytes = nowPlaced;
+    stalledMs += waitedMs;
+    if (placedBytes >= progressBytes + InputIndex.SEGMENT_BYTES / 2) {
+      progressBytes = placedBytes;
+      stalledMs = 0;
+    }
+    creditMs = Math.min(LONGEST_MS, creditMs + earnedMs - waitedMs);
+    Malformed.unless(creditMs > 0, "the job's keepers do not take its inputs");
+  }
+
+  void sent(long bytes, long tookMs) {
+    sentBytes += bytes;
+    sendingMs += tookMs;
+    stalledMs += sentBytes - placedBytes > InputIndex.SEGMENT_BYTES ? tookMs : 0;
+  }
+
+  /** The gateway says that the keepers are still copying. */
+  void copying(long waitedMs) {
+    stalledMs += waitedMs;
+  }
+
+  boolean isFarAhead() {
+    return progressBytes == 0 && sentBytes > FIRST_LEAD_BYTES;
+  }
+
+  /** The gateway may be lying, or only have a slow link. Either way another is likely better. */
+  boolean isStalled() {
+    return msUntilStalled() < 0;
+  }
+
+  long msUntilStalled() {
+    return sentBytes == 0
+        ? Long.MAX_VALUE
+        : (progressBytes == 0 ? FIRST_STALL_MS : STALL_MS)
+            + Math.min(sendingMs, sendingMs * InputIndex.SEGMENT_BYTES / sentBytes)
+            - stalledMs;
+  }
+
+  long placedBytes() {
+    return placedBytes;
+  }
+}

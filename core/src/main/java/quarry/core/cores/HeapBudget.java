@@ -1,0 +1,172 @@
+package quarry.core.cores;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.Workers;
+import quarry.model.Hash;
+
+/**
+ * Shares the workers' heap out. A job that is first in line and does not fit has the room kept for
+ * it as other steps end, or smaller ones would take each piece as it came free.
+ */
+final class HeapBudget {
+  private final Workers workers;
+  private final Clock clock;
+  private final Slots slots;
+
+  /** Jobs that have left for want of room, and would otherwise be asked for again at once. */
+  private final Lru<Hash, JobQueue> turnedAway = new Lru<>(8);
+
+  private @Nullable JobQueue awaited;
+  private long awaitedSinceMs;
+
+  /** Whether several steps have to end for it. */
+  private boolean isDraining;
+
+  /**
+   * The last job for which they did. It has the room for as long as it waited, or each of its
+   * steps, however short, would wait for the heap to drain again.
+   */
+  private @Nullable JobQueue tenant;
+
+  private long tenancyEndMs;
+
+  HeapBudget(Workers workers, Clock clock, Slots slots) {
+    this.clock = clock;
+    this.workers = workers;
+    this.slots = slots;
+  }
+
+  /**
+   * Looks who waits for room.
+   *
+   * @param next the turn that an account would start next, if any
+   */
+  void review(
+      Collection<JobQueue> accounts,
+      Function<JobQueue, @Nullable QueuedStep> next,
+      Comparator<QueuedStep> order) {
+    QueuedStep first = null;
+    boolean isShort = false;
+    for (JobQueue account : accounts) {
+      QueuedStep queuedStep = account.queue.isEmpty() ? null : next.apply(account);
+      if (queuedStep != null) {
+        isShort |= !workers.hasRoom(account.job);
+        if (workers.takesRoom(account.job)
+            && (first == null || order.compare(queuedStep, first) < 0)) {
+          first = queuedStep;
+        }
+      }
+    }
+    slots.setShortOfMemory(isShort);
+    if (awaited != null && (awaited.queue.isEmpty() || next.apply(awaited) == null)) {
+      awaited = null;
+    }
+    if (tenant != null && clock.nowMs() < tenancyEndMs) {
+      if (slots.isFullOf(tenant)) {
+        return;
+      } else if (workers.hasRoom(tenant.job)
+          && !tenant.queue.isEmpty()
+          && next.apply(tenant) != null) {
+        awaited = tenant;
+        isDraining = false;
+      }
+    }
+    // A step of its own leaves just the room that the next needs.
+    if (awaited == null
+        && first != null
+        && !workers.hasRoom(first.account.job)
+        && !slots.isFullOf(first.account)) {
+      awaited = first.account;
+      awaitedSinceMs = clock.nowMs();
+      isDraining = slots.takingRoom() > 1;
+    }
+  }
+
+  /** A step that has to give up its memory now, if any. */
+  @Nullable QueuedStep toEvict(
+      Collection<JobQueue> accounts, Function<JobQueue, @Nullable QueuedStep> next) {
+    QueuedStep step = slots.evictable();
+    return step != null
+            && accounts.stream()
+                .anyMatch(
+                    it -> !it.queue.isEmpty() && next.apply(it) != null && !workers.hasRoom(it.job))
+        ? step
+        : null;
+  }
+
+  void started(JobQueue account) {
+    if (isKeptFor(account)) {
+      awaited = null;
+      if (isDraining) {
+        tenant = account;
+        tenancyEndMs = 2 * clock.nowMs() - awaitedSinceMs;
+      }
+    }
+  }
+
+  boolean isKeptFor(JobQueue account) {
+    return account.equals(awaited);
+  }
+
+  /** Whether the room that the job would take is another's. A small job passes a large one. */
+  boolean isKeptFrom(JobQueue account) {
+    return awaited != null
+        && !isKeptFor(account)
+        && workers.takesRoom(account.job)
+        && (slots.isSmall(awaited) || !slots.isSmall(account));
+  }
+
+  boolean admits(JobQueue account) {
+    return workers.hasRoom(account.job) && !isKeptFrom(account) && !slots.isStarved(account);
+  }
+
+  /** This machine could not do a task of the job, so for a while it leaves them to others. */
+  void cramp(JobQueue account) {
+    account.crampedUntilMs = clock.nowMs() + Timings.NO_ROOM_MS;
+  }
+
+  boolean isCramped(JobQueue account) {
+    return clock.nowMs() < account.crampedUntilMs;
+  }
+
+  private boolean wantsMore(JobQueue account) {
+    return (admits(account) || slots.evictable() != null) && !isCramped(account);
+  }
+
+  void closed(JobQueue account) {
+    if (!wantsMore(account)) {
+      turnedAway.put(account.job.id(), account);
+    }
+  }
+
+  List<Job> withoutRoom(Collection<JobQueue> accounts) {
+    turnedAway.values().removeIf(this::wantsMore);
+    List<Job> jobs = new ArrayList<>(0);
+    for (JobQueue account : accounts) {
+      if (!wantsMore(account)) {
+        jobs.add(account.job);
+      }
+    }
+    turnedAway.values().forEach(account -> jobs.add(account.job));
+    return jobs;
+  }
+
+  /**
+   * A peer that did not ask for tasks would never learn that they need an evictable step's room.
+   */
+  int freeMib() {
+    if (slots.evictable() != null) {
+      return workers.heapMib();
+    }
+    return awaited == null ? Math.min(workers.freeMib(), workers.heapMib()) : 0;
+  }
+}

@@ -1,0 +1,103 @@
+package quarry.core.cores;
+
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
+
+/** One job's place in this peer's run queue. */
+public final class JobQueue {
+  /** What a peer says of a job's size is believed up to this, so that no sum overflows. */
+  private static final long MAX_ATTAINED_MICROS = 1L << 56;
+
+  /** Up to this much, what a researcher's latest job has had counts for only a part. */
+  private static final long LATEST_MICROS = 2_000_000;
+
+  private static final int LATEST_FACTOR = 64;
+
+  final Job job;
+  final TreeSet<QueuedStep> queue = new TreeSet<>(QueuedStep.IN_ORDER);
+  private final SearchBounds leads = new SearchBounds();
+
+  /** Whether no later job of its researcher's has come here. */
+  boolean isLatest = true;
+
+  int users;
+  int fetching;
+  long longestStepMs;
+
+  /** How many more loans must end in one step here, before the next is expected to be brief. */
+  int briefLoansOwed;
+
+  LongSupplier graphBytes = () -> 0;
+  long crampedUntilMs = Long.MIN_VALUE;
+  private final long sinceMs;
+  private long attainedMicros;
+
+  JobQueue(Job job, long nowMs) {
+    this.job = job;
+    sinceMs = nowMs;
+  }
+
+  /**
+   * How many times the usual length its steps and batches may be. Each costs a few messages and
+   * signatures, and a job that has been here for long will not notice a longer last one.
+   */
+  public int stretch(long nowMs) {
+    return Math.clamp((nowMs - sinceMs) / Timings.STRETCH_MS, 1, Timings.MAX_STRETCH);
+  }
+
+  /**
+   * How many ticks of one peer's work a crash may cost the job. That is a small part of its age,
+   * and a few seconds at most.
+   */
+  public int ticksAtRisk(long wallMs) {
+    long ageMs = Math.min(wallMs - job.body().getCreatedMs(), attainedMicros / 1000);
+    return Math.clamp(ageMs / Timings.AGE_PER_TICK_MS, 1, Timings.DEPOSIT_TICKS);
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  /** Says what the job's open graphs take of this peer's own heap. */
+  public void weighBy(LongSupplier graphBytes) {
+    this.graphBytes = graphBytes;
+  }
+
+  public SearchBounds leads() {
+    return leads;
+  }
+
+  /** The least CPU time that the job is known to have had in the whole grid. */
+  public long attainedMicros() {
+    return attainedMicros;
+  }
+
+  /**
+   * What it counts as having had, beside its researcher's other jobs. By service alone, a small job
+   * that follows a hundred large ones would wait until each had had as much as it needs.
+   */
+  long servedMicros() {
+    return isFresh() ? attainedMicros / LATEST_FACTOR : attainedMicros;
+  }
+
+  boolean isFresh() {
+    return isLatest && attainedMicros < LATEST_MICROS;
+  }
+
+  public void attained(long micros) {
+    attainedMicros = Math.clamp(micros, attainedMicros, MAX_ATTAINED_MICROS);
+  }
+
+  /** Whether it has any turn queued that is not a check. */
+  public boolean hasOwnTurns() {
+    return !queue.isEmpty()
+        && (queue.first().kind != QueuedStep.Kind.CHECK
+            || queue.last().kind != QueuedStep.Kind.CHECK);
+  }
+
+  int priority() {
+    return job.body().getPriority();
+  }
+}

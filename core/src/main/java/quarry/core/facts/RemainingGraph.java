@@ -1,0 +1,85 @@
+package quarry.core.facts;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import quarry.model.Join;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** What is left to do of a graph that is partly resolved. */
+public final class RemainingGraph {
+  /** A failure keeps fewer entries of its path than this, so more would change nothing. */
+  private static final int MAX_PATH = 256;
+
+  private RemainingGraph() {}
+
+  /** Whether the vertex's task gives the graph its result, and is no check. */
+  public static boolean isTail(Graph graph, int vertex) {
+    Vertex.Kind kind = graph.getVertices(vertex).getKind();
+    return vertex == graph.getVerticesCount() - 1
+        && (kind == Vertex.Kind.SPAWN || kind == Vertex.Kind.THEN);
+  }
+
+  /**
+   * Of two graphs of one task: whether the other looks like a residue of this one. It has then gone
+   * on to deeper tasks, or has only some of this one's left.
+   */
+  static boolean isBehind(Graph graph, Graph other) {
+    List<Task> tasks = tasksOf(graph);
+    List<Task> others = tasksOf(other);
+    int order = Integer.compare(leastDepth(tasks), leastDepth(others));
+    return order == 0
+        ? others.size() < tasks.size() && new HashSet<>(tasks).containsAll(others)
+        : order < 0;
+  }
+
+  private static List<Task> tasksOf(Graph graph) {
+    return graph.getVerticesList().stream().filter(Join::hasTask).map(Vertex::getTask).toList();
+  }
+
+  private static int leastDepth(List<Task> tasks) {
+    return tasks.stream().mapToInt(Task::getDepth).min().orElse(Integer.MAX_VALUE);
+  }
+
+  /** A graph with the result of the first join. Each but the last waits only for the next. */
+  static Graph of(List<Join> tails) {
+    Graph.Builder rest = unresolved(tails.getLast());
+    List<String> path = new ArrayList<>();
+    tails.forEach(join -> path.addAll(join.graph().getVerticesList().getLast().getPathList()));
+    rest.getVerticesBuilder(rest.getVerticesCount() - 1)
+        .clearPath()
+        .addAllPath(path.subList(Math.max(0, path.size() - MAX_PATH), path.size()));
+    return rest.build();
+  }
+
+  private static Graph.Builder unresolved(Join join) {
+    Graph graph = join.graph();
+    int size = graph.getVerticesCount();
+    BitSet needed = new BitSet();
+    needed.set(size - 1);
+    for (int v = size - 1; v >= 0; v = needed.previousSetBit(v - 1)) {
+      if (join.outcome(v) == null) {
+        graph.getVertices(v).getInputsList().forEach(needed::set);
+      }
+    }
+    Graph.Builder rest = Graph.newBuilder();
+    int[] places = new int[size];
+    for (int v = needed.nextSetBit(0); v >= 0; v = needed.nextSetBit(v + 1)) {
+      places[v] = rest.getVerticesCount();
+      Outcome outcome = join.outcome(v);
+      Vertex.Builder vertex =
+          outcome == null
+              ? graph.getVertices(v).toBuilder()
+              : Vertex.newBuilder().setOutcome(outcome);
+      for (int i = 0; i < vertex.getInputsCount(); i++) {
+        vertex.setInputs(i, places[vertex.getInputs(i)]);
+      }
+      rest.addVertices(vertex);
+    }
+    return rest;
+  }
+}

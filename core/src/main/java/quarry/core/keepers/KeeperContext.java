@@ -1,0 +1,100 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import quarry.core.blobs.BlobStore;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Signatures;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.core.payloads.PayloadStore;
+import quarry.core.work.Roots;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.wire.Charter;
+import quarry.wire.KeepersMessage;
+import quarry.wire.Message;
+
+/** What the parts of a keeper share, and where things belong in the grid. */
+record KeeperContext(
+    Env env,
+    DiskHealth disk,
+    Members members,
+    BlobStore blobs,
+    PayloadStore payloads,
+    Roots roots) {
+  /** How many of the peers closest to a job are tried, when closer ones have no room. */
+  static final int REACH = 64;
+
+  PeerId self() {
+    return env.self().peer();
+  }
+
+  Signatures signatures() {
+    return env.trust().signatures();
+  }
+
+  Charter.Body charter() {
+    return env.trust().charter().getBody();
+  }
+
+  long nowMs() {
+    return env.clock().nowMs();
+  }
+
+  long wallMs() {
+    return env.clock().wallMs();
+  }
+
+  /** Without this peer's credential, which the committee already has. */
+  ByteString sign(Hash digest) {
+    return env.signer().sign(digest).getBytes();
+  }
+
+  /** Every stand says whether this keeper can write, so that the others stop waiting for it. */
+  void send(PeerId to, KeepersMessage.Builder message) {
+    if (message.hasStand() && disk.isFailing()) {
+      message.getStandBuilder().setUnwritable(true);
+    }
+    env.network().send(to, Message.newBuilder().setKeepers(message).build());
+  }
+
+  /** The peers that should keep jobs at this place, the best first. */
+  List<Member> closest(long place, int count) {
+    return members.surest(Job.keepersKey(place), count);
+  }
+
+  /** The peers that hold the list of a researcher's jobs. */
+  List<PeerId> listHolders(OwnerId researcher) {
+    return closestToList(researcher, survivors());
+  }
+
+  /** Those, and then the peers that take the list's lines while they are away. */
+  List<PeerId> closestToList(OwnerId researcher, int count) {
+    return peers(
+        members.closest(Hasher.of("list 1").add(researcher.key()).hash(), count, _ -> true));
+  }
+
+  /** Whom to ask for bytes: one peer first, and the rest in a new order each time. */
+  List<PeerId> sources(PeerId first, Collection<PeerId> others) {
+    List<PeerId> sources = new ArrayList<>(others);
+    Collections.shuffle(sources, env.random());
+    sources.addFirst(first);
+    return sources.stream().distinct().filter(peer -> !peer.equals(self())).toList();
+  }
+
+  /** Of this many peers, one is alive and honest. */
+  int survivors() {
+    return charter().getLyingKeepers() + charter().getCrashedKeepers() + 1;
+  }
+
+  static List<PeerId> peers(List<Member> members) {
+    return members.stream().map(Member::peer).toList();
+  }
+}

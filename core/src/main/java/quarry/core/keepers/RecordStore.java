@@ -1,0 +1,290 @@
+package quarry.core.keepers;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
+import quarry.core.keepers.KeeperLimits.Load;
+import quarry.core.kernel.Disk;
+import quarry.core.kernel.Env;
+import quarry.model.Hash;
+import quarry.model.Incoming;
+import quarry.model.Malformed;
+import quarry.wire.JobListing;
+import quarry.wire.JobRecord;
+import quarry.wire.RecordNote;
+import quarry.wire.Votes;
+
+/**
+ * The records that this peer holds. What it has learned counts at once, and is written behind. Only
+ * a few numbers of an ended job stay in memory.
+ */
+final class RecordStore {
+  private static final String RECORDS = "keeper_records_1";
+  static final String NOTES = "keeper_notes_1";
+  private static final String VOTES = "keeper_votes_1";
+  private static final long REST_AFTER_FAILURE_MS = 30_000;
+
+  private final KeeperContext keeperContext;
+  private final Disk disk;
+  private final SeatTokens seatTokens;
+  private final Tombstones tombstones;
+  private final NavigableMap<Hash, Entry> entries = new TreeMap<>();
+  private final Map<OwnerId, Load> loads = new HashMap<>();
+  private final Map<OwnerId, Long> heapBytesByOwner = new HashMap<>();
+  private long heapBytes;
+  private @Nullable Long failedAtMs;
+
+  RecordStore(KeeperContext keeperContext, SeatTokens seatTokens) {
+    this.keeperContext = keeperContext;
+    this.disk = keeperContext.env().disk();
+    this.seatTokens = seatTokens;
+    tombstones = new Tombstones(disk);
+  }
+
+  /** A damaged row counts as missing: other keepers have it. */
+  static <T extends Message> @Nullable T read(
+      Env env, String table, ByteString key, Parser<T> parser) {
+    ByteString bytes = env.disk().get(table, key);
+    try {
+      return bytes == null ? null : Incoming.parse(parser, bytes);
+    } catch (InvalidProtocolBufferException e) {
+      env.monitor().event("keepers_damaged_rows", table + ": " + e.getMessage());
+      return null;
+    }
+  }
+
+  void load() {
+    List<ByteString> keys = disk.keys(NOTES);
+    for (ByteString key : keys) {
+      RecordNote note = read(keeperContext.env(), NOTES, key, RecordNote.parser());
+      try {
+        if (note != null) {
+          Entry entry = new Entry(note, seatTokens.horizonMs());
+          entry.durable = true;
+          if (!entry.hasEnded()) {
+            entry.chain = Chain.verify(record(entry), keeperContext.signatures());
+          }
+          replace(entry.id, entry);
+        }
+      } catch (Malformed e) {
+        keeperContext.env().monitor().event("keepers_damaged_rows", String.valueOf(e.getMessage()));
+      }
+    }
+    if (entries.size() < keys.size()) {
+      seatTokens.renameDisk();
+    }
+  }
+
+  @Nullable Entry find(Hash id) {
+    return entries.get(id);
+  }
+
+  boolean isLatest(Entry entry) {
+    return entry.equals(entries.get(entry.id));
+  }
+
+  /** Counted from its end, or from when this peer learned of its committee. */
+  boolean hasOutlivedRetention(Entry entry) {
+    return keeperContext.wallMs() - entry.sinceMs > keeperContext.charter().getRetentionMs();
+  }
+
+  /** 0 if the job is unknown. */
+  int rank(Hash id) {
+    Entry entry = entries.get(id);
+    return entry == null ? 0 : entry.rank;
+  }
+
+  /** Whether this peer has dropped the job, knowing that it had passed this rank. */
+  boolean isSuperseded(Hash id, int rank) {
+    return !entries.containsKey(id) && tombstones.rank(id) > rank;
+  }
+
+  /** In order of ID, as a live view. */
+  NavigableMap<Hash, Entry> entries() {
+    return entries;
+  }
+
+  /** False for a while after a failed write, so that unwritten copies do not pile up in memory. */
+  boolean isWritable() {
+    return failedAtMs == null || keeperContext.nowMs() > failedAtMs + REST_AFTER_FAILURE_MS;
+  }
+
+  Collection<Load> loads() {
+    return loads.values();
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  long heapBytesOf(OwnerId owner) {
+    return heapBytesByOwner.getOrDefault(owner, 0L);
+  }
+
+  Load loadOf(OwnerId owner) {
+    return loads.getOrDefault(owner, Load.NONE);
+  }
+
+  /** Empty if the row is damaged. */
+  JobRecord record(Entry entry) {
+    if (entry.chain != null) {
+      return entry.chain.record();
+    }
+    JobRecord record = read(keeperContext.env(), RECORDS, entry.id.bytes(), JobRecord.parser());
+    return record == null ? JobRecord.getDefaultInstance() : record;
+  }
+
+  JobListing listing(Entry entry) {
+    return entry.chain != null ? entry.chain.listing() : storedNote(entry).getListing();
+  }
+
+  @Nullable Votes votes(Hash id) {
+    Votes votes = read(keeperContext.env(), VOTES, id.bytes(), Votes.parser());
+    return votes == null || votes.getLineage() == disk.lineage()
+        ? votes
+        : votes.toBuilder().setRestored(true).build();
+  }
+
+  void putVotes(Hash id, Votes votes, Consumer<Boolean> done) {
+    List<Disk.Change> changes = List.of(new Disk.Change(VOTES, id.bytes(), rowOf(votes)));
+    if (votes.hasLock() || votes.hasEntry() || votes.getClosed()) {
+      disk.pledge(changes, done);
+    } else {
+      disk.write(changes, done);
+    }
+  }
+
+  private ByteString rowOf(Votes votes) {
+    return votes.toBuilder().setLineage(disk.lineage()).build().toByteString();
+  }
+
+  /** Takes the chain as the job's latest, in memory. {@link #write} makes that durable. */
+  Entry put(Chain chain, long sinceMs, boolean keepsBlobs) {
+    long blobBytes =
+        keepsBlobs
+            ? chain.job().blobBytes()
+                + Math.min(chain.job().inputBytes(), InputShares.MAX_ENDED_BYTES)
+            : 0;
+    RecordNote note =
+        RecordNote.newBuilder()
+            .setListing(chain.listing())
+            .setRank(chain.rank())
+            .setCopies(chain.committee().shape().size())
+            .setBytes(chain.record().getSerializedSize() + blobBytes)
+            .setRecordBytes(chain.record().getSerializedSize())
+            .setOwedUntilMs(seatTokens.owedUntilMs(chain))
+            .setSinceMs(sinceMs)
+            .setKeepsBlobs(keepsBlobs)
+            .build();
+    Entry entry = new Entry(note, seatTokens.horizonMs());
+    entry.chain = chain;
+    entry.seat = chain.committee().seatOf(keeperContext.self());
+    replace(entry.id, entry);
+    return entry;
+  }
+
+  /** Writes the record, and replaces the votes of any earlier committee. */
+  void write(Entry entry, @Nullable Votes votes, Consumer<Boolean> done) {
+    ByteString key = entry.id.bytes();
+    List<Disk.Change> changes = new ArrayList<>(noteChanges(entry));
+    changes.add(new Disk.Change(RECORDS, key, record(entry).toByteString()));
+    changes.add(new Disk.Change(VOTES, key, votes == null ? null : rowOf(votes)));
+    commit(
+        entry,
+        changes,
+        written -> {
+          entry.durable |= written;
+          failedAtMs = written ? null : keeperContext.nowMs();
+          if (written && entry.hasEnded()) {
+            entry.chain = null;
+          }
+          done.accept(written);
+        });
+  }
+
+  void writeNote(Entry entry, Consumer<Boolean> done) {
+    commit(entry, noteChanges(entry), done);
+  }
+
+  /** A newcomer that could not vote must not sign for a seat. */
+  private void commit(Entry entry, List<Disk.Change> changes, Consumer<Boolean> done) {
+    if (entry.accepting && !entry.keepsBlobs) {
+      disk.rehearse(changes, done);
+    } else {
+      disk.write(changes, done);
+    }
+  }
+
+  /** Leaves only a tombstone, with the rank that the job is known to have reached. */
+  void remove(Hash id, int reached) {
+    replace(id, null);
+    List<Disk.Change> changes = new ArrayList<>();
+    for (String table : List.of(RECORDS, NOTES, VOTES)) {
+      changes.add(new Disk.Change(table, id.bytes(), null));
+    }
+    // The first rank supersedes nothing.
+    if (reached > 1 && reached > tombstones.rank(id)) {
+      changes.add(tombstones.add(id, reached));
+    }
+    disk.write(
+        changes,
+        written -> {
+          if (written) {
+            changes.forEach(tombstones::written);
+          }
+        });
+  }
+
+  /** With the name of the disk, if the note has a token that names it. */
+  private List<Disk.Change> noteChanges(Entry entry) {
+    RecordNote note =
+        RecordNote.newBuilder()
+            .setListing(listing(entry))
+            .setRank(entry.rank)
+            .setCopies(entry.copies)
+            .setBytes(entry.bytes)
+            .setRecordBytes(entry.recordBytes)
+            .setOwedUntilMs(entry.owedUntilMs)
+            .setSinceMs(entry.sinceMs)
+            .setKeepsBlobs(entry.keepsBlobs)
+            .setNextToken(entry.nextToken)
+            .build();
+    Disk.Change change = new Disk.Change(NOTES, entry.id.bytes(), note.toByteString());
+    return entry.nextToken.isEmpty() ? List.of(change) : List.of(change, seatTokens.naming());
+  }
+
+  private RecordNote storedNote(Entry entry) {
+    RecordNote note = read(keeperContext.env(), NOTES, entry.id.bytes(), RecordNote.parser());
+    return note == null ? RecordNote.getDefaultInstance() : note;
+  }
+
+  private void replace(Hash id, @Nullable Entry entry) {
+    Entry old = entry == null ? entries.remove(id) : entries.put(id, entry);
+    if (old != null) {
+      account(old, -1);
+    }
+    if (entry != null) {
+      account(entry, 1);
+    }
+    keeperContext.env().monitor().gauge("keepers_records", entries.size());
+  }
+
+  private void account(Entry entry, int times) {
+    heapBytes += times * entry.heapBytes();
+    heapBytesByOwner.merge(
+        entry.owner, times * entry.heapBytes(), (a, b) -> a + b == 0 ? null : a + b);
+    loads.put(entry.owner, loadOf(entry.owner).plus(entry.load(), times));
+    loads.remove(entry.owner, Load.NONE);
+  }
+}

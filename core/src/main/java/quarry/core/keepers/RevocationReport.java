@@ -1,0 +1,99 @@
+package quarry.core.keepers;
+
+import java.util.HashMap;
+import java.util.Map;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Trust;
+import quarry.model.Malformed;
+import quarry.wire.Busy;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
+import quarry.wire.KeepersMessage;
+
+/**
+ * Tells an operator what a peer has yet to make up for after a revocation, and what its own would
+ * lose. That is this peer, or another that the operator cannot dial.
+ */
+final class RevocationReport {
+  private static final long PATIENCE_MS = 5_000;
+
+  private record Asked(PeerId peer, GatewayRequest call) {}
+
+  private final KeeperContext keeperContext;
+  private final SeatManager seatManager;
+  private final ReplicaRepair replicaRepair;
+  private final Map<Long, Asked> asked = new HashMap<>();
+
+  RevocationReport(
+      KeeperContext keeperContext, SeatManager seatManager, ReplicaRepair replicaRepair) {
+    this.keeperContext = keeperContext;
+    this.seatManager = seatManager;
+    this.replicaRepair = replicaRepair;
+  }
+
+  void serve(ClientRequest.GetArrears request, GatewayRequest call) {
+    if (request.getPeerKey().isEmpty()) {
+      call.answer(ClientReply.newBuilder().setArrears(own()));
+      return;
+    }
+    PeerId peer = PeerId.from(request.getPeerKey());
+    Malformed.unless(keeperContext.members().isAlive(peer), "that peer is not online");
+    long number = keeperContext.env().random().nextLong();
+    asked.put(number, new Asked(peer, call));
+    call.whenAnswered(() -> asked.remove(number));
+    call.after(PATIENCE_MS, () -> call.busy(Busy.Cause.OVERLOAD, "that peer does not answer"));
+    var ask =
+        KeepersMessage.ArrearsAsk.newBuilder()
+            .setCall(number)
+            .setCharterSerial(keeperContext.charter().getSerial());
+    keeperContext.send(peer, KeepersMessage.newBuilder().setArrearsAsk(ask));
+  }
+
+  /** One that has not heard of the revocation yet would say that all is well. */
+  void receive(PeerId from, KeepersMessage.ArrearsAsk ask) {
+    if (keeperContext.charter().getSerial() >= ask.getCharterSerial()) {
+      var tell = KeepersMessage.ArrearsTell.newBuilder().setCall(ask.getCall()).setArrears(own());
+      keeperContext.send(from, KeepersMessage.newBuilder().setArrearsTell(tell));
+    }
+  }
+
+  void receive(PeerId from, KeepersMessage.ArrearsTell tell) {
+    Asked question = asked.get(tell.getCall());
+    if (question != null && question.peer().equals(from)) {
+      question.call().answer(ClientReply.newBuilder().setArrears(tell.getArrears()));
+    }
+  }
+
+  private ClientReply.Arrears own() {
+    Trust trust = keeperContext.env().trust();
+    long seats =
+        seatManager.tenures().stream()
+            .filter(CommitteeSeat::hasHeirs)
+            .map(tenure -> tenure.chain().committee())
+            .filter(committee ->
+                committee.keepers().stream()
+                    .anyMatch(it -> trust.isRevoked(it) && committee.seatOf(it.peer()) >= 0))
+            .count();
+    long bare =
+        seatManager.tenures().stream()
+            .filter(tenure -> tenure.hasStarted() && needsThisPeer(tenure.chain().committee()))
+            .count();
+    return ClientReply.Arrears.newBuilder()
+        .setSeats(seats)
+        .setCopies(replicaRepair.backlog())
+        .setSole(bare + replicaRepair.lastCopies())
+        .build();
+  }
+
+  private boolean needsThisPeer(Committee committee) {
+    long others =
+        committee.keepers().stream()
+            .filter(it -> !keeperContext.env().trust().isRevoked(it))
+            .map(Identity::peer)
+            .filter(it -> !it.equals(keeperContext.self()) && committee.seatOf(it) >= 0)
+            .filter(keeperContext.members()::isAlive)
+            .count();
+    return others < committee.shape().quorum();
+  }
+}

@@ -1,0 +1,55 @@
+package quarry.core.members;
+
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+
+/** Whom this peer can count on for a job's work today. */
+public final class Eligibility {
+  private final Env env;
+  private final Members members;
+  private final Lru<OwnerId, Long> distrustedUntilMs = new Lru<>(1024);
+
+  public Eligibility(Env env, Members members) {
+    this.env = env;
+    this.members = members;
+  }
+
+  public boolean reliesOn(Job job, Identity who) {
+    return job.reliesOn(who, env.trust())
+        && distrustedUntilMs.getOrDefault(who.owner(), Long.MIN_VALUE) < env.clock().nowMs();
+  }
+
+  /** A peer that gossip has not listed yet is given the benefit of the doubt. */
+  public boolean isGone(Job job, PeerId peer) {
+    Member member = members.find(peer);
+    return member != null
+        && !peer.equals(env.self().peer())
+        && !(members.isAlive(peer) && reliesOn(job, member.identity()));
+  }
+
+  /** For a lie that this peer is sure of, but cannot prove to others. */
+  public void distrust(OwnerId owner) {
+    distrustedUntilMs.put(owner, env.clock().nowMs() + Timings.DISTRUST_MS);
+  }
+
+  /** The first eight bytes of the key of the peer's owner, or of its own if it is not listed. */
+  public long ownerOf(PeerId peer) {
+    Member member = members.find(peer);
+    return (member == null ? peer.key() : member.owner().key()).a();
+  }
+
+  /** Whether the grid seems to have no other person, who could be a witness. */
+  public boolean isAlone() {
+    return members.settled()
+        && members.sample(1, member -> !member.person().equals(env.self().person())).isEmpty();
+  }
+
+  public Members members() {
+    return members;
+  }
+}

@@ -1,0 +1,387 @@
+package quarry.core.placement;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.Evidence;
+import quarry.core.facts.FactStore;
+import quarry.core.facts.Facts;
+import quarry.core.facts.Hints;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.graph.Tally;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Timings;
+import quarry.core.loans.BackupDeadline;
+import quarry.core.loans.LendableTask;
+import quarry.core.loans.Loan;
+import quarry.core.loans.TaskLoans;
+import quarry.model.Hash;
+import quarry.model.Values;
+import quarry.wire.Fact;
+import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
+import quarry.wire.Progress;
+
+/** One place's loans, and what their holders' answers mean for its node. */
+final class PlaceLoans implements LendableTask {
+  private static final int MAX_TRAIL = 48;
+  private static final int MAX_CUT_BYTES = 64 << 10;
+
+  /** Twice the most that an overdue loan has waited for a core. */
+  private static final long STARVED_MS = 2 * Timings.MAX_DISPLACING_MS;
+
+  private final Placement placement;
+  private final Place place;
+  private final JobContext site;
+  private final Node node;
+  private @Nullable TaskLoans lending;
+
+  /** Whether the path through the node has had a holder's part. */
+  private boolean timed;
+
+  /** Whether its holder may keep the certificate back for a moment: see {@link LoanStream}. */
+  private boolean isUnhurried;
+
+  private ByteString hintedCut = ByteString.EMPTY;
+
+  /** The lost loans whose homes the latest holder was to read. */
+  private List<LoanMessage.Ticket> passedOn = List.of();
+
+  PlaceLoans(Placement placement, Place place) {
+    this.placement = placement;
+    this.place = place;
+    site = placement.site;
+    node = place.node;
+  }
+
+  List<Loan> all() {
+    return lending == null ? List.of() : lending.loans();
+  }
+
+  boolean isEmpty() {
+    return all().isEmpty();
+  }
+
+  TaskLoans lending() {
+    if (lending == null) {
+      lending = site.services().lender().lending(this);
+    }
+    return lending;
+  }
+
+  boolean isBouncing() {
+    return lending != null && lending.isBouncing();
+  }
+
+  /**
+   * Whether an overdue backup is not to wait while the job has other work here, which may be a
+   * liar's and never end: its root has long had nothing to run, or only suspects have the task.
+   */
+  boolean isPressing() {
+    if (site.times().longestMs() >= Timings.LONGEST_STEP_MS / 2) {
+      // No deadline allows for such steps, so honest loans are overdue too.
+      return false;
+    }
+    Root root = node.root();
+    return site.nowMs() - root.servedMs()
+            > Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs())
+        || all().stream().allMatch(loan -> site.suspects().doubts(loan.holder()));
+  }
+
+  boolean refuses(PeerId thief) {
+    return lending != null && lending.refuses(thief);
+  }
+
+  void lend(PeerId thief, List<LoanMessage.Ticket> lost) {
+    passedOn = lost;
+    isUnhurried =
+        placement.stream.isFlowing()
+            && isEmpty()
+            && node.isWanted()
+            && node.root().node().outcome() == null
+            && !site.suspects().doubts(thief);
+    if (placement.recovery.mayHaveBeenLent(node)) {
+      lending().setHasHistory(true);
+    }
+    lending().lend(thief, lost);
+  }
+
+  /** The certificate is now all that its root waits for. */
+  void hurry() {
+    if (isUnhurried) {
+      isUnhurried = false;
+      lending().press();
+    }
+  }
+
+  /** Becomes a lender to those who are said to hold the task, and says whether there were any. */
+  boolean adopt(List<FactStore.Holder> holders) {
+    FactStore.Holder hinter = null;
+    boolean any = false;
+    for (FactStore.Holder holder : holders) {
+      PeerId peer = holder.peer();
+      if (lending().isHeldBy(peer)) {
+        continue;
+      } else if (site.suspects().bars(peer)
+          || holder.title() == FactStore.Title.SPENT
+          || peer.equals(site.env().self().peer())) {
+        // The task is not left to it, but its homes may hold much.
+        lending().setHasHistory(true);
+        place.unread = List.of(LoanMessage.Ticket.newBuilder().setHolder(peer.bytes()).build());
+        continue;
+      }
+      any = true;
+      boolean parks = holder.hint() != null && !node.isWanted();
+      hinter = parks ? holder : hinter;
+      lending().adopt(holder, holder.title() == FactStore.Title.KEPT && !parks);
+    }
+    if (any) {
+      place.unread = List.of();
+      place.become(Place.State.LENT);
+      if (hinter != null) {
+        believe(hinter.peer(), Objects.requireNonNull(hinter.hint()));
+      }
+      // After the hint, which may park it.
+      placement.graph.together(() -> lending().press());
+    }
+    return any;
+  }
+
+  /** {@code handedOn} says that another peer will adopt them. */
+  void close(boolean handedOn) {
+    if (lending == null) {
+      return;
+    }
+    if (!handedOn && !isEmpty()) {
+      Progress.Builder cost = costOf(all().getFirst());
+      if (node.isDropped() && node.outcome() == null) {
+        cost.setCancelledCpuMicros(cost.getCpuMicros());
+      }
+      node.root().add(cost, site.nowMs());
+    }
+    lending.close(handedOn);
+  }
+
+  @Override
+  public Job job() {
+    return site.job();
+  }
+
+  @Override
+  public Hash taskId() {
+    return node.id();
+  }
+
+  @Override
+  public LoanMessage.Terms terms() {
+    return LoanMessage.Terms.newBuilder()
+        .setCertify(node.isWanted())
+        .setLenderTaskId(node.root().node().id().bytes())
+        .setResting(node.root().isResting())
+        .setSeldom(isRenewedSeldom())
+        .setUnhurried(isUnhurried)
+        .setAttainedMicros(site.account().attainedMicros())
+        .build();
+  }
+
+  /** Nothing waits for news of a subtree while a long job has other work here. */
+  @Override
+  public boolean isRenewedSeldom() {
+    return placement.isBusy()
+        && all().size() == 1
+        && all().getFirst().hasSpawned()
+        && site.account().ticksAtRisk(site.env().clock().wallMs()) >= Timings.SELDOM_TICKS;
+  }
+
+  @Override
+  public LoanMessage.Lend.Builder offer() {
+    var lend =
+        LoanMessage.Lend.newBuilder()
+            .setTask(node.task())
+            .setLongestStepMs(Math.clamp(site.times().longestMs(), 0, Integer.MAX_VALUE))
+            .setExhaustive(placement.graph.search().isExhaustive())
+            .setDecisive(node.isDecisive())
+            .addAllSuspects(site.suspects().toTell())
+            .addAllLeads(site.account().leads().toTell())
+            .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));
+    // A successor that cut these tasks elsewhere might never come to this one.
+    Node above = node.isRoot() ? null : node.parent();
+    for (;
+        above != null && lend.getTrailCount() < MAX_TRAIL;
+        above = above.isRoot() ? null : above.parent()) {
+      ByteString cut = above.cut();
+      if (cut != null && above.root().isUndeposited(above)) {
+        lend.addTrailBuilder().setTask(above.id().a()).setCut(cut);
+      }
+    }
+    return lend;
+  }
+
+  @Override
+  public boolean isParked() {
+    return Ledgers.isParked(node) && !node.isOpen();
+  }
+
+  @Override
+  public BackupDeadline.Pace pace() {
+    // A step that is still running here already shows how long the job's steps can be.
+    long runningMs = site.services().scheduler().slots().longestRunMs(site.account());
+    return new BackupDeadline.Pace(
+        Math.max(placement.stepMs(lending().sinceMs()), runningMs),
+        site.account().attainedMicros(),
+        0);
+  }
+
+  @Override
+  public void due(BackupDeadline.Due due) {
+    placement.shelf.setDue(place, node.root().isResting() ? BackupDeadline.Due.NOTHING : due);
+  }
+
+  @Override
+  public void hinted(Loan loan, LoanMessage.Result result) {
+    Fact hint = result.getHint();
+    boolean isSafe = Hints.isSafe(hint) && result.getCut().size() <= MAX_CUT_BYTES;
+    hear(loan, result, isSafe ? Facts.payloads(hint) : List.of());
+    if (!isSafe) {
+      site.env().monitor().count("work_hints_refused", 1);
+      placement.graph.want(node);
+    } else if (hint.hasGraph() || node.isWanted()) {
+      // Work goes on while the holder is being checked. A failure would cancel work, so it waits.
+      boolean leads = hint.hasGraph() ? loan.isKept() : hint.getOutcome().hasValue();
+      if (leads && !site.suspects().doubts(loan.holder())) {
+        hintedCut = result.getCut();
+        placement.graph.hint(node, new Evidence.Hinted(hint, loan.holder()));
+      }
+      if (!result.getChecking() && node.isWanted()) {
+        lending().press();
+      }
+    } else if (node.outcome() == null && !node.isOpen()) {
+      lending().keepOnly(loan);
+      lending().park();
+      place.become(Place.State.LENT);
+      believe(loan.holder(), hint.getOutcome());
+      // The sooner a hint came, the likelier it is a guess. Nobody here timed an inherited loan.
+      long stepMs = site.times().longestMs();
+      long workedMs = loan.progress().getCpuMicros() / 1000;
+      long tookMs =
+          loan.isAdopted()
+              ? Math.max(stepMs, workedMs)
+              : Math.min(site.nowMs() - lending().sinceMs(), workedMs);
+      if (site.services().scrutiny().doubtsHint(tookMs, stepMs)) {
+        placement.graph.want(node);
+      }
+    }
+  }
+
+  @Override
+  public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
+    List<Payload> payloads = Facts.payloads(fact.fact());
+    boolean mayExist = site.store().markOffered(payloads);
+    if (!site.store().isUsable(fact)) {
+      place.staysHere |= !mayExist;
+      return false;
+    }
+    // The stock is only the holder's word, and could hide its checkers.
+    fact.voters()
+        .forEach(voter -> site.services().payloads().heldBy(site.job(), payloads, voter.peer()));
+    hear(loan, result, payloads);
+    node.spent(costOf(loan), site.nowMs());
+    // The backups' work is not counted twice.
+    lending().close(false);
+    placement.graph.accept(node, fact);
+    return true;
+  }
+
+  @Override
+  public void vacated(Loan loan, LoanMessage.@Nullable GiveBack back) {
+    if (place.state == Place.State.RUNNING) {
+      return;
+    }
+    timed = false;
+    place.waiting.vacated(
+        site.nowMs() - loan.sinceMs(),
+        loan.silentMs(),
+        back == null ? !place.staysHere : !back.getTrouble().isEmpty());
+    if (back == null || back.getDeposited()) {
+      placement.recovery.lost(place, loan, back == null);
+    } else {
+      place.unread = passedOn;
+    }
+    place.staysHere |= back != null && back.getLacksPayloads();
+    if (back != null && !back.getTrouble().isEmpty() && back.getLacksPayloads()) {
+      placement.graph.retract(node);
+      place.lackedRoom(back.getTrouble(), false);
+    } else if (back != null && !back.getTrouble().isEmpty()) {
+      placement.graph.retract(node);
+      // Its holder has no result to report the time with.
+      site.account()
+          .attained(site.account().attainedMicros() + 1000 * (site.nowMs() - loan.sinceMs()));
+      place.holderTroubled(back.getTrouble());
+    } else if (node.isOpen()) {
+      // Its children stay, since the same cut finds them again.
+      place.cut = hintedCut;
+      place.unread = List.of();
+      place.makeReady();
+    } else if (!isParked()) {
+      placement.graph.redo(node);
+    }
+  }
+
+  /** The others may be waiting for each other. Only a try here has lost bytes made again. */
+  @Override
+  public void unserved() {
+    if (place.state == Place.State.LENT && node.outcome() == null && !node.isOpen()) {
+      place.staysHere = true;
+      place.makeReady();
+    }
+  }
+
+  @Override
+  public void misled(PeerId holder) {
+    site.suspects().add(holder, true);
+  }
+
+  private void believe(PeerId hinter, Outcome hint) {
+    if (site.suspects().doubts(hinter)
+        || !Hints.isSafe(hint)
+        || (hint.getValue().equals(Values.TRUE) && node.isDecisive())) {
+      placement.graph.want(node);
+    } else {
+      placement.graph.hint(node, Evidence.Hinted.of(hint, hinter));
+    }
+  }
+
+  private void hear(Loan loan, LoanMessage.Result result, List<Payload> payloads) {
+    site.times().sawOutcome();
+    site.suspects().hear(result.getSuspectsList());
+    site.services().payloads().heard(site.job(), payloads, loan.holder(), result.getStockList());
+    Progress progress = result.getProgress();
+    // A holder that has the lender wait for its claim has only to sit on the task to make it true.
+    site.times()
+        .heard(
+            Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - lending().sinceMs()));
+    if (!timed) {
+      timed = true;
+      Progress.Waits.Builder waits = place.waiting.take();
+      waits.setTravelMs(
+          Math.max(0, site.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
+      node.spent(Progress.newBuilder().setWaits(waits), site.nowMs());
+      node.spent(
+          Progress.newBuilder()
+              .setSpanMicros(progress.getSpanMicros())
+              .setWaits(progress.getWaits()),
+          site.nowMs());
+    }
+  }
+
+  private static Progress.Builder costOf(Loan loan) {
+    Progress.Builder cost = Progress.newBuilder();
+    Tally.add(cost, loan.progress());
+    return cost;
+  }
+}

@@ -1,0 +1,177 @@
+package quarry.core.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
+import quarry.core.cores.JobQueue;
+import quarry.core.graph.Search;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.loans.BackupDeadline;
+import quarry.core.loans.Loan;
+import quarry.wire.Vertex;
+
+/** The places whose tasks are on offer, in the order in which thieves get them. */
+final class StealableTasks implements Offering {
+  /**
+   * The shallowest task is most likely the largest, and the rightmost is wanted here last. Of the
+   * waiting tasks that have fired, the oldest holds up the most.
+   */
+  private static final Comparator<Place> SHALLOW_FIRST =
+      Comparator.<Place>comparingInt(place -> place.node.task().getDepth())
+          .thenComparingLong(
+              place -> place.node.kind() == Vertex.Kind.SPAWN ? -place.serial : place.serial);
+
+  /** A task far to the right of a leftmost answer is seldom needed, and may run for minutes. */
+  private static final int MAX_LENT_AHEAD = 8;
+
+  private static final int MAX_TILE_HOLDERS = 256;
+
+  private final Locality locality = new Locality();
+
+  private final JobQueue account;
+  private final Search search;
+  private final BooleanSupplier isBusy;
+  private final TreeSet<Place> ready = new TreeSet<>(SHALLOW_FIRST);
+  private final TreeSet<Place> speculative = new TreeSet<>(SHALLOW_FIRST);
+  private final Set<Place> late = new LinkedHashSet<>();
+  private final Set<Place> overdue = new LinkedHashSet<>();
+
+  /** Those of the overdue that are not to wait for the job's other work here. */
+  private final Set<Place> pressing = new LinkedHashSet<>();
+
+  private final List<Place> lentAhead = new ArrayList<>(0);
+
+  private boolean isClosed;
+
+  /** The last tile that each peer was lent. One has tasks for all of a peer's cores. */
+  private final Map<PeerId, Place> tiles = new Lru<>(MAX_TILE_HOLDERS);
+
+  /** While the job {@code isBusy} here, it is not yet waiting for a late task. */
+  StealableTasks(JobQueue account, Search search, BooleanSupplier isBusy) {
+    this.isBusy = isBusy;
+    this.account = account;
+    this.search = search;
+  }
+
+  /** While it is closed, thieves get no task that is merely ready. */
+  void setClosed(boolean closed) {
+    isClosed = closed;
+  }
+
+  void addReady(Place place, boolean isSpeculative) {
+    (isSpeculative ? speculative : ready).add(place);
+  }
+
+  void setDue(Place place, BackupDeadline.Due due) {
+    late.remove(place);
+    overdue.remove(place);
+    pressing.remove(place);
+    switch (due) {
+      case AN_IDLE_CORE -> late.add(place);
+      case ANY_CORE -> {
+        overdue.add(place);
+        // An honest subtree is often overdue, and each hand-over repeats a few of its steps.
+        if (place.loans.all().stream().noneMatch(Loan::hasSpawned) && place.loans.isPressing()) {
+          pressing.add(place);
+        }
+      }
+      case NOTHING -> {}
+    }
+  }
+
+  void remove(Place place) {
+    ready.remove(place);
+    speculative.remove(place);
+    setDue(place, BackupDeadline.Due.NOTHING);
+  }
+
+  int speculativeCount() {
+    return speculative.size();
+  }
+
+  int ready() {
+    return ready.size();
+  }
+
+  List<Place> speculative() {
+    return List.copyOf(speculative);
+  }
+
+  @Nullable Place firstOverdue() {
+    return urgent().isEmpty() ? null : urgent().iterator().next();
+  }
+
+  @Override
+  public JobQueue account() {
+    return account;
+  }
+
+  @Override
+  public int tasks() {
+    return (isClosed ? 0 : ready.size()) + urgent().size();
+  }
+
+  @Override
+  public int backups() {
+    return late.size() + overdue.size() - urgent().size() + speculativeOnOffer().size();
+  }
+
+  @Override
+  public int unheld() {
+    return (isClosed ? 0 : ready.size()) + speculativeOnOffer().size();
+  }
+
+  @Override
+  public boolean lend(Identity thief, boolean orBackup) {
+    return (!isClosed && lendFrom(ready, thief))
+        || lendFrom(orBackup ? overdue : urgent(), thief)
+        || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+  }
+
+  private Set<Place> urgent() {
+    return overdue.isEmpty() || isBusy.getAsBoolean() ? pressing : overdue;
+  }
+
+  private Set<Place> speculativeOnOffer() {
+    if (!search.isLeftToRight()) {
+      return speculative;
+    }
+    lentAhead.removeIf(place -> !place.isLentAhead());
+    return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
+  }
+
+  private boolean hasTile(PeerId peer) {
+    Place last = tiles.get(peer);
+    return last != null && last.isWholeAt(peer);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean lendFrom(Set<Place> places, Identity thief) {
+    Place near = places == ready ? locality.bestFor(thief.peer(), places) : null;
+    for (Place place : near == null ? places : Set.of(near)) {
+      boolean isTile = place.node.task().getTile();
+      if (isTile && hasTile(thief.peer())) {
+        return false;
+      } else if (place.mayLend(thief.peer())) {
+        locality.lent(place, thief.peer());
+        place.lend(thief.peer());
+        if (isTile) {
+          tiles.put(thief.peer(), place);
+        }
+        if (search.isLeftToRight() && place.isLentAhead()) {
+          lentAhead.add(place);
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,72 @@
+package quarry.core.placement;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quarry.core.graph.Node;
+import quarry.core.graph.Root;
+import quarry.core.kernel.Timings;
+
+/**
+ * Lets the tasks that a peer holds of one job take turns. The deepest goes first, but nothing shows
+ * that the job needs a loan, and a liar's may be deeper than any other and never end.
+ */
+final class TaskRoundRobin {
+  private final Placement placement;
+  private long rounds;
+  private @Nullable Root lastServed;
+
+  /** Its root is first already, and has still been passed over: by a chain's urgent steps. */
+  private @Nullable Place owed;
+
+  TaskRoundRobin(Placement placement) {
+    this.placement = placement;
+  }
+
+  /** The order of a turn that is not urgent. */
+  static long orderOf(Place place) {
+    long round = place.node.root().round() + (place.node.root().isUnderDoubted(place.node) ? 1 : 0);
+    return -(round << Integer.SIZE) - place.queuedAs.task().getDepth();
+  }
+
+  boolean owes(Place place) {
+    return place == owed;
+  }
+
+  boolean owesAny() {
+    return owed != null && owed.state == Place.State.READY && owed.turn != null;
+  }
+
+  void started(Place place) {
+    lastServed = place.node.root();
+    lastServed.served(placement.site.nowMs());
+    owed = place == owed ? null : owed;
+  }
+
+  /** Puts the root first if it has long been passed over. {@code nodes} are its own. */
+  void review(Root root, List<Node> nodes) {
+    long nowMs = placement.site.nowMs();
+    if (lastServed == null
+        || lastServed.servedMs() - root.servedMs() < Timings.PASSED_OVER_MS
+        || owesAny()) {
+      return;
+    }
+    List<Place> queued =
+        nodes.stream()
+            .filter(node -> node.root() == root)
+            .map(placement::placeOf)
+            .filter(Objects::nonNull)
+            .filter(place -> place.state == Place.State.READY && place.turn != null)
+            .toList();
+    if (queued.stream().anyMatch(place -> nowMs - place.sinceMs >= Timings.PASSED_OVER_MS)) {
+      if (rounds > 0 && root.round() == rounds) {
+        owed = Collections.max(queued, Comparator.comparingInt(it -> it.node.task().getDepth()));
+      } else {
+        root.setRound(++rounds);
+      }
+      queued.forEach(Place::makeReady);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package quarry.core.stealing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import quarry.core.cache.Lru;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.core.stealing.Workload.Surplus;
+import quarry.model.Hash;
+import quarry.wire.StealingMessage;
+import quarry.wire.StealingMessage.Call;
+import quarry.wire.Submission;
+
+/**
+ * Calls peers to a young job. The host of its root calls many for their idle cores, before it has a
+ * task to give. Busy cores are asked of the job's circle, which is the few peers closest to its ID:
+ * each worker that a job reaches has to load and compile it, which can cost more than the job.
+ */
+final class CoreRequests {
+  /** On a large grid most of them cost a dial. */
+  private static final int CALLED_IN_LARGE_GRID = 32;
+
+  private static final int CALLED_WHEN_HELD_UP = 8;
+
+  /** The size of a circle, over the root of the job's seconds of CPU time. */
+  private static final double CIRCLE = 3;
+
+  private static final int MAX_CIRCLE = 16;
+
+  private static final int MAX_JOBS = 32;
+
+  /** Larger jobs are not sent ahead, to peers that may never get a task of theirs. */
+  private static final int MAX_SUBMISSION_BYTES = 32 << 10;
+
+  private static final long MAX_BLOB_BYTES = 1 << 20;
+
+  /** The gap doubles while no busy peer makes room, and the calls end at the longest. */
+  private static final long FIRST_GAP_MS = 100;
+
+  private static final long LONGEST_GAP_MS = 4_000;
+
+  private static final long CALL_MS = 10;
+  private static final int BURST = 2 * Lifelines.SMALL_GRID;
+
+  private static final class Cause {
+    final long sinceMs;
+    boolean hasRoot;
+    boolean isHeldUp;
+    long gapMs = FIRST_GAP_MS;
+    long calledMs = Long.MIN_VALUE;
+
+    Cause(long sinceMs) {
+      this.sinceMs = sinceMs;
+    }
+  }
+
+  private final Env env;
+  private final Members members;
+  private final Lifelines lifelines;
+  private final Crews crews;
+  private final PledgedCores pledged;
+  private final EarliestTimer earliestTimer;
+  private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
+  private long paidMs = Long.MIN_VALUE;
+
+  CoreRequests(
+      Env env,
+      Members members,
+      Lifelines lifelines,
+      Crews crews,
+      PledgedCores pledged,
+      Runnable wake) {
+    this.crews = crews;
+    this.env = env;
+    this.members = members;
+    this.lifelines = lifelines;
+    this.pledged = pledged;
+    earliestTimer = new EarliestTimer(env.clock(), wake);
+  }
+
+  static boolean isLight(Submission submission) {
+    long bytes =
+        submission.getBody().getCode().getSize()
+            + Job.bytesOf(submission.getBody().getInputsList());
+    return submission.getSerializedSize() <= MAX_SUBMISSION_BYTES && bytes <= MAX_BLOB_BYTES;
+  }
+
+  void gather(Demand demand) {
+    Cause cause = causeOf(demand.job());
+    if (!cause.hasRoot) {
+      cause.hasRoot = true;
+      Call.Builder call = describe(demand, cause);
+      if (isLight(demand.job().submission())) {
+        call.setSubmission(demand.job().submission());
+      }
+      cause.calledMs = env.clock().nowMs();
+      send(
+          call,
+          draw(
+              demand.job(),
+              Lifelines.isSmallGrid(members) ? Lifelines.SMALL_GRID : CALLED_IN_LARGE_GRID));
+    }
+  }
+
+  /** Whether this peer has called for pledges to the job. */
+  boolean hasGathered(Job job) {
+    Cause cause = causes.get(job.id());
+    return cause != null && cause.hasRoot;
+  }
+
+  /** This peer has made room for the job, so others may as well. */
+  void joined(Job job) {
+    causeOf(job).gapMs = FIRST_GAP_MS;
+  }
+
+  /**
+   * A new census has come. Calls go on for a job whose researcher's cores are on much later ones.
+   */
+  void counted(List<Surplus> surplus, Shares shares) {
+    causes.values().forEach(cause -> cause.isHeldUp = false);
+    surplus.stream()
+        .filter(spare -> spare.tasks() > 0 && shares.isHeldUp(spare.demand()))
+        .map(Surplus::demand)
+        .min(Demand.IN_TURN)
+        .ifPresent(demand -> {
+          Cause cause = causeOf(demand.job());
+          cause.isHeldUp = true;
+          cause.gapMs = Math.min(cause.gapMs, LONGEST_GAP_MS / 4);
+        });
+  }
+
+  /** A busy peer has offered to make room for the job. */
+  void answered(Hash job) {
+    Cause cause = causes.get(job);
+    if (cause != null) {
+      cause.gapMs = FIRST_GAP_MS;
+    }
+  }
+
+  /** These tasks are left when all pledges are used. */
+  void changed(List<Surplus> surplus) {
+    for (Surplus spare : surplus) {
+      Cause cause = spare.tasks() == 0 ? null : causes.get(spare.demand().job().id());
+      if (cause != null && cause.gapMs < LONGEST_GAP_MS) {
+        if (cause.calledMs + cause.gapMs <= env.clock().nowMs()) {
+          cause.gapMs *= 2;
+          callAgain(spare, cause);
+        }
+        earliestTimer.ringBy(cause.calledMs + cause.gapMs);
+      }
+    }
+  }
+
+  private void callAgain(Surplus spare, Cause cause) {
+    cause.calledMs = env.clock().nowMs();
+    Call.Builder call = describe(spare.demand(), cause);
+    if (cause.isHeldUp) {
+      send(call, draw(spare.demand().job(), Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
+    }
+    int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
+    send(call.setInCircle(true), size == 0 ? List.of() : circle(spare.demand().job(), 1 + size));
+  }
+
+  /** The same for all of the job's hosts. A crew loads the job in any case, to check it. */
+  private List<PeerId> circle(Job job, int size) {
+    Crew crew = crews.of(job);
+    return crew.isWholeGrid()
+        ? members.closest(job.id(), size, it -> it.abilities().has(job.runtime())).stream()
+            .map(Member::peer)
+            .toList()
+        : peersOf(crew.times(Math.min(1, size / (crew.fraction() * members.size()))), job, size);
+  }
+
+  private List<PeerId> peersOf(Crew crew, Job job, int count) {
+    return crew.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
+        .map(Member::peer)
+        .toList();
+  }
+
+  /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
+  private long afford(int count) {
+    long nowMs = env.clock().nowMs();
+    paidMs = Math.max(paidMs, nowMs - BURST * CALL_MS);
+    long afforded = Math.min(count, (nowMs - paidMs) / CALL_MS);
+    paidMs += afforded * CALL_MS;
+    return afforded;
+  }
+
+  private Cause causeOf(Job job) {
+    return causes.computeIfAbsent(job.id(), _ -> new Cause(env.clock().nowMs()));
+  }
+
+  /**
+   * A job whose long steps have yet to end has had more than it knows: one core's time at least.
+   */
+  private Call.Builder describe(Demand demand, Cause cause) {
+    long ageMicros = 1000 * (env.clock().nowMs() - cause.sinceMs);
+    return Call.newBuilder()
+        .setJobId(demand.job().id().bytes())
+        .setResearcher(demand.researcher().bytes())
+        .setPriority(demand.priority())
+        .setAttainedMicros(Math.max(ageMicros, demand.attainedMicros()))
+        .setMemoryMib(demand.job().body().getMemoryMib())
+        .setHasRoot(cause.hasRoot);
+  }
+
+  /** Lifelines go first, as their links may be open. */
+  private List<PeerId> draw(Job job, int count) {
+    if (!crews.of(job).isWholeGrid()) {
+      return peersOf(crews.of(job), job, count);
+    }
+    List<PeerId> called = new ArrayList<>(lifelines.peers());
+    Collections.shuffle(called, env.random());
+    if (called.size() < count) {
+      members
+          .sampleWith(job.runtime(), count - called.size(), member -> !lifelines.has(member.peer()))
+          .forEach(member -> called.add(member.peer()));
+    }
+    return called.subList(0, Math.min(count, called.size()));
+  }
+
+  private void send(Call.Builder call, List<PeerId> peers) {
+    List<PeerId> called =
+        peers.stream()
+            .filter(peer -> !pledged.has(peer) && !peer.equals(env.self().peer()))
+            .toList();
+    StealingMessage.Builder message = StealingMessage.newBuilder().setCall(call);
+    called.stream()
+        .limit(afford(called.size()))
+        .forEach(peer -> StealingMessages.send(env, peer, message));
+  }
+}

@@ -1,0 +1,64 @@
+package quarry.core.stealing;
+
+import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+
+/** Brings idle cores and ready tasks together, and decides whose turn it is. */
+public interface WorkMatcher {
+  /**
+   * Something that {@link Workload} reports may have changed. Called after nearly every step, and
+   * never in the middle of a change, since it may lend tasks at once.
+   */
+  void changed();
+
+  /**
+   * Whether this peer wants a loan that has just come from the lender, which it does not count yet.
+   * Each true answer uses one request up. After a false one, the loan goes back at once.
+   */
+  boolean claimAsked(PeerId lender);
+
+  /** A loan arrived and was accepted. {@link #changed} follows. */
+  void borrowed(Identity lender, Job job);
+
+  /**
+   * This peer has taken on a job's root task, whose code it has. Idle peers are called together, so
+   * that they are ready when it splits. {@link #changed} follows.
+   */
+  void gather(Demand demand);
+
+  /**
+   * How many cores elsewhere are known to wait for a task from here. Steps are worth cutting at
+   * once while it exceeds the ready tasks. Each task that is then lent lowers it.
+   */
+  int thievesWaiting();
+
+  /**
+   * A free core runs a ready task of the researcher who has the lowest rank at that moment, and of
+   * their job that is first {@link Demand#IN_TURN}.
+   */
+  long rank(OwnerId researcher);
+
+  /** How many peers have idle cores pledged to this one. */
+  default int pledgingPeers() {
+    return 0;
+  }
+
+  /** A result is about to go to the lender. Says how many more cores it pledges. */
+  default int pledgeTo(PeerId lender) {
+    return 0;
+  }
+
+  /** A holder's result has pledged so many more cores. {@link #changed} follows. */
+  default void freed(Identity holder, int cores) {}
+
+  /** Who checks the job. */
+  Crew crewOf(Job job);
+
+  /** The peer has asked for a check, so it has tasks of a job whose files are here. */
+  void checksFor(PeerId host);
+
+  /** Whether the researcher has clearly more of the grid than others who want it. */
+  boolean isRich(OwnerId researcher);
+}
