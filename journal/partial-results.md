@@ -67,3 +67,8 @@ A job of 160 parts took 19.5 and 18.5 s unread, and 19.1 and 18.5 s when read tw
 
 **Found on the way.** `retry` of a fresh job with 23 MB of inputs took 16 s, where `submit` took 1 to 3 s. The command now submits. A quote that was never closed made the CSV parser take all later rows for one cell,
 so a sweep ran one row of two and reported success. Such a table is now refused.
+
+## A failure carried the wrong list
+
+The promise check showed a second join's values as the parts of a failed job. Any last continuation's failure carried the list that it was given, on the guess that this was the top join's.
+Its bytes now say whether it is. A done job's value does not say which join made it, so that case is left, and the manual states it.

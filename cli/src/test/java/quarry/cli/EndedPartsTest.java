@@ -32,9 +32,6 @@ class EndedPartsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a last continuation's failure carries whichever list it was given",
-      withExceptions = AssertionError.class)
   void aSecondJoinsValuesAreNotTheFirstOnesParts() throws IOException {
     String second = "Step.<Integer>all(3, i -> () -> Step.done(20 + i))";
     assertThat(partsOf(".then(x -> " + second + ").then(y -> Step.done(y.subList(0, 9)))"))

@@ -128,7 +128,7 @@ abstract class Reader {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
-  void last() {
+  void last(boolean followsTopJoin) {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
@@ -313,20 +313,20 @@ abstract class Reader {
       case Tag.WATCHED -> watched(marked(tag));
       case Tag.LABELLED -> labelled(label(), marked(tag));
       case Tag.RELEASING -> {
-        int at = in.get(0) == Tag.LAST ? 1 : 0;
+        int at = beginsWithLast() ? 1 : 0;
         Malformed.unless(
             in.position() == at + (in.get(at) == Tag.ENDS_SHARED ? 4 : 1), Tag.NOT_CANONICAL);
         releasing(numbers());
         yield read(in.get());
       }
       case Tag.ENDS_SHARED -> {
-        Malformed.unless(in.position() == (in.get(0) == Tag.LAST ? 2 : 1), Tag.NOT_CANONICAL);
+        Malformed.unless(in.position() == (beginsWithLast() ? 2 : 1), Tag.NOT_CANONICAL);
         endsShared(in.getChar());
         yield read(in.get());
       }
-      case Tag.LAST -> {
+      case Tag.LAST, Tag.LAST_AFTER_TOP_JOIN -> {
         Malformed.unless(in.position() == 1, Tag.NOT_CANONICAL);
-        last();
+        last(tag == Tag.LAST_AFTER_TOP_JOIN);
         yield read(in.get());
       }
       case Tag.EARLIER -> earlier(in.getInt());
@@ -345,6 +345,10 @@ abstract class Reader {
   /** Reads what starts with a tag that no encoder writes. */
   @Nullable Object other(byte tag) {
     throw new Malformed("a value has an unknown tag");
+  }
+
+  private boolean beginsWithLast() {
+    return in.get(0) == Tag.LAST || in.get(0) == Tag.LAST_AFTER_TOP_JOIN;
   }
 
   private byte nextTag() {

@@ -112,7 +112,10 @@ final class Tag {
   /** Precedes a task or a continuation whose value is the job's. */
   static final byte LAST = 42;
 
-  /** The same for the value of a shared task, the number of whose class follows. */
+  /** In its place, if the continuation waits for the job's top join. */
+  static final byte LAST_AFTER_TOP_JOIN = 48;
+
+  /** Like {@link #LAST} for the value of a shared task, the number of whose class follows. */
   static final byte ENDS_SHARED = 45;
 
   /** The error, then the value. A join writes false for no error, and then a whole value. */

@@ -227,9 +227,10 @@ class Decoder extends Reader {
   }
 
   @Override
-  void last() {
+  void last(boolean followsTopJoin) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     run.isLast = true;
+    run.followsTopJoin = followsTopJoin;
   }
 
   @Override

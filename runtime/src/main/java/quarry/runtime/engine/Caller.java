@@ -289,7 +289,7 @@ final class Caller {
                     : depth,
                 waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
     boolean resumes = use == Body.RESUME || use == Body.RESUME_TWO;
-    if (resumes && depth == 1 && running != null && taskCodec.isLast()) {
+    if (resumes && depth == 1 && running != null && taskCodec.followsTopJoin()) {
       failed = TopJoin.failedAfter(Held.rope(input, codec), failed);
     }
     workDone = 0;
