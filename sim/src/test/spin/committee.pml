@@ -1,5 +1,5 @@
 /*
- * The safety of one committee's consensus, as in Agreement.java and CatchUp.java: no two motions
+ * The safety of one committee's consensus, as in ConsensusReplica.java and CatchUp.java: no two motions
  * ever get a quorum of commits. scripts/model-check runs it.
  *
  * Votes are sets that only grow, and a keeper may act on any part of them at any time, which

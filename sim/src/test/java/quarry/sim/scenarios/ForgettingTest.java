@@ -30,17 +30,17 @@ class ForgettingTest {
           "members.",
           "stealing.",
           "checks.Checker$Answer",
-          "checks.Deck",
+          "checks.CheckerDraw",
           "kernel.Credit",
           "transfer.Transfers.standings",
-          "transfer.Standing",
+          "transfer.SourceReputation",
           "transfer.Window",
-          "keepers.Index.rowsByOwner",
-          "keepers.Exchange$Pull",
+          "keepers.JobListIndex.rowsByOwner",
+          "keepers.AntiEntropy$Pull",
           "keepers.Chain",
           "keepers.Committee",
-          "keepers.Shape",
-          "keepers.Limits$Load",
+          "keepers.FaultTolerance",
+          "keepers.KeeperLimits$Load",
           "job.Job",
           "homes.Home$Reader");
 
@@ -64,7 +64,7 @@ class ForgettingTest {
       passAPayload(grid, order, i);
       grid.world().runFor(2000);
     }
-    assertThat(census(grid)).containsKeys("graph.Node", "keepers.Store.entries");
+    assertThat(census(grid)).containsKeys("graph.Node", "keepers.RecordStore.entries");
     faults.heal();
     assertThat(grid.finish(LIMIT_MS)).isTrue();
     assertThat(grid.world().log().count("loans_lost")).isPositive();
