@@ -180,7 +180,7 @@ So crews, unlisted peers and the new relays (P65, P66) were never exercised, nor
 
 - Ten kinds of job have parts. Two readers poll them by HTTP and by the command, also through a liar. The judge compares each part that is shown, and asks for those that an ended job owes.
 - One slow job or sweep always runs beside the load, since parts first show after five seconds. The sweep's command is killed or cancelled, and run again.
-- The older check's clients and judge are gone. Runs on loopback and on several machines use those of `audit.promises`. Its limit for an answer is 11 s where theirs was 10, and only `manners`, which they do not play, tries a stranger's cancel. Nobody else has read that change.
+- The older check's clients and judge are gone. Runs on loopback and on several machines use those of `audit.promises`. Its limit for an answer is 11 s where theirs was 10, and only `manners`, which they do not play, tries a stranger's cancel. [A second reader found more](#is-the-replaced-check-as-strict-as-before).
 
 Other work shared the nine cores, including my own builds and the short runs.
 
@@ -216,3 +216,31 @@ An ended job's parts are guessed from the encoding of its outcome. `EndedPartsTe
 
 The command's link was cut 1.7 s into a submission of 40 MiB, and it answered 20.5 s after that. A stall gets 12 s on top of the usual limit, so load is not the cause.
 The guarantees say "about 20 s", and the judge allows that size 21 s from the start. I changed neither, so `broken_uploads` can fail again with this draw.
+
+## The last check
+
+A model that had written none of the product or the check ran the default line once, with a seed drawn at random. Its nine cores were 91% busy, and other tests ran on the rest of the machine.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| e7582c26 | `--seed 922945978` | 1,344 | 23,520 | **A done `ring` had no parts, in 89 readings of 26 jobs.** That is [the open fault above](#the-parts-of-an-ended-job-open), and there was no other |
+
+Every job ended right, every part that was shown was right, and the judge noticed all 24 planted violations. The slowest answer, in `broken_uploads`, took 19.2 s. The earlier one of 22.2 s can still recur.
+Short jobs took up to 155 s in `farewell` and 134 s in `blackout`, which was not traced. This line has no liar and no laptops.
+
+### Is the replaced check as strict as before?
+
+The same model read the changes to `audit/` since f38066eb. No promise lost a word, though the table of where the documents promise less has four more rows.
+No limit or scenario of `audit.promises` was eased, and it gained two rules. One rule is slightly laxer: a cancel that was begun, and not only one that returned, now allows the end `cancelled`.
+
+**But it is weaker than the older check that it replaced.** None of this is mended.
+
+| The older check | Now |
+|---|---|
+| An answer within 10 s | Within 11 s |
+| Every rule could fail `audit local` | Only five can. A doubled job, a denial, a refused job that ran, an unsettled retry, and a late or undocumented answer leave the status 0 |
+| `cancelled` needed an earlier request by the owner | A later one will do. A planted record with that order passed |
+| The command's status had to match the job's state | 0 and 1 are alike to the judge |
+| Every end was compared with the right value | Only those of acknowledged jobs |
+| `strike` kept its victims away until the job had ended | They are replaced after 40 s anyway, and no rule reads whether it had ended. In this run all five had, within 19 s |
+| Strangers' cancels raced under faults | Only in `manners`, with no fault |
