@@ -2,24 +2,27 @@ package quarry.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.cli.Shell.quarry;
+import static quarry.cli.Shell.testJob;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** The parts that come from a job's end, on three peer processes. */
+/** The parts of roots of each shape, on three peer processes. */
 @Timeout(240)
 class EndedPartsTest {
   @TempDir static Path grid;
-  @TempDir Path folder;
 
   @BeforeAll
   static void up() {
@@ -31,41 +34,95 @@ class EndedPartsTest {
     GridJudge.down(grid);
   }
 
-  @Test
-  void aSecondJoinsValuesAreNotTheFirstOnesParts() throws IOException {
-    String second = "Step.<Integer>all(3, i -> () -> Step.done(20 + i))";
-    assertThat(partsOf(".then(x -> " + second + ").then(y -> Step.done(y.subList(0, 9)))"))
-        .isSubsetOf(5, 6, 7);
+  @ParameterizedTest
+  @ValueSource(strings = {"listed", "indexed", "sharing", "formula", "slots"})
+  void anEndedJobHasItsPartsUpToTheFailure(String shape) {
+    for (int count : List.of(3, 2000)) {
+      assertParts(submit(shape, count, "ends"), count, count);
+      assertParts(submit(shape, count, "fails"), count - 1, count);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"thenThrows, 70", "both, 2"})
+  void theLambdaThatWasGivenThemFailsWithAllParts(String shape, int count) {
+    assertParts(submit(shape, count, "ends"), count, count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"second", "secondSharing", "secondThenThrows"})
+  void aSecondJoinsValuesAreNotTheFirstOnesParts(String shape) {
+    assertThat(partsIn(partial(submit(shape, 3, "ends")))).isSubsetOf(firstParts(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forward", "attempt", "any", "first", "done"})
+  void aRootWithNoTopJoinHasAValueAndNoParts(String shape) {
+    assertThat(partial(submit(shape, 3, "ends")).propertyNames())
+        .contains("value")
+        .doesNotContain("parts");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the value of such a join is not encoded as a join's list",
-      withExceptions = AssertionError.class)
-  void aDoneJobHasItsPartsThoughAllHoldOneArray() throws IOException {
-    assertThat(partsOf("")).containsExactly(5, 6, 7);
+  void anObjectThatAllPartsGiveIsOneInTheValueAndWholeInEachPart() {
+    Shell job = submit("cycle", 2, "ends");
+    String link = "{\"next\":{\"$ref\":\"#%s\"}}";
+    assertThat(job.json().get("value").toString())
+        .isEqualTo("[%s,{\"$ref\":\"#/0\"}]", link.formatted("/0"));
+    assertThat(partsIn(partial(job)))
+        .containsExactly("0:" + link.formatted(""), "1:" + link.formatted(""));
   }
 
-  private List<Integer> partsOf(String continuations) throws IOException {
-    Path job =
-        Files.writeString(
-            folder.resolve("Picks.java"),
-            """
-            import quarry.api.*;
-            public record Picks() implements Task<java.util.List<Integer>> {
-              public Step<java.util.List<Integer>> run() {
-                int[] all = {5, 6, 7};
-                return Step.all(3, i -> new Pick(all, i))%s;
-              }
-              record Pick(int[] all, int i) implements Task<Integer> {
-                public Step<Integer> run() { return Step.done(all[i]); }
-              }
-            }
-            """
-                .formatted(continuations));
-    String profile = "--profile=" + grid.resolve("researcher");
-    String id = quarry("submit", profile, job, "--json").text("id");
-    JsonNode parts = quarry("result", profile, id, "--partial", "--json").json().path("parts");
-    return parts.valueStream().map(it -> it.get("value").asInt()).toList();
+  @ParameterizedTest
+  @CsvSource({"sharing, 70", "slots, 3"})
+  void aRunningOrCancelledJobHasItsFinishedParts(String shape, int count) throws Exception {
+    Shell job =
+        quarry(
+            "submit",
+            profile(),
+            testJob("Shapes"),
+            "--json",
+            "--detach",
+            "--",
+            shape,
+            count,
+            "endless");
+    try {
+      Patience.await(Duration.ofMinutes(1), () -> partsIn(partial(job)).size() == count - 1);
+      assertParts(job, count - 1, count);
+    } finally {
+      quarry("cancel", profile(), job.text("id"));
+    }
+    assertParts(job, count - 1, count);
+  }
+
+  private static void assertParts(Shell job, int finished, int total) {
+    JsonNode partial = partial(job);
+    assertThat(partsIn(partial)).isEqualTo(firstParts(finished));
+    assertThat(partial.get("total").asInt()).isEqualTo(total);
+  }
+
+  private static List<String> firstParts(int count) {
+    return IntStream.range(0, count).mapToObj(i -> i + ":[" + i + "]").toList();
+  }
+
+  private static List<String> partsIn(JsonNode partial) {
+    return partial
+        .path("parts")
+        .valueStream()
+        .map(it -> it.get("index") + ":" + it.get("value"))
+        .toList();
+  }
+
+  private static Shell submit(String shape, int count, String last) {
+    return quarry("submit", profile(), testJob("Shapes"), "--json", "--", shape, count, last);
+  }
+
+  private static JsonNode partial(Shell job) {
+    return quarry("result", profile(), job.text("id"), "--partial", "--json").json();
+  }
+
+  private static String profile() {
+    return "--profile=" + grid.resolve("researcher");
   }
 }

@@ -350,10 +350,14 @@ public final class Join {
       case FIRST -> value(Values.EMPTY_OPTIONAL, Set.of());
       case CONCAT ->
           values.stream().allMatch(Values::isList)
-              ? value(Values.concatOf(values).wire(), payloads)
+              ? list(gate, Values.concatOf(values), payloads)
               : failure("mistake", "a range of a wide join did not give a list");
-      default -> value(Values.listOf(values).wire(), payloads);
+      default -> list(gate, Values.listOf(values), payloads);
     };
+  }
+
+  private static Outcome list(Vertex gate, Rope list, Set<Payload> payloads) {
+    return value((gate.getTopPartsCount() > 0 ? TopJoins.marked(list) : list).wire(), payloads);
   }
 
   private Outcome input(Vertex vertex, int index) {

@@ -14,6 +14,9 @@ import quarry.wire.Vertex;
  * A job's top join is the {@code all} that its root task returns. It fails with its leftmost
  * failure, so every part before that has a value, in any order of arrival. The failure carries
  * them.
+ *
+ * <p>Its list, and that of each of its ranges, has a tag that no task can write. So a reader knows
+ * from a certified value alone whether its elements are the job's parts.
  */
 public final class TopJoins {
   /** A job's end waits until its keepers have these bytes. */
@@ -29,8 +32,30 @@ public final class TopJoins {
         && graph.getVerticesList().stream().anyMatch(it -> it.getTopPartsCount() > 0);
   }
 
+  /** The value of an ALL or CONCAT of a top join. */
+  public static Rope marked(Rope list) {
+    return withHeader(Values.TOP_LIST_TAG, Values.countOf(list), Values.elementsOf(list));
+  }
+
+  public static boolean isMarked(Rope value) {
+    return Values.hasHeader(value, Values.TOP_LIST_TAG);
+  }
+
+  /** The same list as one value, in which an object that several parts hold is written once. */
+  public static Rope settled(int count, Rope value) {
+    return withHeader(Values.SETTLED_TOP_LIST_TAG, count, value);
+  }
+
+  public static boolean isSettled(Rope value) {
+    return Values.hasHeader(value, Values.SETTLED_TOP_LIST_TAG);
+  }
+
+  private static Rope withHeader(byte tag, int count, Rope rest) {
+    return new Rope.Builder().add(Values.header(tag, count)).add(rest).build();
+  }
+
   /**
-   * The outcome of an ALL or CONCAT of a top join.
+   * The failure of an ALL or CONCAT of a top join.
    *
    * @param parts how many of the join's parts each input stands for
    * @param before the values of the inputs before the one that has failed
@@ -52,13 +77,13 @@ public final class TopJoins {
     }
     return carrying(
         failed,
-        gate == Vertex.Kind.CONCAT ? Values.concatOf(kept) : Values.listOf(kept),
+        marked(gate == Vertex.Kind.CONCAT ? Values.concatOf(kept) : Values.listOf(kept)),
         parts.stream().mapToInt(it -> it).sum());
   }
 
-  /** The failure of the task that waited for a top join, and was given that list. */
+  /** A waiting task's failure carries what it was given, if that is the top join's list. */
   public static Outcome failedAfter(Rope list, Outcome failed) {
-    return Values.isList(list) && list.size() <= MAX_CARRIED_BYTES
+    return isMarked(list) && list.size() <= MAX_CARRIED_BYTES
         ? carrying(failed, list, Values.countOf(list))
         : failed;
   }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The corner of the canonical encoding that joins need. A value is a tag byte and what the tag
  * calls for; it refers to nothing outside itself, so values can be put in a list without being
- * read. The runtime defines the tags from {@link #FIRST_RUNTIME_TAG} on.
+ * read. The runtime defines most tags from {@link #FIRST_RUNTIME_TAG} on.
  */
 public final class Values {
   public static final byte FALSE_TAG = 1;
@@ -18,6 +18,12 @@ public final class Values {
   public static final byte LIST_TAG = 4;
 
   public static final byte FIRST_RUNTIME_TAG = 5;
+
+  /** In place of {@link #LIST_TAG}, if the job's {@linkplain TopJoins top join} made the list. */
+  public static final byte TOP_LIST_TAG = 48;
+
+  /** Precedes that list once it is encoded anew as one value, and is followed by its count. */
+  public static final byte SETTLED_TOP_LIST_TAG = 49;
 
   /** The most that one value or one task may take when encoded: 256 MiB and its framing. */
   public static final int MAX_BYTES = 257 << 20;
@@ -59,13 +65,17 @@ public final class Values {
   }
 
   public static Rope listOf(List<Rope> elements) {
-    Rope.Builder list = new Rope.Builder().add(listHeader(elements.size()));
+    Rope.Builder list = new Rope.Builder().add(header(LIST_TAG, elements.size()));
     elements.forEach(list::add);
     return list.build();
   }
 
   public static boolean isList(Rope value) {
-    return value.head().size() >= LIST_HEADER_BYTES && value.head().byteAt(0) == LIST_TAG;
+    return hasHeader(value, LIST_TAG) || hasHeader(value, TOP_LIST_TAG);
+  }
+
+  static boolean hasHeader(Rope value, byte tag) {
+    return value.head().size() >= LIST_HEADER_BYTES && value.head().byteAt(0) == tag;
   }
 
   /** The elements of a list, in a row. */
@@ -82,7 +92,7 @@ public final class Values {
     for (Rope list : lists) {
       count += countOf(list);
     }
-    Rope.Builder whole = new Rope.Builder().add(listHeader(count));
+    Rope.Builder whole = new Rope.Builder().add(header(LIST_TAG, count));
     lists.forEach(list -> whole.add(list.from(LIST_HEADER_BYTES)));
     return whole.build();
   }
@@ -101,8 +111,8 @@ public final class Values {
     return new Rope.Builder().add(value.slice(0, LIST_HEADER_BYTES)).add(elements).build();
   }
 
-  private static ByteString listHeader(int count) {
+  static ByteString header(byte tag, int count) {
     return ByteString.copyFrom(
-        ByteBuffer.allocate(LIST_HEADER_BYTES).put(LIST_TAG).putInt(count).array());
+        ByteBuffer.allocate(LIST_HEADER_BYTES).put(tag).putInt(count).array());
   }
 }

@@ -18,7 +18,7 @@ import quarry.core.client.JobStatus;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.model.Rope;
-import quarry.model.Values;
+import quarry.model.TopJoins;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
@@ -105,7 +105,7 @@ public final class ResultCommand implements Callable<Integer> {
       JobStatus status = client.status(job.resolve(client));
       Outcome outcome = status.outcomeFinalOrNot();
       boolean comesInParts =
-          partial && outcome != null && Values.isList(Rope.parse(outcome.getValue()));
+          partial && outcome != null && TopJoins.isMarked(Rope.parse(outcome.getValue()));
       return comesInParts ? status : client.withValue(status);
     }
     Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);

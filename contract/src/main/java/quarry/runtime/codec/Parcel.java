@@ -72,9 +72,8 @@ public final class Parcel {
   }
 
   /** Says of a task that its value is the job's. No other mark may follow. */
-  public void markAsLast(boolean followsTopJoin) {
-    byte tag = followsTopJoin ? Tag.LAST_AFTER_TOP_JOIN : Tag.LAST;
-    insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(new byte[] {tag})))));
+  public void markAsLast() {
+    insert(new ArrayList<>(List.of(new Insertion(0, ByteString.copyFrom(new byte[] {Tag.LAST})))));
   }
 
   /** Only the run that packed it may do this. Gives how many bytes that added. */

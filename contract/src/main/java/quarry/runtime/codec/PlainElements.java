@@ -8,6 +8,7 @@ import quarry.model.Malformed;
 import quarry.model.PayloadReader;
 import quarry.model.Piece;
 import quarry.model.Rope;
+import quarry.model.TopJoins;
 
 /**
  * Reads the values of a join one by one, as {@link PlainValues}. It holds a payload or two at a
@@ -18,15 +19,28 @@ public final class PlainElements {
   private final PayloadReader payloads;
   private ByteString window = ByteString.EMPTY;
   private PlainValues reader = new PlainValues(Parcel.of(window));
+  private final Rope elements;
+  private @Nullable Iterator<?> settled;
 
-  /** Takes the values in a row, without their list's header. */
+  /**
+   * Takes the values in a row, without their list's header. Or else it takes a {@linkplain
+   * TopJoins#settled settled} list, which it must read whole.
+   */
   public PlainElements(Rope elements, PayloadReader payloads) {
     this.payloads = payloads;
+    this.elements = elements;
     pieces = elements.pieces().iterator();
   }
 
   /** Throws {@link Malformed}, or whatever reading a payload does. */
   public @Nullable Object next() {
+    if (settled == null && TopJoins.isSettled(elements)) {
+      settled =
+          new PlainValues(Parcel.of(Rope.parse(elements.wire(), payloads).bytes())).readSettled();
+    }
+    if (settled != null) {
+      return settled.next();
+    }
     while (true) {
       int start = (int) reader.position();
       try {

@@ -5,9 +5,11 @@ import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
@@ -66,6 +68,11 @@ public final class PlainValues extends Reader {
     return unfolded(readValue());
   }
 
+  /** Reads a list whose elements may refer to each other. Each is written out as if alone. */
+  Iterator<?> readSettled() {
+    return ((List<?>) Objects.requireNonNull(readWhole())).stream().map(this::unfolded).iterator();
+  }
+
   private @Nullable Object readTree() {
     return unfolded(readWhole());
   }
@@ -110,6 +117,12 @@ public final class PlainValues extends Reader {
       }
     }
     return marked(tag);
+  }
+
+  /** A part of a top join may be, or hold, the value of a slot that other parts wait for too. */
+  @Override
+  @Nullable Object slot(long label) {
+    return readValue();
   }
 
   @Override

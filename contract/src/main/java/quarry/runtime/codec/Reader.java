@@ -128,7 +128,7 @@ abstract class Reader {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
-  void last(boolean followsTopJoin) {
+  void last() {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
@@ -192,9 +192,21 @@ abstract class Reader {
   final @Nullable Object read() {
     Malformed.unless(++depth <= Sizes.MAX_DEPTH, Sizes.TOO_DEEP);
     byte tag = in.get();
+    if (tag >= Tag.TOP_LIST && in.position() == 1) {
+      tag = openTop(tag);
+    }
     Object value = startsSlot(tag) ? readSlot() : ended(tag, read(tag));
     depth--;
     return value;
+  }
+
+  /** Gives the tag that a whole value would begin with, if it were not the top join's. */
+  byte openTop(byte tag) {
+    if (tag == Tag.SETTLED_TOP_LIST) {
+      in.getInt();
+      return in.get();
+    }
+    return tag == Tag.TOP_LIST ? Tag.LIST : tag;
   }
 
   /** How many values are being read, the outermost included. */
@@ -324,9 +336,9 @@ abstract class Reader {
         endsShared(in.getChar());
         yield read(in.get());
       }
-      case Tag.LAST, Tag.LAST_AFTER_TOP_JOIN -> {
+      case Tag.LAST -> {
         Malformed.unless(in.position() == 1, Tag.NOT_CANONICAL);
-        last(tag == Tag.LAST_AFTER_TOP_JOIN);
+        last();
         yield read(in.get());
       }
       case Tag.EARLIER -> earlier(in.getInt());
@@ -348,7 +360,7 @@ abstract class Reader {
   }
 
   private boolean beginsWithLast() {
-    return in.get(0) == Tag.LAST || in.get(0) == Tag.LAST_AFTER_TOP_JOIN;
+    return in.get(0) == Tag.LAST;
   }
 
   private byte nextTag() {

@@ -112,8 +112,8 @@ final class Tag {
   /** Precedes a task or a continuation whose value is the job's. */
   static final byte LAST = 42;
 
-  /** In its place, if the continuation waits for the job's top join. */
-  static final byte LAST_AFTER_TOP_JOIN = 48;
+  static final byte TOP_LIST = Values.TOP_LIST_TAG;
+  static final byte SETTLED_TOP_LIST = Values.SETTLED_TOP_LIST_TAG;
 
   /** Like {@link #LAST} for the value of a shared task, the number of whose class follows. */
   static final byte ENDS_SHARED = 45;

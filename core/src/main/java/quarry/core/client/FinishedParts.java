@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Rope;
+import quarry.model.TopJoins;
 import quarry.model.Values;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
@@ -71,10 +72,11 @@ public final class FinishedParts {
     Rope list =
         Rope.parse(
             outcome.hasValue() ? outcome.getValue() : outcome.getFailure().getValuesBefore());
-    if (!Values.isList(list)) {
+    boolean isSettled = TopJoins.isSettled(list);
+    if (!isSettled && !TopJoins.isMarked(list)) {
       return -1;
     }
-    add(first, Values.countOf(list), Values.elementsOf(list).wire());
+    add(first, Values.countOf(list), (isSettled ? list : Values.elementsOf(list)).wire());
     return Values.countOf(list);
   }
 

@@ -227,10 +227,14 @@ class Decoder extends Reader {
   }
 
   @Override
-  void last(boolean followsTopJoin) {
+  byte openTop(byte tag) {
+    return style == Style.VALUE && !isUntrusted ? super.openTop(tag) : tag;
+  }
+
+  @Override
+  void last() {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     run.isLast = true;
-    run.followsTopJoin = followsTopJoin;
   }
 
   @Override

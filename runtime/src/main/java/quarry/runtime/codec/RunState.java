@@ -15,8 +15,6 @@ final class RunState {
   /** Whether the running code has the mark of {@link Parcel#markAsLast}. */
   boolean isLast;
 
-  boolean followsTopJoin;
-
   /** The shared task whose value the run gives, if that has a {@link JobType#notInValue}. */
   @Nullable JobType valueOf;
 
@@ -44,7 +42,6 @@ final class RunState {
     labels.begin(depth);
     holders.begin(depth + 1);
     isLast = false;
-    followsTopJoin = false;
     valueOf = null;
     subLists.clear();
     problem = null;

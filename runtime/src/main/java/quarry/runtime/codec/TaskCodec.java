@@ -181,11 +181,6 @@ public final class TaskCodec implements JobRecord.Copier {
     return run.isLast;
   }
 
-  /** Whether it is the last, and was given the values of the job's top join. */
-  public boolean followsTopJoin() {
-    return run.followsTopJoin;
-  }
-
   /** Where the running code is, in brackets and after a space. */
   public String place() {
     return run.place();

@@ -61,7 +61,7 @@ public record Translation(Version from, Version to) {
     long _ = taskCodec.holders().finish();
     int _ = Holders.release(join.code, null);
     if (taskCodec.isLast()) {
-      join.code.markAsLast(false);
+      join.code.markAsLast();
     }
     return join;
   }

@@ -188,7 +188,8 @@ final class Caller {
     }
     if (use == Body.SETTLE) {
       taskCodec.begin(((Body) call).parcel(), childDepth - 1);
-      return planner.holdValue(Held.open(input, taskCodec));
+      Object value = planner.holdValue(Held.open(input, taskCodec));
+      return taskCodec.isLast() ? TopJoin.settled(input, value, planner) : value;
     }
     if (use == Body.LEND) {
       return Lending.lend((Body) call, childDepth, planner);
@@ -288,8 +289,7 @@ final class Caller {
                     ? Math.min(depth, Limits.SHARED_DEPTH)
                     : depth,
                 waits(use) ? Held.rope(input, codec) : Rope.EMPTY);
-    boolean resumes = use == Body.RESUME || use == Body.RESUME_TWO;
-    if (resumes && depth == 1 && running != null && taskCodec.followsTopJoin()) {
+    if (depth == 1 && (use == Body.RESUME || use == Body.RESUME_TWO)) {
       failed = TopJoin.failedAfter(Held.rope(input, codec), failed);
     }
     workDone = 0;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Join;
 import quarry.model.Piece;
 import quarry.model.Rope;
+import quarry.model.TopJoins;
 import quarry.model.Values;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Parcel;
@@ -30,8 +31,14 @@ abstract sealed class Held {
     private final @Nullable Object @Nullable [] ranges;
 
     private final boolean packs;
+    final boolean isOfTopJoin;
 
-    Joined(@Nullable Object[] parts, @Nullable Object @Nullable [] ranges, boolean packs) {
+    Joined(
+        @Nullable Object[] parts,
+        @Nullable Object @Nullable [] ranges,
+        boolean packs,
+        boolean isOfTopJoin) {
+      this.isOfTopJoin = isOfTopJoin;
       this.parts = parts;
       this.ranges = ranges;
       this.packs = packs;
@@ -42,6 +49,7 @@ abstract sealed class Held {
       List<Rope> ropes =
           Arrays.stream(ranges == null ? parts : ranges).map(it -> Held.rope(it, codec)).toList();
       Rope list = ranges == null ? Values.listOf(ropes) : Values.concatOf(ropes);
+      list = isOfTopJoin ? TopJoins.marked(list) : list;
       return packs ? Values.packed(list) : list;
     }
   }

@@ -108,7 +108,7 @@ final class Node {
       return new Node(kind, inputs, depth);
     }
     return kind == Vertex.Kind.ALL
-        ? done(new Held.Joined(NONE, null, false), LIST_HEADER_BYTES)
+        ? done(new Held.Joined(NONE, null, false, false), LIST_HEADER_BYTES)
         : done(nothingFound(kind), 1);
   }
 
@@ -197,7 +197,7 @@ final class Node {
           results[i] = Parcel.of(Held.rope(nested, codec));
         }
       }
-      Held.Joined list = new Held.Joined(results, null, packs());
+      Held.Joined list = new Held.Joined(results, null, packs(), !topParts.isEmpty());
       return resolve(marks ? Parcel.of(Held.rope(list, codec)) : list, LIST_HEADER_BYTES + bytes);
     }
     for (Object result : results) {
@@ -215,7 +215,7 @@ final class Node {
     }
     return kind == Vertex.Kind.CONCAT
         ? resolve(
-            new Held.Joined(parts.toArray(), results, packs()),
+            new Held.Joined(parts.toArray(), results, packs(), !topParts.isEmpty()),
             bytes - LIST_HEADER_BYTES * (results.length - 1L))
         : resolve(nothingFound(kind), 1);
   }

@@ -171,9 +171,7 @@ final class Planner {
   Node asLast(Node root) {
     if (root.kind == Vertex.Kind.THEN
         || (root.kind == Vertex.Kind.SPAWN && isPlainTask(root.inputs[0]))) {
-      lastCallOf(root)
-          .parcel()
-          .markAsLast(root.inputs[0] instanceof Node join && !join.topParts.isEmpty());
+      lastCallOf(root).parcel().markAsLast();
       return root;
     } else if (root.kind == Vertex.Kind.ANY) {
       return root;

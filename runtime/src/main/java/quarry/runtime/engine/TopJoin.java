@@ -6,10 +6,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.model.TopJoins;
+import quarry.model.Values;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.Parcel;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Vertex;
@@ -52,6 +55,21 @@ final class TopJoin {
     List<Rope> before =
         Arrays.stream(gate.results, 0, gate.next).map(it -> Held.rope(it, codec)).toList();
     return held(TopJoins.failed(gate.kind, gate.topParts, before, input.outcome), input, before);
+  }
+
+  /** What {@link Body#SETTLE} has made of its input, with a mark if that was the join's list. */
+  static @Nullable Object settled(@Nullable Object input, @Nullable Object value, Planner planner) {
+    int count;
+    if (input instanceof Held.Joined list && list.isOfTopJoin) {
+      count = list.parts.length;
+    } else if (input instanceof Parcel list && TopJoins.isMarked(list.rope())) {
+      count = Values.countOf(list.rope());
+    } else {
+      return value;
+    }
+    Parcel marked = Parcel.of(TopJoins.settled(count, Held.rope(value, planner.codec)));
+    planner.bytes = marked.size();
+    return marked;
   }
 
   static Held.Failed failedAfter(Rope list, Held.Failed failed) {

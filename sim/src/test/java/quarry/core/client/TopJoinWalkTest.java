@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.job.Job;
 import quarry.model.Hash;
+import quarry.model.Rope;
+import quarry.model.TopJoins;
 import quarry.model.Values;
 import quarry.wire.Fact;
 import quarry.wire.Glance;
@@ -35,7 +37,12 @@ class TopJoinWalkTest {
   @Test
   void certifiedPartsGetTheirIndexesAndOnlyLentRangesAreAskedFor() {
     ByteString list = Values.list(Stream.of("a", "b").map(ByteString::copyFromUtf8).toList());
-    Fact left = outcome(LEFT, Outcome.newBuilder().setValue(list).build(), 1, 2);
+    Fact left =
+        outcome(
+            LEFT,
+            Outcome.newBuilder().setValue(TopJoins.marked(Rope.of(list)).wire()).build(),
+            1,
+            2);
     assertThat(read(root(1, 2), left, right(1, 2), fourth(1, 2)))
         .containsExactly("0+2 ab", "3+1 d");
     assertThat(asked).containsExactly(job.rootId(), job.taskId(RIGHT));
