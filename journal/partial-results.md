@@ -71,4 +71,4 @@ so a sweep ran one row of two and reported success. Such a table is now refused.
 ## A failure carried the wrong list
 
 The promise check showed a second join's values as the parts of a failed job. Any last continuation's failure carried the list that it was given, on the guess that this was the top join's.
-Its bytes now say whether it is. A done job's value does not say which join made it, so that case is left, and the manual states it.
+A mark in the continuation's bytes mended only that case. [A tag on the list itself](bugs/parts-guessed-from-a-value.md) has replaced it.
