@@ -4,7 +4,7 @@
 and `Partitions 100 100` ran 128 million tasks for 5,000 distinct ones.
 
 **The method.** Single runs on 16 one-slot peers, pinned to 16 cores of an otherwise idle 32-core AMD EPYC, after one warm-up job.
-The plain programs are hand-written solvers with their own bounds and tables, timed with up to 15 of those cores busy.
+The plain programs are model-written solvers with their own bounds and tables, timed with up to 15 of those cores busy.
 Goodput is their time over 16 times the elapsed time. Figures marked *busy* are single runs on 8 peers while other work kept the load at 50 to 170 on 24 cores,
 with workers at normal priority. Only their counts and CPU times mean anything, and those leave out idle cores. Nothing after the first version has been timed on idle cores.
 

@@ -69,7 +69,7 @@ No run has mixed two real releases, since there is only one that speaks protocol
 
 ## A second reading
 
-An independent tester read the change and ran real processes. It found one fault: [a member without the runtime jammed the deck](bugs/member-without-a-runtime-jams-the-deck.md).
+An independent model tester read the change and ran real processes. It found one fault: [a member without the runtime jammed the deck](bugs/member-without-a-runtime-jams-the-deck.md).
 The same runs found [two in `invite --from`](bugs/killed-roster-run.md).
 
 | Tried on real processes | What happened |

@@ -2,7 +2,7 @@
 
 **How it showed.** A game of 1,610 positions that took 13 s under `quarry run` used 332 CPU-seconds with no end.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** To write its advice, each step called `moves` on all of the proof below it, also on what the table had answered.
 

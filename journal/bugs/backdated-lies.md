@@ -2,7 +2,7 @@
 
 **How it showed.** A shunning counts from the date of the question, which the host chooses. In a job of over a week, a lie could be dated so that its shunning was already over.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** Checkers took any date since the job was made.
 

@@ -1,7 +1,7 @@
 # A committee that was down to its quorum was stranded by its next restart
 
 **How it showed.** On five members, two keepers were lost. However much later one of the other three restarted, the job never ended. The same held for three of eight.
-One newcomer did not help. It was on the round's list of known bugs, with [two](last-five-keepers.md) [proofs](blackout-with-lost-keepers.md) that no rule is safe.
+One newcomer did not help. It was on the list of 0.2.0's known bugs, with [two](last-five-keepers.md) [proofs](blackout-with-lost-keepers.md) that no rule is safe.
 
 **Cause.** The proofs hold for one committee. They overlook that the quorum which is left can decide on another before anyone restarts. It could not, since a successor needed receipts from a quorum plus c.
 

@@ -1,6 +1,6 @@
 # A BitSet was printed as its words
 
-**How it showed.** The set {3, 70} printed as `[8,64]`. It was on the round's list of known bugs.
+**How it showed.** The set {3, 70} printed as `[8,64]`. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The reader, which has no job code, showed the parts that the set travels as.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** The log named the relay as the sender of an envelope that it had only passed on, and the manual says to revoke whoever is named.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Whatever was wrong with a frame was put down to its link.
 

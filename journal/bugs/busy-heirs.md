@@ -1,6 +1,6 @@
 # A busy grid stopped replacing keepers
 
-**How it showed.** After two pairs of losses, minutes apart, 45 of 295 saved jobs were stranded for good. It was on the round's list of known bugs.
+**How it showed.** After two pairs of losses, minutes apart, 45 of 295 saved jobs were stranded for good. It was on the list of 0.2.0's known bugs.
 
 **Cause.** Heirs and holders of copies applied the limits for new jobs to saved ones.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A volunteer's core ran an audit to its end after the job was cancelled.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** Checks end when their host withdraws them, and a host must not be able to withdraw an audit.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Once the machine was shunned, one parent was done again and again from the same child, for minutes.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** Two rules said whether a fact rests on liars alone: one for its votes, and one for its sources. A child could be sound by the first, and make its parent void by the second.
 

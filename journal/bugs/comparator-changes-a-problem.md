@@ -1,6 +1,6 @@
 # A comparator with fields changed a search's problem
 
-**How it showed.** A problem that held a comparator class with a counter was shared by all visits of a step, so the answer depended on where steps were cut. Between tasks, such a comparator's count came back as 0. It was on the round's list of known bugs.
+**How it showed.** A problem that held a comparator class with a counter was shared by all visits of a step, so the answer depended on where steps were cut. Between tasks, such a comparator's count came back as 0. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The codec took every comparator for unchangeable.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A jar beside the sources that named a javac plugin had it run, unconfined, in the command and under `POST /v1/jobs`. Its manifest's `Class-Path` also let an upload read constants from any class file on the machine.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** javac was given the jars as a class path. It starts plugins from there even with `-proc:none`, and follows manifests.
 

@@ -1,6 +1,6 @@
 # A volunteer who gave one core had two busy for minutes
 
-**How it showed.** In the simulator, with jobs whose continuations are long. From the round's list of known bugs.
+**How it showed.** In the simulator, with jobs whose continuations are long. From the list of 0.2.0's known bugs.
 
 **Cause.** A step that is expected to be short runs beside the slots. One that turned out long stayed there.
 

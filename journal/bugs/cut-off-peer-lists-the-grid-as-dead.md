@@ -3,7 +3,7 @@
 **How it showed.** One of 100 peers was cut off until it had buried all the others, and 40 joined meanwhile. Half an hour after its
 return it listed only itself and the 40.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Its verdicts had one signature. Peers in a grid of over 128 ignore such a verdict on themselves, so that one liar cannot make
 them all announce again. The holder was meant to drop it once its own list was large, but the verdicts themselves kept that list small.

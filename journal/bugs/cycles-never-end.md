@@ -2,7 +2,7 @@
 
 **How it showed.** A ring of 1,500 states that was longer than one step ran 289,000 tasks with no end. 1,100 small mazes had no end, though 900 took 6 s.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A cycle was seen only if it fitted in one step's stack, and only rounds could solve it. Rounds gave up at a size that counted finished tasks, and the plain recursion then took exponential time.
 

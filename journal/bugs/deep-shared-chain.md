@@ -2,7 +2,7 @@
 
 **How it showed.** A recurrence of 20,000 terms had no end in 60 s. As a plain task it took 9 s.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A deep stack turned to rounds, and each round walked all open tasks to make one call.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A game with 1,000 drawn positions made 577 million visits with no end. Without `atMost`, one that is won in one move failed as too deep.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** An endless line was remembered for each position at each of 1,000 plies, in a table that forgot everything when full. And an endless probe for a score above the true one failed the search.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A liar lent one task of years, deeper than any real one, in a real job's name. That job, of 40 s of CPU, did not end in 15 minutes. Loans in the name of an ended job of a higher priority starved its researcher's next job too.
 
-**Found by.** The round's list of known bugs asked for a bound on needless loans. The earlier liar lent only tasks of the job's own size.
+**Found by.** The list of 0.2.0's known bugs asked for a bound on needless loans. The earlier liar lent only tasks of the job's own size.
 
 **Cause.** A peer runs a job's deepest task first, so the needless one and all that it spawned had every core. A peer whose lender kept renewing never asked whether the job had ended.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A task that hashed `Comparator.naturalOrder()`, or an enum that it got from a class literal, failed as `unrepeatable`.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Every enum was trusted to have a settled hash code, but only the job's own and two of the JDK's have one.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A neighbouring job changed a certified result, or hung other jobs. Alone, an exception class with its own `hashCode` gave a false `NullPointerException`, and 100,000 exceptions took minutes.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** One weak table for the whole worker recorded which exceptions jobs had made. It called their `hashCode` and `equals` under its lock, from the superclass's constructor.
 

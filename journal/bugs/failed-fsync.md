@@ -1,6 +1,6 @@
 # A failed fsync was tried again and believed
 
-**How it showed.** By reading. It was on the round's list of known bugs.
+**How it showed.** By reading. It was on the list of 0.2.0's known bugs.
 
 **Cause.** Linux reports a failed write once, and then takes the pages for clean, so the second `fsync` succeeds.
 

@@ -1,6 +1,6 @@
 # A failed job's inputs were fetched only once
 
-**How it showed.** Holders that restarted in mid-copy counted as copies without the inputs, until nobody could replay or resume the job. It was on the round's list of known bugs.
+**How it showed.** Holders that restarted in mid-copy counted as copies without the inputs, until nobody could replay or resume the job. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The fetch began once, when the record was written, and nothing looked at how it ended.
 

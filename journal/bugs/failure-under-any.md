@@ -2,7 +2,7 @@
 
 **How it showed.** Subset sum with one throwing state ran 99 million tasks with no end. Without the exception it took 2 s.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The table kept no failure, because a failure showed the depth of its caller, and `any` goes on after one.
 

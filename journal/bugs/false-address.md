@@ -2,7 +2,7 @@
 
 **How it showed.** One member could answer a dial-back with any address, and the peer gossiped it as its own.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The answer was believed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After a blackout the span was too short. A resumed job claimed a speed-up of 137 on 8 slots. With no fault, a job waited 36 s of 60 "for recovery", and its longest step exceeded its span. The time left was 5 to 7 times too long after a wait, "100%" could stand for 9 s, and 9 of 8 peers were at work.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Ledgers and compacted graphs did not say how long the chain to each task was. A resumed job divided all its ancestors' work by its own time. Any time with a borrower that gave no result counted as recovery. A step is a run of many tasks. The pace was an average over the job's life. Each task that a peer held counted that peer again.
 

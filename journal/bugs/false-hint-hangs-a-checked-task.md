@@ -2,7 +2,7 @@
 
 **How it showed.** A thief hinted at a solver's answer that no check could read, and left. The check gave trouble, and was tried again on the same hint for ever.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** Only the inputs of a `then` were doubted when work had rested on them for long.
 

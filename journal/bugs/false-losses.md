@@ -2,7 +2,7 @@
 
 **How it showed.** A stranger told the root's holder that nobody serves the payloads in its ledger. The holder made them again each second.
 
-**Found by.** The round's list of known bugs. The old certificate was found by reading.
+**Found by.** The list of 0.2.0's known bugs. The old certificate was found by reading.
 
 **Cause.** Anyone's list of unserved payloads was believed. In the other direction, any holder's certificate was believed to mean that lost payloads had been made again.
 

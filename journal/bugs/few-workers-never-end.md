@@ -2,7 +2,7 @@
 
 **How it showed.** With all other members paused, the job stood still while its hosts asked for checks without end.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** An inquiry forgot who had refused before it saw that nobody was left, so it waited for a panel that could not be had.
 

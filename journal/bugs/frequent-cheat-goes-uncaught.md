@@ -3,7 +3,7 @@
 **How it showed.** The job of `LiesTest.witnessesConvictACheatAndItsWorkIsDoneAgain` ended wrong, with nobody shunned, in 10 seeds of 50.
 That of `CaughtCheatTest`, whose machine goes bad midway, did in 14 of 60.
 
-**Found by.** The round's list of known bugs. Both tests had been given longer jobs, and [a review](../changed-tests-0.3.md) took that back.
+**Found by.** The list of 0.2.0's known bugs. Both tests had been given longer jobs, and [a review](../changed-tests-0.3.md) took that back.
 
 **Cause.** Every item had the same chance of an audit, and a host has only some 75 items in such a job. Over half of them take under
 128 ms, and together a tenth of the time.

@@ -1,6 +1,6 @@
 # Peers with full disks held jobs up, and flooded their logs
 
-The flood is from the round's list of known bugs. The rest showed in the simulator, or by reading, on a look at full disks.
+The flood is from the list of 0.2.0's known bugs. The rest showed in the simulator, or by reading, on a look at full disks.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A result could not be read although good copies existed
 
-**How it showed.** HTTP and Python failed to read a large result if their own peer had little room, or if its copy had rotted. It was on the round's list of known bugs.
+**How it showed.** HTTP and Python failed to read a large result if their own peer had little room, or if its copy had rotted. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A gateway stored the whole value before it served a part. A file that had been checked once was trusted for good.
 

@@ -2,7 +2,7 @@
 
 *Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
 
-**How it showed.** A static graph of records with a cycle, a hash table whose key was taken out and put back, and an enum's lazy field all failed. It was on the round's list of known bugs. Model-written programs added constant singletons, entries, `OptionalInt`s and partitions.
+**How it showed.** A static graph of records with a cycle, a hash table whose key was taken out and put back, and an enum's lazy field all failed. It was on the list of 0.2.0's known bugs. Model-written programs added constant singletons, entries, `OptionalInt`s and partitions.
 
 **Cause.** The copier made a record in a cycle twice. The comparison counted a hash table's insertion order. An enum's fields had no version for each task. The survey did not know those immutable classes.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** When a firewall began to drop connections to its relays, a peer kept its open links to them, and stayed out of everyone else's reach.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A relay was judged only by its link.
 

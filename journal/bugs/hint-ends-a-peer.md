@@ -2,7 +2,7 @@
 
 **How it showed.** A holder hinted at a graph in which each of 30 vertices lists the one before it twice. Its lender ran out of heap.
 
-**Found by.** The round's list of known bugs. The case at f = 0 was found by reading.
+**Found by.** The list of 0.2.0's known bugs. The case at f = 0 was found by reading.
 
 **Cause.** A lender opened and joined an unverified graph. At f = 0 one member can also get such a graph certified, and give it to a lender or put it in a check.
 

@@ -1,6 +1,6 @@
 # A recursion 99,000 deep and a formula of 90,000 kept losing their progress
 
-**How it showed.** Both take seconds under `quarry run`. On a grid, peers seemed dead, loans were lost, and the jobs began again. From the round's list of known bugs.
+**How it showed.** Both take seconds under `quarry run`. On a grid, peers seemed dead, loans were lost, and the jobs began again. From the list of 0.2.0's known bugs.
 
 **Cause.** One event could cost seconds. A graph got a node for every ready task at once, and a hand-over verified all its facts at once.
 
@@ -11,7 +11,7 @@ the recursion ended in 315 s and a formula of 99,990 in 189 s, with no loan lost
 
 **Cost.** They are slow: each tiny task is lent, signed and verified by itself.
 
-**Three more causes.** A tester found that the recursion still did not end. [Tiny tasks](tiny-tasks-of-huge-jobs.md) now stay in one step. With leaves of 0.3 ms, traces of the simulator and of eight real peers showed these.
+**Three more causes.** A model tester found that the recursion still did not end. [Tiny tasks](tiny-tasks-of-huge-jobs.md) now stay in one step. With leaves of 0.3 ms, traces of the simulator and of eight real peers showed these.
 
 | Cause | Fix | Test |
 |---|---|---|

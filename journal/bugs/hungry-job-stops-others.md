@@ -1,6 +1,6 @@
 # A job whose tasks fit no worker stopped other researchers' jobs
 
-**How it showed.** Beside it, a job of 20 s did not end in three minutes. From the round's list of known bugs.
+**How it showed.** Beside it, a job of 20 s did not end in three minutes. From the list of 0.2.0's known bugs.
 
 **Cause.** A worker that dies reports no CPU time. The job was never charged, stayed small, and went first for ever.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Each task counts identity hash codes up anew, and makes a memo's objects anew.
 
-**Fix.** An object that a miss makes, or that can travel, is marked in the sign of its code. A task fails at the line if it asks for such a code or its text (`IdentityHashes`). Hash tables, `hashCode` methods, and a field that only `hashCode` and `equals` read do not count as asking (`HashSites`). Nor does a text that the same method only prints: the first fix refused that, and a tester found it.
+**Fix.** An object that a miss makes, or that can travel, is marked in the sign of its code. A task fails at the line if it asks for such a code or its text (`IdentityHashes`). Hash tables, `hashCode` methods, and a field that only `hashCode` and `equals` read do not count as asking (`HashSites`). Nor does a text that the same method only prints: the first fix refused that, and a model tester found it.
 
 **Test.** `SharedObjectsTest`: the cases `IdentityHash*`.
 

@@ -1,6 +1,6 @@
 # Idle peers waited far longer than two seconds for work
 
-Three cases, all from the round's list of known bugs.
+Three cases, all from the list of 0.2.0's known bugs.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

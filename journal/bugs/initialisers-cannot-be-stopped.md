@@ -2,7 +2,7 @@
 
 **How it showed.** A static initialiser that was stuck in a JDK call kept a volunteer's core for good. Any initialiser ignored a pause, and ran for a job that was only prepared.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Pauses, cancels and the watch for stuck calls began only once the program was loaded.
 

@@ -1,6 +1,6 @@
 # A job within the limits filled the peers' own heaps
 
-**How it showed.** A depth-first search left 10 MB of tasks at each level. Peers stalled, and other researchers were told "busy". From the round's list of known bugs.
+**How it showed.** A depth-first search left 10 MB of tasks at each level. Peers stalled, and other researchers were told "busy". From the list of 0.2.0's known bugs.
 
 **Cause.** Nothing bounded the sum of open graphs.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A job got the values of another job's shared tasks. Steps that shared a `BigDecimal` gave different bytes.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A worker knew a job by the first word of its ID, which follows from the owner and the nonce alone. `BigDecimal` stores its text on first use, and an encoding shows which strings are one object.
 

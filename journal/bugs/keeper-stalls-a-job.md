@@ -2,7 +2,7 @@
 
 **How it showed.** A keeper named itself as the root's holder, and gave each loan back as too hard to run. The other keepers waited longer each time, and took its word again.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** Both the word on who holds a root and a holder's word on its trouble were believed without limit.
 

@@ -1,6 +1,6 @@
 # A job whose step left a graph of over 4 MiB never ended
 
-**How it showed.** All 1,500 tasks of an `allOf` with 3 KB each ended, and the job did not. The manual allows 16 MiB. From the round's list of known bugs.
+**How it showed.** All 1,500 tasks of an `allOf` with 3 KB each ended, and the job did not. The manual allows 16 MiB. From the list of 0.2.0's known bugs.
 
 **Cause.** A claim may fold 4 MiB of certificates. The spawn counted against that, so no child was ever folded into it.
 

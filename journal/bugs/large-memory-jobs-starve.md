@@ -1,6 +1,6 @@
 # A long job with `--memory 400m` starved every job that needed 1g
 
-**How it showed.** A job of one tiny task had not run after 90 s. From the round's list of known bugs.
+**How it showed.** A job of one tiny task had not run after 90 s. From the list of 0.2.0's known bugs.
 
 **Cause.** Each core that came free was filled at once, so the heap never drained.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** It took 2 s under `quarry run`. The grid stood idle with "checkers could not repeat its result".
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Job code runs while a problem is unpacked, such as a key's `hashCode`. That fuel counted against the check, but was not in the holder's claim.
 

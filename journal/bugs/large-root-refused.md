@@ -2,7 +2,7 @@
 
 **How it showed.** A root whose constructor made 400 KB ran under `run`, and was refused by `submit` for a limit that the manual lacks. `run` also took more than 256 inputs.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The root task is in the submission, which goes with every loan and may take 256 KiB.
 

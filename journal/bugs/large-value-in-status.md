@@ -2,7 +2,7 @@
 
 **How it showed.** `JobJson.result(status(id).chain())` threw a decoding error.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** It decoded a value whose payloads were still on the grid.
 

@@ -1,6 +1,6 @@
 # One restart stranded a job whose committee was down to five
 
-**How it showed.** On nine members, after two lost pairs, a restart of one keeper stranded the job for good. It was on the round's list of known bugs.
+**How it showed.** On nine members, after two lost pairs, a restart of one keeper stranded the job for good. It was on the list of 0.2.0's known bugs.
 
 **Cause.** With one heir for two seats, a dead keeper stayed in the committee. A restarted keeper needs five others, because that dead seat might have voted.
 

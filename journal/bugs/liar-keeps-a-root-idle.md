@@ -9,6 +9,6 @@ silence. The liar's loan was replaced every second, probably as it passed the ro
 
 **Fix.** The wait ends after 15 s.
 
-**Test.** `ChaosTest.aJobEndsThoughItsNamedHolderNeverSaysThatItHoldsIt`, which rests on that one seed. No independent tester has tried the fix, and the promise check did not run after it.
+**Test.** `ChaosTest.aJobEndsThoughItsNamedHolderNeverSaysThatItHoldsIt`, which rests on that one seed. No independent model tester has tried the fix, and the promise check did not run after it.
 
 **Cost.** None.

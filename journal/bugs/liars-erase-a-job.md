@@ -1,6 +1,6 @@
 # Two lying keepers could erase a saved job
 
-**How it showed.** Two keepers said that they had dropped the job as ended, and the other six dropped it too. It was on the round's list of known bugs.
+**How it showed.** Two keepers said that they had dropped the job as ended, and the other six dropped it too. It was on the list of 0.2.0's known bugs.
 
 **Cause.** b + 1 unsigned words were believed. They exist for keepers that return after the retention, when nobody has the signed end any more.
 

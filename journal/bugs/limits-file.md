@@ -2,7 +2,7 @@
 
 **How it showed.** It showed 2147483647 where the manual says "none", refused `none`, and rewrote the file without its comments.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The file was written anew from its settings.
 

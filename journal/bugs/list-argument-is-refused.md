@@ -2,7 +2,7 @@
 
 **How it showed.** `run Job.java -- 1,2,3` was refused when the list belonged to a second constructor.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Only the canonical constructor's types were read with their type arguments.
 

@@ -1,6 +1,6 @@
 # A job could neither end nor be cancelled
 
-**How it showed.** Two keepers had no room for the value, and two others crashed. It was on the round's list of known bugs.
+**How it showed.** Two keepers had no room for the value, and two others crashed. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A keeper ignored a lock on an outcome whose bytes it lacked, so no view could change.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One member queued a few long batches at every peer. For over an hour no other job got a check.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** A checker refused everyone while its backlog was long, and counted batches that only waited for their owner's ration. The cap on queued bytes was shared in the same way.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** In a game whose `atLeast` was true and tight, `bestMove` gave the right score with move 0, which lost.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** If the score equalled the root's bound, the first move was taken with no probe. The tests' oracle had the same rule.
 

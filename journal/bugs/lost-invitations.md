@@ -2,7 +2,7 @@
 
 **How it showed.** Of eight `invite` commands at once, two were recorded. The other six members could not be revoked by name.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Each command read the operator's file when it started, and wrote all of it back.
 

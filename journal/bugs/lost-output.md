@@ -2,7 +2,7 @@
 
 **How it showed.** With standard output on a full disk, `run`, `result` and `submit --detach` lost the value or the ID, and exited with 0.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** `PrintWriter` keeps its errors until it is asked, and nothing asked.
 

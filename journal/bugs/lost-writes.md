@@ -1,6 +1,6 @@
 # Writes were lost with no failure
 
-**How it showed.** A write through a map's entry, through one of two views, to a task's array that its continuation passed on, or to a slot's record of arrays did not reach whoever read next. A view that came back from a task no longer followed its original. The manual admitted the last two. It was on the round's list of known bugs.
+**How it showed.** A write through a map's entry, through one of two views, to a task's array that its continuation passed on, or to a slot's record of arrays did not reach whoever read next. A view that came back from a task no longer followed its original. The manual admitted the last two. It was on the list of 0.2.0's known bugs.
 
 **Cause.** Each task has copies. The codec tied together only the views that it knew, and took the rest for independent.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Among eight simulated peers, one announced no runtime. After 100 draws a benched peer was drawn 73 times in the next 500, as often as any other. No release had this.
 
-**Found by** an independent tester's reading of [the change for several runtimes](../several-runtimes.md).
+**Found by** an independent model tester's reading of [the change for several runtimes](../several-runtimes.md).
 
 **Cause.** All runtimes shared one deck. A draw passed over a card without the runtime and left it there, and each round added another. Once those were as many as the pool, the deck was never dealt again.
 Every draw then fell back to the whole grid, which knows neither the bench nor the pool that keeps links open and code warm. A liar could do this, and so could any honest peer in an upgrade. Results stayed right.

@@ -2,7 +2,7 @@
 
 **How it showed.** Carriage returns became `?` in files, and halves of surrogate pairs became `?` even with `--json`, which merged a map's keys.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The filter that keeps a job from steering the terminal was applied to all output. UTF-8 cannot carry half of a pair.
 

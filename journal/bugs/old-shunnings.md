@@ -2,7 +2,7 @@
 
 **How it showed.** Its workers could be made to disagree, so honest members were shunned, and some of its facts are false.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A proof of a lie did not say under which runtime it was made.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Any member could send 48 MiB of empty parts, within every limit, and the peer ran out of heap. 32 MiB stalled it for 6 s. Relays passed it on.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Parsing bounded a message's length and depth. Two bytes can stand for an object of two hundred.
 

@@ -1,6 +1,6 @@
 # An object did not stay one object
 
-**How it showed.** `==` and `indexOf` were false for one object that came through a slot or from an interning table, and wherever the `==` stood in a second package or in `equals`. It was on the round's list of known bugs.
+**How it showed.** `==` and `indexOf` were false for one object that came through a slot or from an interning table, and wherever the `==` stood in a second package or in `equals`. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A slot's value had no labels. `==` was sought only in the root's package, and taken for a short cut in `equals`. Each task fills a memo with objects of its own.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After one job's overflow, other jobs failed with a certified `NoClassDefFoundError`. `Pattern.compile` and the loader turned an overflow into an outcome that depended on the JIT. `run` blamed itself, and `status` named no cause.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The overflow struck a class that was being initialised, which the JVM then refuses for good. The worker lived on, and only a `VirtualMachineError` counted as the machine's.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** At phone width "Yes, cancel it" appeared under the finger that had tapped "Cancel job". A failed cancel was silent once another job was chosen. "Crashes recovered" rose with no crash and was 0 after a reload. A long text was shown escaped, and a later conviction never showed.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The confirmation replaced the button. The page kept one cancellation, added up a count of its own, parsed only whole strings, and never asked about an ended job again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A peer that could not unpack an upload answered 422. Deeply nested code, or a bad escape in a jar's `Class-Path`, gave 500.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The compiler's process had one way to say no, and died of whatever it did not expect.
 

@@ -1,6 +1,6 @@
 # Each late reply started another polling loop
 
-**How it showed.** One client sent 2,745 polls in 30 s. It was on the round's list of known bugs.
+**How it showed.** One client sent 2,745 polls in 30 s. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A timeout moved on to the next gateway, and so did the reply when it came after all.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Under faults, 10 of 67 cancelled jobs read differently through two peers, and 5 of 54 had less work than `status` had shown.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Keepers do not vote on a job's account, so each holder has its own, and the first to answer was believed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Forty callbacks that each waited for another job stopped every future of the process for good.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Callbacks ran on the 32 threads that watch jobs.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A list argument with one empty string reached the job as an empty list.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A list travels as its items joined by commas.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** For a folder `Solver` with public tasks `Solver` and `Job`, the command ran `Solver`, and Python ran `Job`.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The folder's name picks the root. It was never sent, and the peer unpacked every upload into a folder named `job`.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A count of the primes among 8,000 large numbers passed the limit on fuel. So would many quick searches in a long text or list.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Calls paid beforehand for their worst case.
 

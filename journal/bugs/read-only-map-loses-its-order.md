@@ -1,6 +1,6 @@
 # A read-only sorted map lost its comparator
 
-**How it showed.** A lookup in `unmodifiableMap` over a case-insensitive `TreeMap` gave 0 for 26 in another task. It was on the round's list of known bugs.
+**How it showed.** A lookup in `unmodifiableMap` over a case-insensitive `TreeMap` gave 0 for 26 in another task. It was on the list of 0.2.0's known bugs.
 
 **Cause.** Any read-only set or map was built again as a hash table.
 

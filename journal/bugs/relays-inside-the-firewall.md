@@ -3,7 +3,7 @@
 **How it showed.** Three campuses of five machines, of which one on each could be dialled from outside. After a power cut the open ones came back 30 s late.
 Then 10 to 12 of 12 saved jobs never ended, though every peer ran and listed every other.
 
-**Found by** a tester, with real peers in network namespaces.
+**Found by** a model tester, with real peers in network namespaces.
 
 **Cause.** A peer judged its relays only by whether it could dial them itself, so it kept two neighbours that no other campus could dial. A sender tried nothing
 else. A peer with `--advertise` behind such a firewall had no relay at all.

@@ -2,7 +2,7 @@
 
 **How it showed.** `quarry invite bob --always-on`, as the changelog said, made a researcher of campus south a volunteer of campus main.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Inviting again used the defaults for every option that was not given.
 

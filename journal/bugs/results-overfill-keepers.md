@@ -1,6 +1,6 @@
 # One researcher's results filled the keepers
 
-**How it showed.** Fifteen jobs were saved before any ended. Their results took all the room, and everyone else was told "busy" for the retention. It was on the round's list of known bugs.
+**How it showed.** Fifteen jobs were saved before any ended. Their results took all the room, and everyone else was told "busy" for the retention. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The share was checked only at submission.
 

@@ -1,6 +1,6 @@
 # A result was not copied past full peers
 
-**How it showed.** A result was lost, pair after pair, while ten peers had room for it. It was on the round's list of known bugs.
+**How it showed.** A result was lost, pair after pair, while ten peers had room for it. It was on the list of 0.2.0's known bugs.
 
 **Cause.** Repair and reading both used only the eight closest peers, whether or not those could hold it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Iterative deepening that took 4 s under `quarry run` had no end in 330 s on a grid.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Rounds are a second engine for shared tasks. A round waited for every call that it had spawned, also those that `any` or `first` no longer needed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A job of rounds ran 44 to 316 checked tasks again after a power cut of the whole grid, in 9 simulator seeds of 166. The answer was right each time.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** A holder replaces finished rounds with one certified graph of what is left, so each holder's ledger has another graph of the root. Of equally credible ones, a reader kept the last that it read.
 But an earlier holder that later leaves an orphan's note moves its old ledger to the end of a home's list. The reader then began at that holder's round, and the facts of the rounds after it were in no ledger any more.

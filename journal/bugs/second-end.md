@@ -1,6 +1,6 @@
 # A job got two ends
 
-**How it showed.** A job was cancelled, and later done. It took two lost databases and a split on five members; two and a liar on eight; or three, ten minutes apart, on 70. It was on the round's list of known bugs.
+**How it showed.** A job was cancelled, and later done. It took two lost databases and a split on five members; two and a liar on eight; or three, ten minutes apart, on 70. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A first keeper with no record and a token that had not lapsed took itself for one that had never voted. So an emptied disk answered for others that were catching up, and recovery from damage makes such disks by itself.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With two of 12 machines that share a bug, a good job failed as `unrepeatable` in 8 seeds of 60.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** A dispute may end with fewer votes than a panel once nobody is left to ask. A shunned host asks nobody, and took that for nobody being left. Two votes against two were then a split.
 

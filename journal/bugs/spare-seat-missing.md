@@ -1,7 +1,7 @@
 # Jobs on small grids lost their spare seat, or never got it
 
 **How it showed.** Six members shut down in order, and two never came back. The job was stranded, although [the spare seat](blackout-with-lost-keepers.md) is there for that.
-So was a job that had been saved before the sixth member joined. A model tester found the first, and both were on the round's list of known bugs.
+So was a job that had been saved before the sixth member joined. A model tester found the first, and both were on the list of 0.2.0's known bugs.
 
 **Cause.** The first warning of a shutdown vacated the seat, even if nobody stayed to gain from the lower quorum. And a successor had to have as many seats as its committee.
 

@@ -1,6 +1,6 @@
 # A stall of 9 to 12 s in mid-upload ended a submission
 
-**How it showed.** `submit` with 4 or 30 MB of input said "may or may not be saved" if the client's link stood still for 9 s. An earlier build of this round had waited that out.
+**How it showed.** `submit` with 4 or 30 MB of input said "may or may not be saved" if the client's link stood still for 9 s. An earlier build of 0.3.0 had waited that out.
 
 **Found by** an independent tester (a model), on real processes behind a proxy that held the bytes.
 

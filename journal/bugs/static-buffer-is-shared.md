@@ -2,7 +2,7 @@
 
 *Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
 
-**How it showed.** With two slots, a job with a static `ByteBuffer.wrap(ARRAY)` got wrong certified values or failed as `unrepeatable`, and honest members were shunned. A static `Arrays.asList(ARRAY)` did not follow its array. It was on the round's list of known bugs.
+**How it showed.** With two slots, a job with a static `ByteBuffer.wrap(ARRAY)` got wrong certified values or failed as `unrepeatable`, and honest members were shunned. A static `Arrays.asList(ARRAY)` did not follow its array. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The array was frozen and shared, and each task's copy of the buffer wrapped that same array. The JDK's writes have no guard.
 

@@ -2,7 +2,7 @@
 
 *Superseded: [statics are now frozen](../frozen-statics.md), and the code of this fix is gone.*
 
-**How it showed.** A Monte Carlo job with a lazily made `Random` repeated one trial, and the grid certified that. A dropped result, a running best, a lazy table and two initialisers that drew from one generator also gave other values than plain Java. It was on the round's list of known bugs.
+**How it showed.** A Monte Carlo job with a lazily made `Random` repeated one trial, and the grid certified that. A dropped result, a running best, a lazy table and two initialisers that drew from one generator also gave other values than plain Java. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The sandbox judged by method names and code shapes, and took what it did not know for harmless. Its differential tests compared the runtime with itself.
 

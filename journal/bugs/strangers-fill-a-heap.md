@@ -2,7 +2,7 @@
 
 **How it showed.** By reading: lists of lost payloads, cuts, hints and ledgers were capped in number and not in bytes. A reason of 16,000 characters from below made an honest holder's own report too long, and its lender dropped that.
 
-**Found by.** The round's list of known bugs. A checker's huge dissent was found by reading.
+**Found by.** The list of 0.2.0's known bugs. A checker's huge dissent was found by reading.
 
 **Cause.** Nothing weighed what was kept on another member's word.
 

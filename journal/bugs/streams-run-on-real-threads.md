@@ -2,7 +2,7 @@
 
 **How it showed.** `Stream.concat` with a job's `Stream` gave results that did not repeat, and its threads outlived a cancel or a pause.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The JDK asks the job's object whether it is parallel. In `java.base` the allowed methods that do so are `concat`, `takeWhile` and `dropWhile`, of all four kinds of stream.
 

@@ -1,6 +1,6 @@
 # A large submission never answered
 
-**How it showed.** With gateways that lacked room, `submit` uploaded again and again. In a split it took 17 s. When it did give up, it could say "no peer is known". It was on the round's list of known bugs.
+**How it showed.** With gateways that lacked room, `submit` uploaded again and again. In a split it took 17 s. When it did give up, it could say "no peer is known". It was on the list of 0.2.0's known bugs.
 
 **Cause.** Each upload renewed the deadline. "No peer is known" was the reason that every call began with.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `Arrays.compare` with a comparator threw. A matcher missed changes to its text. The API's records printed as addresses. `Math.pow` was hundreds of ulps off for exponents above 2^31.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The loader took the first overload that fitted, `Regexes` copied the text, `Texts` and `Hashes` did not know the records, and `pow` fell back to `StrictMath`. No test compared the substitutes with the JDK.
 

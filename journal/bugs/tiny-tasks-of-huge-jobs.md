@@ -1,6 +1,6 @@
 # A recursion 99,000 deep and a formula of 90,000 took minutes on a grid
 
-**How it showed.** The promise check's `deepest` and `widest` missed their times. The recursion had counted 31 million tasks, of 297,000. From the round's list of known bugs.
+**How it showed.** The promise check's `deepest` and `widest` missed their times. The recursion had counted 31 million tasks, of 297,000. From the list of 0.2.0's known bugs.
 
 **Cause.** A trace of eight real peers showed two.
 - A step ended as soon as its stack was too large for a frontier. Each waiting leaf and join then became a step, to be lent, signed and verified: some 550 a second, for work of a microsecond each.

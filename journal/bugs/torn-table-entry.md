@@ -2,7 +2,7 @@
 
 **How it showed.** A job of many small shared tasks gave 134 for 0 on a peer with three slots.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** Threads share the table without locks. Its check word was the key XORed with the value and the notes, and small values and notes cancel out, so a half-written entry could match.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After lost packets, `status` said that "checkers could not repeat its result", and the step ran again.
 
-**Found by.** The round's list of known bugs.
+**Found by.** The list of 0.2.0's known bugs.
 
 **Cause.** A verdict with no vote gave no reason.
 

@@ -1,6 +1,6 @@
 # A job ended as done with a value that nothing could read
 
-**How it showed.** `status` and `result` said "this is a bug in Quarry" for a list of records that each pointed to the one before, for a row repeated 6,000 times, and for 401 nested joins. It was on the round's list of known bugs.
+**How it showed.** `status` and `result` said "this is a bug in Quarry" for a list of records that each pointed to the one before, for a row repeated 6,000 times, and for 401 nested joins. It was on the list of 0.2.0's known bugs.
 
 **Cause.** The reader writes a shared part out each time, and limits depth and repeats. The encoder refers back to such a part, and joins nest lists unread, so neither met those limits.
 

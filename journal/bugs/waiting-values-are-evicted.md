@@ -1,6 +1,6 @@
 # The cache dropped values that joins waited for
 
-**How it showed.** A tree of sums of 4 MiB vectors, on peers with 300 MB of disk, made its values again for ever. From the round's list of known bugs.
+**How it showed.** A tree of sums of 4 MiB vectors, on peers with 300 MB of disk, made its values again for ever. From the list of 0.2.0's known bugs.
 
 **Cause.** The cache dropped the oldest payload. In a tree that is the one that has waited longest for its sibling, and its holder did not know of the join.
 

@@ -1,6 +1,6 @@
 # Keepers left before their heirs had heard
 
-**How it showed.** Eight keepers were stopped at once. Each logged "it handed over", and no peer had the job afterwards. It was on the round's list of known bugs.
+**How it showed.** Eight keepers were stopped at once. Each logged "it handed over", and no peer had the job afterwards. It was on the list of 0.2.0's known bugs.
 
 **Cause.** A keeper left 50 ms after it saw the decision, and only some of them spread the news at once.
 

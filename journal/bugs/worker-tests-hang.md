@@ -2,7 +2,7 @@
 
 **How it showed.** `ProcessWorkersTest` hung the build, `MemoryTest` timed out, and `RepeatabilityTest` took up to 191 s.
 
-**Found by** the review that began the round.
+**Found by** a review of release 0.2.0.
 
 **Cause.** The tests' workers ran at the lowest priority, and one test waited in a `join` that no timeout can interrupt. One of `RepeatabilityTest`'s JVMs gives every object the same hash code, so the worker's table of exceptions was one list until a collection happened to clear it.
 

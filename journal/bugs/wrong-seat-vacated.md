@@ -1,6 +1,6 @@
 # A sleeper lost its seat, and a keeper that was gone kept its own
 
-**How it showed.** Two fixes of this round strand jobs that 0.2.0 finished: [vacating a seat at a bare quorum](bare-quorum.md), and [counting a restored keeper as lost](two-backups-on-five-keepers.md).
+**How it showed.** Two fixes made for 0.3.0 strand jobs that 0.2.0 finished: [vacating a seat at a bare quorum](bare-quorum.md), and [counting a restored keeper as lost](two-backups-on-five-keepers.md).
 Each has a proof that no rule does better. A model that reread them found two cases which the proofs do not cover.
 
 - On five members, one machine is lost, and later another sleeps. Half the time the sleeper's seat was vacated, and a second loss then stranded the job.
