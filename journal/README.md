@@ -8,7 +8,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | Area | Decisions |
 |---|---|
 | Jobs and steps | [The work core](work-core.md), [plain names](names.md), [the job API](job-api.md), [C, C++ and Rust](webassembly.md), [a failure as a value](attempt.md), [results as they come](partial-results.md), [inline steps](inline-steps.md), [cuts](cuts.md), [the encoding](encoding.md), [naming payloads](payload-encoding.md), [identity and order in travel](identity.md), [the worker process](worker-process.md), [what a fresh job costs it](fresh-workers.md), [hungry tasks](hungry-tasks.md), [graphs in tiles](tiles.md), [small steps](small-steps.md), [games](games.md) |
-| The sandbox | [Frozen statics](frozen-statics.md), [frozen collections](frozen-collections.md), [travel](travel.md), [plain classes](plain-classes.md), [pure libraries](pure-libraries.md), [libraries' caches](library-caches.md), [the oracle](oracle.md), [aimed batches](batches-0.4.md), [bits that depend on the platform](platform-bits.md), [fuel with a table](fuel-with-a-table.md), [the bytecode check](bytecode-check.md), [metering](metering.md), [static fields by inference](static-state.md), [repeatable collections](repeatable-collections.md), [the last known silent differences](pure-marks.md) |
+| The sandbox | [Frozen statics](frozen-statics.md), [frozen collections](frozen-collections.md), [travel](travel.md), [plain classes](plain-classes.md), [pure libraries](pure-libraries.md), [libraries' caches](library-caches.md), [the oracle](oracle.md), [jobs against plain Java](plain-java-batches.md), [aimed batches](batches-0.4.md), [bits that depend on the platform](platform-bits.md), [fuel with a table](fuel-with-a-table.md), [the bytecode check](bytecode-check.md), [metering](metering.md), [static fields by inference](static-state.md), [repeatable collections](repeatable-collections.md), [the last known silent differences](pure-marks.md) |
 | Right answers | [Checking](checking.md), [who may vote](electorate.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [rare shared bugs](rare-bugs.md), [the same in large jobs](bugs-in-large-jobs.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md), [drawing checkers](draws.md), [what an end waits for](quarantine.md), [panels on the small side of a split](small-sides.md), [what a conviction costs](cost-of-a-conviction.md), [hearsay](hearsay.md), [members who only waste](credit.md) |
 | Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [the night](night.md), [large results](large-results.md), [a damaged database](damaged-disks.md), [a disk that fails](failing-disks.md), [a keeper that cannot write](unwritable-keepers.md), [a value without a decision](not-final.md), [a profile's memory](profile-memory.md), [who keeps jobs in a large grid](spreading-keepers.md), [dividing inputs](dividing-inputs.md), [a gateway that stalls](stalled-gateways.md), [one store of bytes](one-store.md) |
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md), [ledgers](ledgers.md), [one backup policy](deadlines.md) |
@@ -17,7 +17,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 | The network | [Transport](transport.md), [relays](relays.md), [sending a credential once](naming-repeats.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md), [moving payloads](payloads.md), [matrices](tables.md), [relays within their capacity](relays-within-capacity.md), [the swarm](swarm.md), [inputs on demand](inputs-on-demand.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the Python client](python-client.md), [the page and the demo](page.md), [status and profiles](status.md), [replay with mended code](mended-replay.md) |
 | Volunteers and operators | [Idle capacity](volunteer.md), [a volunteer with no terminal](no-terminal.md), [the service](service.md), [rosters](rosters.md), [machines as they are](real-machines.md), [rotating the root key](root-rotation.md), [jobs across an upgrade](upgrading.md), [signed bodies](signed-bodies.md), [several runtimes](several-runtimes.md), [peers that update themselves](self-update.md), [six platforms](platforms.md), [renewals, departments, shares and usage](operator.md) |
-| Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [what a full grid spends](waking-and-warming.md), [a peer's own cost](peer-cost.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md), [how 0.3.0 does on the fleet](fleet-baseline.md), [the figures of 0.1.0](release-0.1.0-figures.md), [what 0.4.0 costs](cost-0.4.md), [the load on steady peers](load-on-steady-peers.md), [starting hot](starting-hot.md), [what a byte costs](copies-of-a-byte.md), [moving less](moving-less.md), [small jobs when a peer fails](keeper-fault.md) |
-| Testing | [The simulator](simulator.md), [the real fleet in it](simulating-the-fleet.md), [that fleet on real processes](fleet-on-real-processes.md), [running it on many threads](parallel-simulation.md), [predicting real runs](predicting-real-runs.md), [level goodput](level-goodput.md), [the lab](real-lab.md), [one script and one command](one-script.md), [real jobs](real-jobs.md), [judging runs](judging-runs.md), [the promises from outside](promise-check.md), [those of 0.4.0](promise-check-0.4.md), [breaking its mechanisms](breaking-0.4.md), [a second reading of its changes](changed-tests-0.4.md), [a faster simulator](faster-simulator.md), [a quick check](quick-check.md), [the modules' borders](modules.md), [the sweeps of 0.4.0](chaos-0.4.md), [breaking inputs and graphs](breaking-inputs-and-graphs.md), [updates and sweeps](breaking-updates-and-sweeps.md) |
+| Speed and scale | [The baseline](baseline.md), [goodput](goodput.md), [waking the peer](waking-the-peer.md), [what a full grid spends](waking-and-warming.md), [a peer's own cost](peer-cost.md), [memory](memory.md), [what broke at 1,000 processes](what-broke-at-scale.md), [how 0.3.0 does on the fleet](fleet-baseline.md), [the figures of 0.1.0](release-0.1.0-figures.md), [what the fixes of 0.3.0 cost](cost-0.3.md), [what 0.4.0 costs](cost-0.4.md), [the load on steady peers](load-on-steady-peers.md), [starting hot](starting-hot.md), [what a byte costs](copies-of-a-byte.md), [moving less](moving-less.md), [small jobs when a peer fails](keeper-fault.md) |
+| Testing | [The simulator](simulator.md), [the real fleet in it](simulating-the-fleet.md), [that fleet on real processes](fleet-on-real-processes.md), [running it on many threads](parallel-simulation.md), [predicting real runs](predicting-real-runs.md), [level goodput](level-goodput.md), [the lab](real-lab.md), [one script and one command](one-script.md), [real jobs](real-jobs.md), [judging runs](judging-runs.md), [the promises from outside](promise-check.md), [those of 0.3.0](promise-check-0.3.md), [its changed tests](changed-tests-0.3.md), [the promises of 0.4.0](promise-check-0.4.md), [breaking its mechanisms](breaking-0.4.md), [a second reading of its changes](changed-tests-0.4.md), [a faster simulator](faster-simulator.md), [a quick check](quick-check.md), [the modules' borders](modules.md), [the sweeps of 0.4.0](chaos-0.4.md), [breaking inputs and graphs](breaking-inputs-and-graphs.md), [updates and sweeps](breaking-updates-and-sweeps.md) |
 
 Single bugs have [a folder of their own](bugs/README.md).
