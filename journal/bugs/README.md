@@ -320,3 +320,4 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A host did not find the few unlisted peers that gave cores](few-volunteers.md)
 - [Steps of ten minutes take twice as long as they need (open)](very-long-steps.md)
 - [A job ran once, and then failed to load](cached-rewrite-lacks-generated-classes.md)
+- [Damaged bytes were reported as "the keepers' disks are full"](damage-reported-as-full-disks.md)

@@ -11,3 +11,6 @@
 **Test.** `StalledUploadTest`.
 
 **Cost.** If the link stays still, "no answer" comes up to 12 s later, about 20 s after the stall began. A stall of over 6 s may send the upload to another gateway, from its start. Only two uploads' worth goes uncounted, so a long upload that starts a third time can still need `submit --retry`.
+
+**Later.** [The promise check](../promise-check-0.4.md) saw such an answer 20.5 s after a cut, and 22.2 s into a submission that was allowed 21. The allowance came on top of a limit that each placed segment had just renewed.
+Now 15 s without an answer from any gateway end the submission. Ten would be nearer the promise, but would give up the stalls of 14 s that the tests wait out. So a cut late in a slow upload can still pass the check's limit, which counts from the start.

@@ -125,6 +125,13 @@ public final class BlobStore implements Blobs {
 
   @Override
   public void fetch(Job job, Use use, List<PeerId> sources, Consumer<Result> done) {
+    // A cached copy may have rotted. If a new one is lost too, the disk does not keep what it
+    // takes.
+    fetch(job, use, sources, done, () -> fetch(job, use, sources, done, () -> reportFull(done)));
+  }
+
+  private void fetch(
+      Job job, Use use, List<PeerId> sources, Consumer<Result> done, Runnable onDamage) {
     if (use == Use.KEEPING && isKept(job.id())) {
       env.clock().after(0, () -> done.accept(Result.STORED));
       return;
@@ -137,7 +144,7 @@ public final class BlobStore implements Blobs {
       env.clock().after(0, () -> done.accept(Result.UNAVAILABLE));
       return;
     }
-    holding.waiters.add(new JobChunks.Waiter(use, done));
+    holding.waiters.add(new JobChunks.Waiter(use, done, onDamage));
     if (holding.fetch == null) {
       holding.fetch = payloads.fetchFiles(job.id(), holding.chunks, sources, _ -> fetched(holding));
     } else {
@@ -185,7 +192,7 @@ public final class BlobStore implements Blobs {
     holding.waiters.clear();
     for (JobChunks.Waiter waiter : waiters) {
       if (result == Result.STORED && waiter.use() == Use.KEEPING) {
-        pin(holding, waiter.done());
+        pin(holding, waiter);
       } else {
         holding.isWorkedOn |= result == Result.STORED;
         env.clock().after(0, () -> waiter.done().accept(result));
@@ -198,7 +205,8 @@ public final class BlobStore implements Blobs {
     }
   }
 
-  private void pin(JobChunks holding, Consumer<Result> done) {
+  private void pin(JobChunks holding, JobChunks.Waiter waiter) {
+    Consumer<Result> done = waiter.done();
     holding.pinning++;
     holding.wantsPin = true;
     pins.add(
@@ -212,11 +220,17 @@ public final class BlobStore implements Blobs {
             done.accept(Result.UNAVAILABLE);
           } else if (pinned) {
             done.accept(Result.STORED);
+          } else if (payloads.missingBytes(holding.chunks) > 0) {
+            waiter.onDamage().run();
           } else {
-            dropUploads();
-            done.accept(Result.DISK_FULL);
+            reportFull(done);
           }
         });
+  }
+
+  private void reportFull(Consumer<Result> done) {
+    dropUploads();
+    done.accept(Result.DISK_FULL);
   }
 
   private void release(Hash job, Use use) {

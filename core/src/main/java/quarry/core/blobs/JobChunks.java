@@ -10,7 +10,8 @@ import quarry.wire.Payload;
 
 /** One job's chunks while they are uploaded, fetched or worked on, and who waits for them. */
 final class JobChunks {
-  record Waiter(Blobs.Use use, Consumer<Blobs.Result> done) {}
+  /** {@code onDamage} runs in place of {@code done} if a chunk is lost while it is pinned. */
+  record Waiter(Blobs.Use use, Consumer<Blobs.Result> done, Runnable onDamage) {}
 
   final Hash job;
   final List<Payload> chunks;

@@ -27,6 +27,9 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   /** While the client holds data back, so that a quick upload hardly notices. */
   private static final long HOLDING_BACK_POLL_MS = 50;
 
+  /** The limit and the allowance for a stall do not add up to a longer wait for any gateway. */
+  private static final long LONGEST_SILENCE_MS = 15_000;
+
   private final Trust trust;
   private final Dates dates;
   private final Chain signed;
@@ -49,6 +52,9 @@ final class SaveRequest extends GatewayRetry<Submitted> {
 
   /** When the last request is late. If its try ends sooner, the link has broken. */
   private long lateAtMs;
+
+  /** When it ends unless some gateway answers. It runs from the first unanswered request. */
+  private long silenceEndsMs = Long.MAX_VALUE;
 
   /** What the keepers last said, which tells the user more than a dead gateway does. */
   private @Nullable String shortfall;
@@ -146,7 +152,10 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       long mostMs =
           Math.max(0, bytes - Chunks.CHUNK_BYTES) / RequestSizer.USUAL_BYTES_PER_MS + slownessMs;
       long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
-      allow(Math.max(0, deadlineMs + extraMs - clock.nowMs()));
+      allow(
+          Math.max(
+              0,
+              Math.min(deadlineMs + extraMs, Math.max(deadlineMs, silenceEndsMs)) - clock.nowMs()));
     }
   }
 
@@ -196,6 +205,8 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       uploadMs = uplink.allowanceMs(uncounted);
       askedMs = clock.nowMs();
       uploadedSinceMs = askedMs;
+      silenceEndsMs =
+          Math.min(silenceEndsMs, askedMs + Math.max(LONGEST_SILENCE_MS, uploadMs + LIMIT_MS));
       if (isUploading || wasPlacing) {
         stalls.expect();
       }
@@ -215,6 +226,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
 
     private void read(ClientReply reply) {
       hasAnswered = true;
+      silenceEndsMs = Long.MAX_VALUE;
       if (isCurrent()) {
         isUploading = false;
         long carryingMs =

@@ -265,11 +265,33 @@ final class InputShare {
 
   private void store(
       List<Payload> payloads, List<PeerId> sources, Consumer<Blobs.Result> failed, Runnable then) {
+    // A cached copy may have rotted. If a new one is lost too, the disk does not keep what it
+    // takes.
+    Runnable giveUp = () -> failed.accept(Blobs.Result.DISK_FULL);
+    store(payloads, sources, failed, then, () -> store(payloads, sources, failed, then, giveUp));
+  }
+
+  private void store(
+      List<Payload> payloads,
+      List<PeerId> sources,
+      Consumer<Blobs.Result> failed,
+      Runnable then,
+      Runnable onDamage) {
+    Consumer<Boolean> pinned =
+        isPinned -> {
+          if (!isPinned && !closed && keeperContext.payloads().missingBytes(payloads) > 0) {
+            onDamage.run();
+          } else if (!isPinned) {
+            failed.accept(Blobs.Result.DISK_FULL);
+          } else if (!closed) {
+            then.run();
+          }
+        };
     Payloads.Hold[] hold = new Payloads.Hold[1];
     Consumer<Payloads.Fetched> fetched =
         end -> {
           if (end.missing().isEmpty()) {
-            pins.add(job.id(), payloads, pinned -> pinned(pinned, failed, then));
+            pins.add(job.id(), payloads, pinned);
           } else {
             boolean isFull = keeperContext.payloads().lackedRoomFor(end.missing());
             failed.accept(isFull ? Blobs.Result.DISK_FULL : Blobs.Result.UNAVAILABLE);
@@ -297,13 +319,5 @@ final class InputShare {
       keeperContext.payloads().addSources(payloads, fallback);
     }
     keeperContext.env().clock().after(STALL_MS, () -> watch(fetch, source, here));
-  }
-
-  private void pinned(boolean pinned, Consumer<Blobs.Result> failed, Runnable then) {
-    if (!pinned) {
-      failed.accept(Blobs.Result.DISK_FULL);
-    } else if (!closed) {
-      then.run();
-    }
   }
 }

@@ -224,6 +224,7 @@ public final class SimPayloads implements PayloadDisk {
     afterSync(
         delayUs,
         () -> {
+          payloads.forEach(this::dropIfDamaged);
           payloads.stream()
               .map(files::get)
               .filter(Objects::nonNull)

@@ -329,6 +329,15 @@ class BlobStoreTest {
   }
 
   @Test
+  void aDamagedCopyInTheCacheIsFetchedAgainAndIsNoFullDisk() {
+    Job other = uploaded(1, fetcher);
+    Job job = uploaded(1, gateway, fetcher);
+    fetcher.disk().payloads().damage(Chunks.payloads(job.blobs()).getFirst());
+    assertThat(fetch(job, KEEPING, 1000, gateway)).isEqualTo(STORED);
+    assertThat(stores.get(fetcher).has(other)).isTrue();
+  }
+
+  @Test
   void aReleaseEndsAFetchOrAHoldThatIsUnderWay() {
     Job job = uploaded(0, gateway);
     List<Blobs.Result> fetching = begin(fetcher, job, KEEPING, gateway);

@@ -121,6 +121,24 @@ class InputSharesTest {
   }
 
   @Test
+  void inputsThatHaveRottedAtMostKeepersAreSavedAtTheFirstTry() {
+    Bench bench = new Bench(5, 8).start();
+    InputData data = pack(20_000);
+    Client client = bench.client(bench.stations.getFirst());
+    saved(bench, begin(bench, client, data.tree(), counting(data)));
+    bench.world.runFor(5_000);
+    Payload chunk =
+        data.local().getRecipesList().stream()
+            .map(LocalInputs.Recipe::getPayload)
+            .filter(payload -> payload.getSize() == 20_000)
+            .findFirst()
+            .orElseThrow();
+    bench.stations.stream().skip(1).forEach(it -> it.machine.disk().payloads().damage(chunk));
+    saved(bench, begin(bench, client, data.tree(), counting(data)));
+    assertThat(bench.count("keepers_failed_saves")).isZero();
+  }
+
+  @Test
   void anUploadGoesOnThroughAnotherGatewayThatHasRoomForAThirdOfIt() {
     Bench bench = new Bench(6, 14).start();
     List<Station> gateways = bench.stations.subList(0, 2);

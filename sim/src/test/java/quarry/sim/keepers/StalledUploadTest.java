@@ -39,6 +39,14 @@ class StalledUploadTest {
     assertThat(replyWithin(attempt, 21_000)).isInstanceOf(Submitted.Unknown.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 1", "3, 20", "10, 28"})
+  void theAnswerComesFifteenSecondsAfterACutAtTheLatest(int gateways, int sentMegabytes) {
+    Bench.Attempt attempt = begin(gateways, 30);
+    stallAfter(sentMegabytes, 3_600);
+    assertThat(replyWithin(attempt, 15_100)).isInstanceOf(Submitted.Unknown.class);
+  }
+
   private Bench.Attempt begin(int gateways, int megabytes) {
     List<Station> known = bench.stations.subList(0, gateways);
     for (Station gateway : known) {
