@@ -26,10 +26,13 @@ public final class CpuGauge {
         .scheduleWithFixedDelay(() -> gauge.reportChange(cores), 1, 1, TimeUnit.SECONDS);
   }
 
+  static long processNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
   /** The mean since the last call. */
   public double cores() {
-    long cpuNanos =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    long cpuNanos = processNanos();
     long nanos = System.nanoTime();
     double cores = (double) (cpuNanos - lastCpuNanos) / Math.max(1, nanos - lastNanos);
     lastNanos = nanos;

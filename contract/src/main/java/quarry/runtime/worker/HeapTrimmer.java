@@ -23,7 +23,10 @@ public final class HeapTrimmer {
   /** The growth that is allowed falls to nothing in this time, so what jobs left behind goes. */
   private static final long LONGEST_GAP_NANOS = Duration.ofMinutes(5).toNanos();
 
-  /** A large live heap is slow to collect, so it is collected less often. */
+  /**
+   * A large live heap is slow to collect, so it is collected less often. A pause counts by its CPU
+   * time: on a busy machine it lasts many times longer, and memory is scarce just then.
+   */
   private static final int REST_PER_PAUSE = 200;
 
   /** A small heap that has doubled, as when bulk passes through it, rests so many times less. */
@@ -32,11 +35,13 @@ public final class HeapTrimmer {
   private static final long SMALL_BYTES = 64 << 20;
 
   private final LongSupplier clockNanos;
+  private final LongSupplier cpuNanos;
   private long trimmedBytes = Runtime.getRuntime().totalMemory();
   private long trimmedAtNanos;
   private long restNanos;
 
-  HeapTrimmer(LongSupplier clockNanos) {
+  HeapTrimmer(LongSupplier clockNanos, LongSupplier cpuNanos) {
+    this.cpuNanos = cpuNanos;
     this.clockNanos = clockNanos;
     trimmedAtNanos = clockNanos.getAsLong();
   }
@@ -46,7 +51,11 @@ public final class HeapTrimmer {
   public static void start() {
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("heap-trimmer").daemon().factory())
-        .scheduleWithFixedDelay(new HeapTrimmer(System::nanoTime)::look, 1, 1, TimeUnit.SECONDS);
+        .scheduleWithFixedDelay(
+            new HeapTrimmer(System::nanoTime, CpuGauge::processNanos)::look,
+            1,
+            1,
+            TimeUnit.SECONDS);
   }
 
   void look() {
@@ -58,10 +67,13 @@ public final class HeapTrimmer {
             ? restNanos / HASTE
             : restNanos;
     if (gapNanos >= dueNanos && Runtime.getRuntime().totalMemory() >= allowed * trimmedBytes) {
+      long cpuBeforeNanos = cpuNanos.getAsLong();
       System.gc();
       trimmedBytes = Runtime.getRuntime().totalMemory();
       trimmedAtNanos = clockNanos.getAsLong();
-      restNanos = REST_PER_PAUSE * (trimmedAtNanos - nowNanos);
+      restNanos =
+          REST_PER_PAUSE
+              * Math.min(trimmedAtNanos - nowNanos, cpuNanos.getAsLong() - cpuBeforeNanos);
     }
   }
 }

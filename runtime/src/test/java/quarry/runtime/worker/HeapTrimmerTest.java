@@ -8,7 +8,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.runtime.ChildJvm;
 
 class HeapTrimmerTest {
@@ -18,7 +19,8 @@ class HeapTrimmerTest {
 
     public static void main(String[] args) {
       AtomicLong nanos = new AtomicLong();
-      HeapTrimmer trimmer = new HeapTrimmer(nanos::get);
+      HeapTrimmer trimmer =
+          new HeapTrimmer(() -> nanos.addAndGet(Long.getLong("starved")), () -> 0);
       Deque<byte[]> live = new ArrayDeque<>();
       long peakMiB = 0;
       for (int mib = 0; mib < 300; mib++) {
@@ -52,10 +54,11 @@ class HeapTrimmerTest {
     }
   }
 
-  @Test
-  void theHeapFollowsWhatIsLiveAndNotWhatHasPassedThrough() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000_000_000})
+  void theHeapFollowsWhatIsLiveAndNotWhatHasPassedThrough(long pauseNanos) throws Exception {
     List<String> flags = new ArrayList<>(HeapTrimmer.JVM_FLAGS);
-    flags.addAll(List.of("-Xmx1g", "-Xlog:disable"));
+    flags.addAll(List.of("-Xmx1g", "-Xlog:disable", "-Dstarved=" + pauseNanos));
     List<Integer> mib = ChildJvm.run(flags, Churn.class).stream().map(Integer::valueOf).toList();
     assertThat(mib.get(0)).as("after 300 MiB, of which 10 were live at a time").isLessThan(150);
     assertThat(mib.get(1)).as("with 100 MiB live").isGreaterThan(100);
