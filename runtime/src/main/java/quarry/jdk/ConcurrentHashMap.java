@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** It takes no null, and its iterators show the entries that it had when they were made. */
@@ -32,7 +34,44 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public boolean containsKey(Object key) {
-    return get(key) != null;
+    return table.containsKey(Objects.requireNonNull(key));
+  }
+
+  @Override
+  public @Nullable V compute(
+      K key, BiFunction<? super K, ? super @Nullable V, ? extends @Nullable V> function) {
+    return update(key, old -> function.apply(key, old));
+  }
+
+  @Override
+  public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends @Nullable V> function) {
+    V old = table.get(Objects.requireNonNull(key));
+    return old != null ? old : update(key, _ -> function.apply(key));
+  }
+
+  @Override
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends @Nullable V> function) {
+    return update(key, old -> old == null ? null : function.apply(key, old));
+  }
+
+  @Override
+  public @Nullable V merge(
+      K key, V value, BiFunction<? super V, ? super V, ? extends @Nullable V> function) {
+    Objects.requireNonNull(value);
+    return update(key, old -> old == null ? value : function.apply(old, value));
+  }
+
+  /** The function may add other keys, and a subclass's {@code get} is not asked. */
+  private @Nullable V update(K key, Function<@Nullable V, @Nullable V> function) {
+    V old = table.get(Objects.requireNonNull(key));
+    V next = function.apply(old);
+    if (next != null) {
+      table.put(key, next);
+    } else if (old != null) {
+      table.remove(key);
+    }
+    return next;
   }
 
   @Override

@@ -9,7 +9,10 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
-/** It has the job's locale, charset and line separator, and not the machine's. */
+/**
+ * It has the job's locale, charset and line separator, and not the machine's. Each call reaches the
+ * same {@code write} as in the JDK, since a job's subclass or filter may override only some.
+ */
 @SuppressWarnings("AnnotateFormatMethod") // Jobs are compiled against the JDK's class.
 public class PrintWriter extends Writer {
   protected Writer out;
@@ -49,7 +52,7 @@ public class PrintWriter extends Writer {
     if (!isClosed) {
       flush();
     }
-    return hasFailed;
+    return (!isClosed && out instanceof PrintWriter inner) ? inner.checkError() : hasFailed;
   }
 
   @Override
@@ -58,8 +61,23 @@ public class PrintWriter extends Writer {
   }
 
   @Override
+  public void write(String text, int from, int length) {
+    attempt(() -> out.write(text, from, length));
+  }
+
+  @Override
   public void write(String text) {
-    write(text.toCharArray(), 0, text.length());
+    write(text, 0, text.length());
+  }
+
+  @Override
+  public void write(char[] text) {
+    write(text, 0, text.length);
+  }
+
+  @Override
+  public void write(int letter) {
+    attempt(() -> out.write(letter));
   }
 
   @Override
@@ -77,13 +95,13 @@ public class PrintWriter extends Writer {
 
   @Override
   public PrintWriter append(CharSequence text) {
-    print(text);
+    write(String.valueOf(text));
     return this;
   }
 
   @Override
   public PrintWriter append(char letter) {
-    print(letter);
+    write(letter);
     return this;
   }
 
@@ -92,7 +110,7 @@ public class PrintWriter extends Writer {
   }
 
   public void print(char value) {
-    write(String.valueOf(value));
+    write(value);
   }
 
   public void print(int value) {
@@ -112,7 +130,7 @@ public class PrintWriter extends Writer {
   }
 
   public void print(char[] value) {
-    write(String.valueOf(value));
+    write(value);
   }
 
   public void print(String value) {
@@ -124,9 +142,13 @@ public class PrintWriter extends Writer {
   }
 
   public void println() {
-    write("\n");
+    attempt(() -> out.write("\n"));
+    endLine();
+  }
+
+  private void endLine() {
     if (flushesLines) {
-      flush();
+      attempt(out::flush);
     }
   }
 
@@ -171,23 +193,25 @@ public class PrintWriter extends Writer {
   }
 
   public void println(Object value) {
-    print(value);
+    print(String.valueOf(value));
     println();
   }
 
   public PrintWriter printf(String format, Object... arguments) {
-    write(String.format(format, arguments));
-    if (flushesLines) {
-      flush();
-    }
-    return this;
+    return format(format, arguments);
   }
 
   public PrintWriter printf(Locale unused, String format, Object... arguments) {
-    return printf(format, arguments);
+    return writeFormatted(format, arguments);
   }
 
   public PrintWriter format(String format, Object... arguments) {
-    return printf(format, arguments);
+    return writeFormatted(format, arguments);
+  }
+
+  private PrintWriter writeFormatted(String format, Object[] arguments) {
+    append(String.format(format, arguments));
+    endLine();
+    return this;
   }
 }

@@ -22,7 +22,8 @@ public class ThreadLocal<T> {
 
   public @Nullable T get() {
     if (!isSet) {
-      set(initialValue());
+      value = initialValue();
+      isSet = true;
     }
     return value;
   }

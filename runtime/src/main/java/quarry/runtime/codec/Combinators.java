@@ -145,14 +145,18 @@ final class Combinators {
   /** The JDK has only one of a lambda that captures nothing. */
   static Object build(List<@Nullable Object> parts) {
     Maker maker = Objects.requireNonNull(BY_NAME.get((String) parts.getFirst()));
+    Object lambda = construct(maker.constructor(), parts);
+    return parts.size() == 1 ? maker.sample() : lambda;
+  }
+
+  static Object construct(MethodHandle constructor, List<@Nullable Object> parts) {
     Object[] captured = List.copyOf(parts.subList(1, parts.size())).toArray();
     try {
-      Object lambda = (Object) maker.constructor().invokeExact(captured);
-      return captured.length == 0 ? maker.sample() : lambda;
+      return (Object) constructor.invokeExact(captured);
     } catch (Error e) {
       throw e;
     } catch (Throwable e) {
-      throw new IllegalArgumentException(maker.name() + " captures other things", e);
+      throw new IllegalArgumentException(parts.getFirst() + " captures other things", e);
     }
   }
 }

@@ -1,5 +1,6 @@
 package quarry.runtime.codec;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.SerializedLambda;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,12 +14,18 @@ import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.support.JdkFields;
 
 /** Takes a comparator apart. One that the JDK made becomes its factory's name and arguments. */
 @SuppressWarnings({"unchecked", "rawtypes", "NullAway"}) // An order may be null.
 final class Orders {
   private static final Class<?> REVERSED = String.CASE_INSENSITIVE_ORDER.reversed().getClass();
   private static final Class<?> WITH_NULLS = Comparator.nullsFirst(null).getClass();
+
+  /** Not through {@code thenComparing}, which a job's comparator may override. */
+  private static final MethodHandle CHAINED =
+      JdkFields.makerOf(
+          String.CASE_INSENSITIVE_ORDER.thenComparing(String.CASE_INSENSITIVE_ORDER).getClass());
 
   private Orders() {}
 
@@ -77,7 +84,7 @@ final class Orders {
       case "comparingInt/1" -> Comparator.comparingInt((ToIntFunction) first);
       case "comparingLong/1" -> Comparator.comparingLong((ToLongFunction) first);
       case "comparingDouble/1" -> Comparator.comparingDouble((ToDoubleFunction) first);
-      case "thenComparing/2" -> ((Comparator) first).thenComparing((Comparator) parts.get(2));
+      case "thenComparing/2" -> Combinators.construct(CHAINED, parts);
       case "comparingByKey/0" -> Map.Entry.comparingByKey();
       case "comparingByKey/1" -> Map.Entry.comparingByKey((Comparator) first);
       case "comparingByValue/0" -> Map.Entry.comparingByValue();

@@ -6,11 +6,8 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
@@ -23,13 +20,15 @@ import quarry.runtime.sandbox.support.Platform;
  * jobs' cannot, and their small tasks and values are spared the cost of keeping identities.
  */
 final class Comparisons {
-  /** The JDK's methods whose result may turn on an {@code ==} between their arguments. */
-  private static final Set<String> COMPARING =
-      Set.of(
-          "java/util/Objects.compare",
-          "java/util/Arrays.compare",
-          "java/util/Arrays.mismatch",
-          "java/util/concurrent/atomic/AtomicReference.compareAndSet");
+  /**
+   * The JDK's methods whose result may turn on an {@code ==} between their arguments, and those
+   * that wrap a set or map, since a wrapper equals itself whatever its keys say.
+   */
+  private static final Pattern COMPARING =
+      Pattern.compile(
+          "java/util/(Objects.compare|Arrays.(compare|mismatch)"
+              + "|concurrent/atomic/AtomicReference.compareAndSet"
+              + "|Collections.unmodifiable\\w*(Set|Map))");
 
   private Comparisons() {}
 
@@ -39,20 +38,15 @@ final class Comparisons {
         .filter(type -> !type.name.contains(AddedNames.LAMBDA))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
-        .anyMatch(
-            method -> isOwnEquals(method, reach.classes) || comparesObjects(method, reach.classes));
+        .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
   }
 
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
-  private static boolean isOwnEquals(JobClass.Method method, JobClasses classes) {
+  private static boolean isOwnEquals(JobClass.Method method) {
     if (!method.signature().equals("equals(Ljava/lang/Object;)Z")) {
       return false;
     } else if (!method.owner.isRecord()) {
-      return classes.ancestry(method.owner).platform().stream()
-          .anyMatch(it ->
-              it == Comparator.class
-                  || Collection.class.isAssignableFrom(it)
-                  || Map.class.isAssignableFrom(it));
+      return true;
     }
     List<?> code = method.code().stream().filter(Instruction.class::isInstance).toList();
     return !(code.size() == 4
@@ -70,7 +64,7 @@ final class Comparisons {
           return true;
         }
       } else if (method.code().get(at) instanceof InvokeInstruction call
-          && COMPARING.contains(call.owner().asInternalName() + "." + call.name().stringValue())
+          && COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches()
           && call.type().stringValue().contains("Ljava/")) {
         return true;
       }

@@ -59,6 +59,10 @@ final class Freezer {
 
   /** Adds all that the value reaches to the frozen objects, or else none, and names an obstacle. */
   @Nullable Class<?> freeze(@Nullable Object value, Frozen.Home home) {
+    return freeze(value, home, _ -> {});
+  }
+
+  @Nullable Class<?> freeze(@Nullable Object value, Frozen.Home home, Consumer<Object> eachFrozen) {
     Meter meter = Meter.current();
     List<Object> found = new ArrayList<>();
     Consumer<@Nullable Object> parts = addingUnseenTo(found);
@@ -71,6 +75,7 @@ final class Freezer {
     }
     for (Object object : found) {
       frozen.add(object, home);
+      eachFrozen.accept(object);
       if (object instanceof Map<?, ?> map) {
         unsettled.add(Map.entry(map, home));
       }

@@ -3,13 +3,17 @@ package quarry.runtime.sandbox.support;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,12 @@ public final class Initialisers {
 
   /** The class below it is being frozen. Job code that this runs may no longer assign to it. */
   private record Freezing(String className) implements Frame {}
+
+  /** An array that froze early. A {@code ByteBuffer} from before can write to it unseen. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record EarlyBytes(byte[] now, byte[] atFirst, Frozen.Home home) {}
+
+  private final List<EarlyBytes> earlyBytes = new ArrayList<>();
 
   /** Innermost first. */
   private final Deque<Frame> running = new ArrayDeque<>();
@@ -81,6 +91,11 @@ public final class Initialisers {
     if (!(all.running.peek() instanceof OfClass frame && frame.className.equals(type.getName()))) {
       throw Guards.forbidden(type.getName() + " caught what that initialiser threw");
     }
+    for (EarlyBytes bytes : all.earlyBytes) {
+      if (!Arrays.equals(bytes.now, bytes.atFirst)) {
+        throw Frozen.refusal("changes an array in", bytes.home);
+      }
+    }
     all.running.push(new Freezing(frame.className));
     JobFields.declaredFields(type).stream()
         .filter(field -> Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive())
@@ -89,6 +104,9 @@ public final class Initialisers {
     all.freezer.settleViews();
     all.running.pop();
     all.running.pop();
+    if (all.running.isEmpty()) {
+      all.earlyBytes.clear();
+    }
     Meter.current().perTask = frame.setAside;
   }
 
@@ -150,7 +168,14 @@ public final class Initialisers {
 
   private void freezeEarly(@Nullable Object value, String field) {
     Frozen.Home home = frozen.homeOf(field);
-    Class<?> obstacle = frozenEarly.add(field) ? freezer.freeze(value, home) : null;
+    Consumer<Object> note =
+        object -> {
+          if (object instanceof byte[] bytes) {
+            Meter.allocate(bytes.length);
+            earlyBytes.add(new EarlyBytes(bytes, bytes.clone(), home));
+          }
+        };
+    Class<?> obstacle = frozenEarly.add(field) ? freezer.freeze(value, home, note) : null;
     if (obstacle != null) {
       reading("uses " + field + ". That " + whyNotFrozen(obstacle, home));
     }

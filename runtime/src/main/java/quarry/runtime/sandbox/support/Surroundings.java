@@ -42,12 +42,13 @@ public final class Surroundings {
     return false;
   }
 
-  public static Integer getInteger(String unused, int absent) {
-    return absent;
+  public static Integer getInteger(String name, int absent) {
+    return getLong(name, absent).intValue();
   }
 
-  public static Long getLong(String unused, long absent) {
-    return absent;
+  public static Long getLong(@Nullable String name, long absent) {
+    String value = name == null ? "" : PROPERTIES.getOrDefault(name, "");
+    return value.matches("\\d+") ? Long.parseLong(value) : absent;
   }
 
   /** For rewritten code: follows a constructor that took the machine's locale. */

@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox.support;
 
+import java.time.DateTimeException;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -14,7 +15,10 @@ public final class Thrown {
   /** Without it, compiled code throws one shared exception again and again, with no message. */
   static final String JVM_FLAG = "-XX:-OmitStackTraceInFastThrow";
 
-  private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}|/0x");
+  private static final Pattern ADDRESS = Pattern.compile("@\\p{XDigit}{1,8}\\b|/0x");
+  private static final Pattern PARSED_FIELDS =
+      Pattern.compile(
+          "(?s)(: \\{|(?<=Conflict found):| for (Week|Quarter|DayOfQuarter|DayOfWeek)).*");
   private static final int CONSTRUCTION_FUEL = 5_000;
 
   /**
@@ -115,6 +119,9 @@ public final class Thrown {
     } else if (thrown instanceof ClassCastException) {
       // The rest names class loaders.
       message = message.split(" \\(", 2)[0];
+    } else if (thrown instanceof DateTimeException) {
+      // A parser keeps its fields in the order of their addresses.
+      message = PARSED_FIELDS.matcher(message).replaceFirst("");
     }
     // The JDK formats some with the host's digits and line separator.
     var portable = new StringBuilder();
