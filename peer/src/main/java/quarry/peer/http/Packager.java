@@ -19,7 +19,13 @@ import quarry.wire.PackagingRequest;
 /** Makes an upload ready to sign. This process holds the keys, so it loads none of the job. */
 final class Packager implements AutoCloseable {
   private static final ProcessWorkers.Options JVM =
-      new ProcessWorkers.Options(1024, List.of("-XX:TieredStopAtLevel=1", "-XX:-ShrinkHeapInSteps", "-XX:MarkSweepDeadRatio=0", "-XX:MaxHeapFreeRatio=50"));
+      new ProcessWorkers.Options(
+          1024,
+          List.of(
+              "-XX:TieredStopAtLevel=1",
+              "-XX:-ShrinkHeapInSteps",
+              "-XX:MarkSweepDeadRatio=0",
+              "-XX:MaxHeapFreeRatio=50"));
 
   private final Stage compiler;
   private final Stage starter;
