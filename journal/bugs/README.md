@@ -93,7 +93,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A lone root read a stale view of a static list](lone-root-reads-a-stale-view.md)
 - [A search's cost of -0.0 came back as 0.0](sign-of-a-zero-cost.md)
 - [Textbook uses of static fields, and Commons Math's field matrices, failed](textbook-statics-refused.md)
-- [A tree whose comparator has a tolerance answers otherwise once it has travelled (open)](tree-with-a-tolerance.md)
+- [A tree whose comparator has a tolerance answers otherwise once it has travelled](tree-with-a-tolerance.md)
 
 ## Lost jobs and results
 
@@ -235,6 +235,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Frozen relays held jobs up for half a minute](frozen-relays.md)
 - [A stall of 9 to 12 s in mid-upload ended a submission](stall-in-mid-upload.md)
 - [Python went on watching handles that were dropped](python-watches-dropped-handles.md)
+- [Needless tasks held every core, and a failed graph never ended](needless-tasks-hold-every-core.md)
+- [A host did not find the few unlisted peers that gave cores](few-volunteers.md)
+- [Steps of ten minutes take twice as long as they need (open)](very-long-steps.md)
 
 ## Other broken promises
 
@@ -304,6 +307,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`result --wait` did not wait for a silent grid](wait-gives-up-at-once.md)
 - [A job's figures stood still with no reason given](wait-without-a-reason.md)
 - [A wrong date made one Idempotency-Key two jobs](wrong-date-forgets-keys.md)
+- [A job ran once, and then failed to load](cached-rewrite-lacks-generated-classes.md)
+- [Situations from other volunteer grids' bug reports](public-reports.md)
 
 ## Tests
 
@@ -316,8 +321,4 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
 - [The first machine to see a credential paid for it](first-to-see-a-credential.md)
 - [A liar's loan overflowed the oracle's stack](oracle-stack-overflow.md)
-- [Needless tasks held every core, and a failed graph never ended](needless-tasks-hold-every-core.md)
-- [A host did not find the few unlisted peers that gave cores](few-volunteers.md)
-- [Steps of ten minutes take twice as long as they need (open)](very-long-steps.md)
-- [A job ran once, and then failed to load](cached-rewrite-lacks-generated-classes.md)
 - [Damaged bytes were reported as "the keepers' disks are full"](damage-reported-as-full-disks.md)
