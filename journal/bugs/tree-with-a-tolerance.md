@@ -1,4 +1,4 @@
-# A tree whose comparator has a tolerance answers otherwise once it has travelled (open)
+# A tree whose comparator has a tolerance answers otherwise once it has travelled
 
 **How it showed.** A `TreeMap` of roots that counts keys within 0.001 as equal merged them into other entries after it had passed between tasks. Every peer agrees.
 
@@ -11,3 +11,5 @@
 **Test.** `KnownDifferencesTest` is expected to fail.
 
 **Cost.** None.
+
+**Later.** Release 0.4.0 mends this: [a tree keeps its shape](../travel.md).
