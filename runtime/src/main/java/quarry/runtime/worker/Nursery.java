@@ -64,8 +64,7 @@ final class Nursery {
     if (HEAP.totalMemory() < 3 * youngBytes) {
       // A few live arrays in the young generation would make the new one several times too large.
       System.gc();
-      long freePercent = 100 - 100 * oldBytes() / (2 * youngBytes);
-      String free = "" + Math.clamp(freePercent, Long.parseLong(mostFree), 99);
+      String free = freePercent();
       VM.setVMOption(MOST_FREE, free);
       VM.setVMOption(LEAST_FREE, free);
       System.gc();
@@ -73,16 +72,23 @@ final class Nursery {
     }
   }
 
-  private static long oldBytes() {
+  /** The same share of more live data would be a larger heap, so it is set again now and then. */
+  private String freePercent() {
+    long percent = 100 - 100 * liveBytes() / (2 * youngBytes);
+    return "" + Math.clamp(percent, Long.parseLong(mostFree), 99);
+  }
+
+  private static long liveBytes() {
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getName().equals("Tenured Gen"))
-        .mapToLong(pool -> pool.getUsage().getUsed())
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
         .sum();
   }
 
   private synchronized void shrinkIfIdle() {
     if (allocatedBytes >= BUSY_BYTES) {
       allocatedBytes = 0;
+      VM.setVMOption(MOST_FREE, freePercent());
       later.execute(this::shrinkIfIdle);
       return;
     }

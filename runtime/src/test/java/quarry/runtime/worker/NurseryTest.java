@@ -42,11 +42,40 @@ class NurseryTest {
     }
   }
 
+  /** A busy worker's caches fill, and its heap is once nearly full. */
+  static final class LongBusy {
+    static final List<byte[]> HELD = new ArrayList<>();
+
+    public static void main(String[] args) {
+      ArrayDeque<Runnable> timers = new ArrayDeque<>();
+      new Nursery(timers::add).allocated(1 << 30, 1);
+      for (int i = 0; i < 500; i++) {
+        HELD.add(new byte[1 << 20]);
+      }
+      HELD.subList(30, HELD.size()).clear();
+      System.gc();
+      timers.remove().run();
+      for (int i = 0; i < 5; i++) {
+        System.gc();
+      }
+      Events.print();
+    }
+  }
+
   @Test
-  void theYoungGenerationIsLargeOnlyWhileStepsAllocate() throws Exception {
+  void theYoungGenerationDoesNotGrowWithWhatIsLive() throws Exception {
+    assertThat(edenSizes(LongBusy.class)).singleElement().matches(mib -> mib > 25 && mib < 128);
+  }
+
+  private static List<Integer> edenSizes(Class<?> main) throws Exception {
     List<String> flags = new ArrayList<>(HeapTrimmer.JVM_FLAGS);
     flags.addAll(List.of("-Xmx1g", "-XX:NewSize=5m", "-Xlog:disable"));
-    List<Integer> mib = ChildJvm.run(flags, Events.class).stream().map(Integer::valueOf).toList();
+    return ChildJvm.run(flags, main).stream().map(Integer::valueOf).toList();
+  }
+
+  @Test
+  void theYoungGenerationIsLargeOnlyWhileStepsAllocate() throws Exception {
+    List<Integer> mib = edenSizes(Events.class);
     assertThat(mib.get(0)).as("after a little").isLessThan(8);
     assertThat(mib.get(1)).as("with one busy step").isBetween(25, 128);
     assertThat(mib.get(2)).as("with many").isBetween(mib.get(1) + 1, 256);
