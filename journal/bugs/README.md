@@ -9,6 +9,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A dissent was dropped when its task was no longer needed](dropped-dissent.md)
 - [An outcome that was known to be false became a job's end](discredited-outcome-becomes-the-end.md)
 - [An argument arrived changed, on Windows and from Python](arguments-that-changed.md)
+- [An ended job's parts were guessed from its value's encoding](parts-guessed-from-a-value.md)
 - [With several slots, the search table gave another task's value](torn-table-entry.md)
 - [bestMove gave a losing move](losing-best-move.md)
 - [One job could read and change another's exceptions](exceptions-reach-other-jobs.md)
@@ -307,6 +308,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`result --wait` did not wait for a silent grid](wait-gives-up-at-once.md)
 - [A job's figures stood still with no reason given](wait-without-a-reason.md)
 - [A wrong date made one Idempotency-Key two jobs](wrong-date-forgets-keys.md)
+- [Status miscounted running tasks, recoveries, work and the pace](miscounted-progress.md)
+- [Damaged bytes were reported as "the keepers' disks are full"](damage-reported-as-full-disks.md)
 - [A job ran once, and then failed to load](cached-rewrite-lacks-generated-classes.md)
 - [Situations from other volunteer grids' bug reports](public-reports.md)
 
@@ -321,4 +324,3 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
 - [The first machine to see a credential paid for it](first-to-see-a-credential.md)
 - [A liar's loan overflowed the oracle's stack](oracle-stack-overflow.md)
-- [Damaged bytes were reported as "the keepers' disks are full"](damage-reported-as-full-disks.md)
