@@ -40,6 +40,20 @@ class TableMathTest {
   }
 
   @Test
+  void soArePowersOnEitherSideOfTheLargestSmallExponent() {
+    double worst = 0;
+    for (int i = 0; i < SAMPLES / 100; i++) {
+      // Just above 1, the table leaves the most to the series.
+      double mantissa = random.nextDouble(1, random.nextBoolean() ? 2 : 1.008);
+      double x = Math.scalb(mantissa, random.nextInt(-55, 55));
+      double y = random.nextDouble(14, 17) * (random.nextBoolean() ? 1 : -1);
+      BigDecimal right = exactExp(exactLog(x).multiply(new BigDecimal(y)));
+      worst = Math.max(worst, ulps(TableMath.pow(x, y), right));
+    }
+    assertThat(worst).isBetween(0.4, 0.55);
+  }
+
+  @Test
   void theyAreNeverFurtherThanOneUlpFromStrictMaths() {
     for (int i = 0; i < SAMPLES; i++) {
       double x = base();

@@ -29,6 +29,12 @@ public final class TableMath {
 
   private static final double MAX_EXPONENT = 700;
 
+  /** Adding this leaves at most 26 bits of any logarithm. */
+  private static final double LOG_ROUNDER = 0x1.8p36;
+
+  /** Up to this exponent, what a rounded logarithm misses stays within the series of exp. */
+  private static final double MAX_SMALL_POWER = 16;
+
   /** Above this exponent, {@link StrictMath#pow} can be hundreds of ulps off. */
   private static final double MAX_STRICT_POWER = 0x1p31;
 
@@ -87,10 +93,14 @@ public final class TableMath {
     double known = doublings * LN2_HEAD + LOG_HEADS[part];
     double head = known + r;
     double tail = (known - head + r) + (doublings * LN2_TAIL + LOG_TAILS[part]);
+    return head + (tail + logBeyondLinear(r));
+  }
+
+  /** The logarithm of {@code 1 + r}, less {@code r}. */
+  private static double logBeyondLinear(double r) {
     double r2 = r * r;
     double high = (-1 / 6.0 + r * (1 / 7.0)) + r2 * (-1 / 8.0);
-    double series = (-0.5 + r * (1 / 3.0)) + r2 * ((-0.25 + r * 0.2) + r2 * high);
-    return head + (tail + r2 * series);
+    return r2 * ((-0.5 + r * (1 / 3.0)) + r2 * ((-0.25 + r * 0.2) + r2 * high));
   }
 
   public static double pow(double base, double exponent) {
@@ -107,8 +117,26 @@ public final class TableMath {
     return StrictMath.pow(base, exponent);
   }
 
-  /** The exponent magnifies an error in the logarithm, so that needs about 66 bits. */
+  /** With a small exponent, only the logarithm's linear part needs more than a double. */
   private static double positivePow(double base, double exponent) {
+    long bits = Double.doubleToRawLongBits(base);
+    int part = partOf(bits);
+    double doublings = (double) ((bits - LOWEST) >> 52);
+    double r = rest(bits, part);
+    double known = doublings * LN2_HEAD + LOG_HEADS[part];
+    double logHead = known + LOG_ROUNDER + r - LOG_ROUNDER;
+    double exponentHead = firstHalf(exponent);
+    double product = exponentHead * logHead;
+    if (Math.abs(exponent) <= MAX_SMALL_POWER && Math.abs(product) < MAX_EXPONENT) {
+      double logTail = (known - logHead + r) + (doublings * LN2_TAIL + LOG_TAILS[part]);
+      double rest = (exponent - exponentHead) * logHead + exponent * logTail;
+      return exp(product, rest + exponent * logBeyondLinear(r), 0);
+    }
+    return largePow(base, exponent);
+  }
+
+  /** The exponent magnifies an error in the logarithm, so that needs about 66 bits. */
+  private static double largePow(double base, double exponent) {
     long bits = Double.doubleToRawLongBits(base);
     int part = partOf(bits);
     double doublings = (double) ((bits - LOWEST) >> 52);
