@@ -48,3 +48,12 @@ An exponent of up to 16 needs only the logarithm's linear part to be exact. That
 
 `Cubature`, with few tasks, went from 1.20 and 1.24 times plain Java to 0.85 and 0.87. Against 60-digit arithmetic, the worst of 100,000 powers with exponents of 14 to 17 was 0.513 ulp.
 A series with a shorter chain gained nothing more. Rare last bits differ from 0.3.0's.
+
+## Random numbers below a bound
+
+`nextInt(bound)` draws again about once in 10,000 calls. The optimising compiler inlines nothing at so cold a place, so the generator escapes, and whatever is live across that call goes to the stack.
+Plain Java pays for the first. With metering's two more variables, the machine code had the loop's counter and sum in memory too.
+
+Workers now always inline `SplittableRandom`'s draws. `Bootstrap` went from 237 ms to 167, where plain Java takes 186. Plain Java with the same flags takes 123, so metering still costs this loop a third.
+`-XX:MinInlineFrequencyRatio=0` gained the same, but would inline every cold call of every job. The same flags did nothing for `java.util.Random`.
+Spilling to vector registers, no safepoints in counted loops, no partial peeling and no tiers each left 1.16 to 1.19.

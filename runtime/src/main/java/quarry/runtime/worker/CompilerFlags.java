@@ -50,6 +50,15 @@ public final class CompilerFlags {
   private static final List<String> LOADER =
       List.of("classes.*", "rewrite.*", "ArrayWrites*", "Footprints*", "Handover*");
 
+  /**
+   * A bounded random number is seldom drawn again, so the compiler would leave that as a call. The
+   * generator and all of the job's loop variables then live in memory.
+   */
+  private static final List<String> DRAWS =
+      List.of(
+          "-XX:CompileCommand=inline,java.util.SplittableRandom::next*",
+          "-XX:CompileCommand=inline,java.util.SplittableRandom::mix*");
+
   private CompilerFlags() {}
 
   /** With no room for nodes, the optimising compiler leaves the loader to the quick one. */
@@ -61,7 +70,7 @@ public final class CompilerFlags {
     Stream<String> apart =
         Stream.concat(SEAMS.stream().map(method -> "quarry.runtime." + method), ENTRIES.stream())
             .map(method -> "-XX:CompileCommand=dontinline," + method);
-    return Stream.of(EARLY.stream(), LATE.stream(), unoptimised, apart)
+    return Stream.of(EARLY.stream(), LATE.stream(), DRAWS.stream(), unoptimised, apart)
         .flatMap(flags -> flags)
         .toList();
   }
