@@ -7,25 +7,26 @@ import signal
 import sys
 from pathlib import Path
 
-from audit.promises.judge import ANSWERS, RULES, report
 from audit.promises.machines import each
 from audit.promises.play import exit_with, play
+from audit.promises.report import report
 from audit.promises.run import MIXES
 from audit.promises.sites import SiteRun, found, peers_of
 
 # The scenarios that need only signals and files.
 PLAIN = ["steady", "strike", "sleepers", "workers", "old_disks", "blackout", "flood"]
-LOCAL_PEERS = 8
+LOCAL_PEERS = 10  # With two lost, keepers are still replaced and new jobs are still taken.
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
-    parser.set_defaults(liars=0, cancels=0.15, stretch=1, mix="all", no_load=False)
+    parser.set_defaults(liars=0, cancels=0.15, stretch=1, mix="all", no_load=False, untimed=False)
     commands = parser.add_subparsers(dest="command", required=True)
-    local = commands.add_parser("local", help="a short run on loopback, which judges only answers")
+    local = commands.add_parser("local", help="a short run on loopback")
     local.add_argument("out", type=Path, help="a new folder")
     local.add_argument("--first-port", type=int, default=7600)
     local.add_argument("--no-load", action="store_true", help="only the scenarios' own jobs")
+    local.add_argument("--untimed", action="store_true", help="for few cores: answers may be late")
     local.set_defaults(index=0, stretch=0.4, scenarios=["strike", "old_disks"])
     founding = commands.add_parser("found", help="write the plan that every machine needs")
     founding.add_argument("plan", type=Path, help="a new folder")
@@ -51,12 +52,13 @@ def act(options: argparse.Namespace) -> int:
     run = SiteRun(options)
     try:
         if options.command != "settle":
+            run.spawn(run.crunch)
             play(run)
         if options.command == "load":
             run.loading = False
             run.drain(20)
             return 0
-        return report(run.finish(), ANSWERS if options.command == "local" else RULES)
+        return report(run.finish(), timed=not options.untimed)
     finally:
         run.end_clients()
 

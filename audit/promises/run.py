@@ -72,6 +72,7 @@ class Job:
     resumes: str = ""
     id: str = ""
     saved: bool = False
+    seen: bool = False  # A reply has given its state, which needs no acknowledgement.
     end: str | None = None
     not_final: str | None = None
     pending: bool = True
@@ -320,6 +321,7 @@ class Run:
         self.write(op, t0=t0, t1=self.now(), name=job.name, by=by, end=end, **fields)
         job.id = job.id or fields["body"].get("id", "")
         job.end = job.end or end
+        job.seen |= "state" in fields["body"]
         return str(fields["reply"])
 
     def shown(self, job: Job, t0: float, by: str, reply: str, body: Event, **fields: Any) -> None:
@@ -335,6 +337,8 @@ class Run:
         t0 = self.now()
         via = self.gateway(host if job.long else self.any_peer())
         who = job.member if job.client == "cli" else self.researchers[0]
+        if op == "foreign_cancel":
+            who = next(name for name in self.researchers if name != job.member)
         status, body = self.command(host, who, verb, f"--via={via.ip}", *words)
         reply = CLI_REPLIES.get(status, "undocumented")
         if reply == "ok" and ("id" if op == "submit" else "state") not in body:
@@ -344,7 +348,8 @@ class Run:
         if op == "submit" and reply == "unknown" and "id" not in body:
             reply = "unsent"
         by = f"cli {host.name}>{via.name}"
-        return self.answered(op, job, t0, by, status=status, reply=reply, body=body, excused=False)
+        fields = dict(status=status, reply=reply, body=body, by_name=job.name in words)
+        return self.answered(op, job, t0, by, excused=False, **fields)
 
     def by_http(self, op: str, job: Job, host: Peer, *request: Any) -> str:
         t0, was_up, disturbances = self.now(), host.up, host.disturbances
@@ -409,8 +414,8 @@ class Run:
         if status != 200:
             excused = not was_up or disturbances != host.disturbances
             reply = "silence" if excused else HTTP_REPLIES.get(status, "undocumented")
-            if reply == "busy" and job.saved:  # That is about the upload, and not the job.
-                return "saved"
+            if reply == "busy" and job.id:  # That is about the upload, and not the job.
+                return "saved" if job.saved else "unknown"
             fields = dict(status=status, reply=reply, body=body, excused=excused)
             return self.answered("submit", job, t0, f"http {host.name}", **fields)
         offsets = itertools.accumulate(map(len, files.values()), initial=0)
@@ -521,6 +526,10 @@ class Run:
         return job.client == "cli" or (job.host.disks == job.disks and job.host not in self.gone)
 
     def follow(self, job: Job) -> None:
+        if job.id and not job.long and self.random.random() < self.options.cancels:
+            self.spawn(lambda: self.cancel_as_stranger(job))
+        if job.id and not (job.saved or job.long) and self.random.random() < self.options.cancels:
+            self.cancel(job)
         while not job.saved and not self.over:
             time.sleep(3)
             if not self.has_its_key(job):
@@ -553,13 +562,26 @@ class Run:
 
     def cancel(self, job: Job) -> None:
         if job.client == "cli" or job.host.up:
-            self.write(
-                "cancelling", name=job.name
-            )  # A power cut may keep the reply off the record.
+            # A power cut may keep the reply off the record.
+            self.write("cancelling", name=job.name)
         if job.client == "cli":
             self.by_command("cancel", job, self.any_peer(), "cancel", job.id)
         elif job.host.up:
             self.by_http("cancel", job, job.host, f"/v1/jobs/{job.id}/cancel", {})
+
+    def cancel_as_stranger(self, job: Job) -> None:
+        if job.client == "cli":
+            self.by_command("foreign_cancel", job, self.any_peer(), "cancel", job.id)
+        elif strangers := [peer for peer in self.live() if peer.name != job.member]:
+            stranger = self.random.choice(strangers)
+            self.by_http("foreign_cancel", job, stranger, f"/v1/jobs/{job.id}/cancel", {})
+
+    def read_by_command(self, job: Job) -> None:
+        ways = [["result", job.id]] * 2
+        ways += [["status", job.id], ["result", job.id, "--wait", "--timeout=5s"]]
+        if job.client == "cli" and not job.is_table():  # A resumed sweep takes over its name.
+            ways.append(["status", job.name])
+        self.by_command("read", job, self.any_peer(), *self.random.choice(ways))
 
     def client(self, client: str) -> None:
         while not self.over:
@@ -575,13 +597,13 @@ class Run:
     def reader(self, cli: bool) -> None:
         while not self.over:
             time.sleep(5 if cli else 0.4)
-            saved = [job for job in self.jobs if job.saved]
-            if not saved or not self.live() or not self.loading:
+            known = [job for job in self.jobs if job.id]
+            if not known or not self.live() or not self.loading:
                 continue
-            job = self.random.choice(self.random.choice([saved, saved[-10:]]))
-            can_retry = job.host.up and self.has_its_key(job) and not job.is_table()
+            job = self.random.choice(self.random.choice([known, known[-10:]]))
+            can_retry = job.saved and job.host.up and self.has_its_key(job) and not job.is_table()
             if cli:
-                self.by_command("read", job, self.any_peer(), "result", job.id)
+                self.read_by_command(job)
             elif self.random.random() < 0.05 and can_retry:
                 self.attempt(job)  # A retry after the acknowledgement must be the same job.
             else:
@@ -647,23 +669,34 @@ class Run:
             missing = mine - {entry["name"] for entry in body.get("jobs", [])}
             self.write("list", member=member, missing=sorted(missing), error=body.get("message"))
 
+    def read_unacknowledged(self) -> None:
+        """A job may run although its client got no answer, or died before it. Lists show its ID."""
+        listed = {e["name"]: e["id"] for e in select(self.record, "listed")}
+        for job in self.jobs:
+            job.id = job.id or listed.get(job.name, "")
+        jobs = [job for job in self.jobs if job.id and not job.saved]
+        each(jobs, lambda job: self.read(job, self.any_peer()))
+        self.await_ends([job for job in jobs if job.seen], SETTLE_S)
+
     def check_export(self, job: Job) -> None:
         path, host, who = self.folder / f"{job.name}.export", self.any_peer(), self.researchers[0]
         self.by_command("read", job, host, "result", job.id, f"--export={path}")
-        _, body = self.command(host, who, "verify", str(path))
-        forged: Event = {}
+        status, body = self.command(host, who, "verify", str(path))
+        accepted = False
         if path.exists():
             export = json.loads(path.read_text())
             record = bytearray(base64.b64decode(export["record"]))
             record[-10] ^= 1
             path.write_text(json.dumps(export | {"record": base64.b64encode(record).decode()}))
-            forged = self.command(host, who, "verify", str(path))[1]
+            forged_status, forged = self.command(host, who, "verify", str(path))
+            accepted = forged_status == 0 or bool(forged.get("valid"))
             path.unlink()
-        verdicts = dict(verified=body.get("valid"), forgery_verified=forged.get("valid"))
+        verdicts = dict(verified=status == 0 and body.get("valid"), forgery_verified=accepted)
         self.write("export", name=job.name, end=end_of(body), error=body.get("error"), **verdicts)
 
     def finish(self) -> list[Event]:
         self.loading = False
+        self.write("healed")
         self.drain(5)
         self.drain(SETTLE_S)
         self.await_ends([job for job in self.jobs if job.saved and not job.end], 15)
@@ -674,6 +707,7 @@ class Run:
         self.over = True
         self.sweep(6)
         self.check_lists()
+        self.read_unacknowledged()
         ended = [job for job in self.jobs if job.end]
         large = [job for job in ended if "characters" in str(job.end)]
         for jobs in (ended, large):

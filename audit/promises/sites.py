@@ -1,15 +1,17 @@
 """One machine's share of a grid on a real network. It needs no namespaces and no privileges."""
 
 import argparse
+import itertools
 import json
 import os
 import shutil
 import signal
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from audit.promises.judge import select
+from audit.promises.judge import CALLS, select
 from audit.promises.machines import QUARRY, Peer, descendants, each, sh, wait_for
 from audit.promises.run import Job, Run
 
@@ -24,9 +26,11 @@ def found(plan: Path, sites: list[list[str]]) -> None:
     """Writes a cooperative, and invitations for the sites' peers (HOST:PORT) and researchers."""
     operator = f"--dir={plan}/cooperative"
     sh(QUARRY, "init", "promises", operator, *(f"--contact={a}" for s in sites for a in s[:3]))
-    names = [f"p{index}" for index in range(sum(map(len, sites)))]
-    for name in names + [name for site in range(len(sites)) for name in researchers_of(site)]:
-        sh(QUARRY, "invite", name, "--researcher", operator, f"--output={plan / name}.txt")
+    numbers = itertools.count()
+    for index, site in enumerate(sites):
+        for name in [f"p{next(numbers)}" for _ in site] + researchers_of(index):
+            where = [f"--campus=site{index}", f"--output={plan / name}.txt"]
+            sh(QUARRY, "invite", name, "--researcher", operator, *where)
     (plan / "sites.json").write_text(json.dumps(sites))
 
 
@@ -99,15 +103,27 @@ class SiteRun(Run):
             fields = {key: e[key] for key in ("name", "client", "member", "long", "resumes")}
             # Its host may have had another disk since, which has forgotten the job's key.
             jobs[e["name"]] = Job(host=hosts[e["host"]], disks=-1, pending=False, **shape, **fields)
-        for e in select(self.record, "submit", "read", "cancel"):
+        for e in select(self.record, *CALLS):
             job = jobs[e["name"]]
             job.id, job.end = job.id or e["body"].get("id", ""), job.end or e["end"]
             job.saved |= e["reply"] == "saved"
-            job.pending = not job.end and (job.saved or e["reply"] == "unknown")
+            job.seen |= "state" in e["body"]
+            if e["op"] == "submit" or job.saved:
+                job.pending = not job.end if job.saved else e["reply"] == "unknown"
         self.jobs = list(jobs.values())
         for job in self.jobs:
             if job.pending:
                 self.spawn(partial(self.follow, job))
+
+    def crunch(self) -> None:
+        """One job after another with steps of four seconds, which pause for the clients' jobs."""
+        while not self.over:
+            time.sleep(1)
+            if self.loading and self.live():
+                job = self.job("wide", self.random.choice([6, 9]), 4000)
+                self.submit(job)
+                while job.pending:
+                    time.sleep(0.5)
 
     def end_clients(self) -> None:
         self.over = True

@@ -34,7 +34,7 @@ def read_parts(run: Run, job: Job, cli: bool) -> None:
         by, reply = f"http {host.name}", HTTP_REPLIES.get(status, "undocumented")
         if status in (0, 401) and (not was_up or disturbances != host.disturbances):
             return
-    run.shown(job, t0, by, reply, body, window=[offset, offset + limit])
+    run.shown(job, t0, by, reply, body, status=status, window=[offset, offset + limit])
 
 
 def parts_reader(run: Run, cli: bool) -> None:
@@ -90,7 +90,7 @@ def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
         said += cli.stdout.read()
     reply = (CLI_REPLIES | {-9: "unknown"}).get(cli.returncode, "undocumented")
     # A command that is killed as it exits has already forgotten its job.
-    if cli.returncode == 0 or not Path(f"{output}.sweep").exists():
+    if cli.returncode == 0 or (cli.returncode == -9 and not Path(f"{output}.sweep").exists()):
         reply, state = "ok", "done"
     else:
         state = "cancelled" if cli.returncode == 1 else "running"

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from contextlib import suppress
+from functools import partial
 
 from audit.promises.judge import select
 from audit.promises.machines import (
@@ -13,6 +14,8 @@ from audit.promises.machines import (
 )
 from audit.promises.run import Job, Run
 from audit.promises.scenarios.finding import probe_idle
+
+STRUCK_END_S = 240
 
 
 def destroy(run: Run, victims: list[Peer]) -> None:
@@ -30,22 +33,27 @@ def replace(victims: list[Peer]) -> None:
 
 
 def strike(run: Run) -> None:
-    """The gateway and one more die with their disks: at the acknowledgement, or mid-run."""
-    shapes = [("deep", 40), ("input", 40), ("tree", 40), ("capture", 30), ("rounds", 12)]
-    for turn in range(round(5 * run.stretch)):
+    """The gateway and one more die with their disks, and the job must end without them."""
+    turns = [("deep", 40, "saved"), ("input", 40, "saved")]
+    turns += [("tree", 40, "running"), ("capture", 30, "running"), ("rounds", 12, "running")]
+    turns += [("wide", 1, "deciding")] * 2
+    for turn in range(round(len(turns) * max(1, run.stretch))):
         gateway, other = run.pick(2)
-        kind, size = shapes[turn % 5]
+        kind, size, moment = turns[turn % len(turns)]
         job = run.job(kind, size, 60, gateway, ["http", "cli", "python"][turn % 3])
         if not run.submit(job):
             continue
-        if turn % 5 >= 2:
+        if moment == "deciding":
+            time.sleep(run.random.uniform(0, 0.4))
+        if moment == "running":
             time.sleep(0.6)
             parts = gateway.get(f"/v1/jobs/{job.id}")[1].get("parts", [])
             owners = [part["holder"]["owner"] for part in parts if part["holder"]]
             other = next((p for p in run.live() if p.name in owners and p is not gateway), other)
         destroy(run, [gateway, other])
         t0 = run.now()
-        wait_for(lambda: job.end, 40)
+        run.spawn(partial(run.cancel_as_stranger, job))
+        wait_for(lambda: job.end, STRUCK_END_S)
         run.write("struck", name=job.name, ended=bool(job.end), seconds=run.now() - t0)
         replace([gateway, other])
         time.sleep(2)
