@@ -13,6 +13,17 @@ public record PeerId(Hash key) {
     return key.bytes();
   }
 
+  // As in Hash: a record's own two are slow without the optimising compiler, which peers lack.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof PeerId that && key.equals(that.key);
+  }
+
+  @Override
+  public int hashCode() {
+    return key.hashCode();
+  }
+
   @Override
   public String toString() {
     return key.toString();
