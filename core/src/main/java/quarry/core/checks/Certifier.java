@@ -17,6 +17,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Invariant;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Eligibility;
@@ -88,6 +89,7 @@ public final class Certifier {
     gridSize = new GridSize(env.clock(), standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, standing.members());
+    env.monitor().watchInvariants(this::checkInvariants, inquiries::size);
   }
 
   /** The listener hears of each lie that is proven here. */
@@ -308,5 +310,14 @@ public final class Certifier {
 
   private boolean isSmall(JobQueue account) {
     return scheduler.slots().hasHeadStart(account.job().owner(), account.attainedMicros());
+  }
+
+  private void checkInvariants() {
+    int open = 0;
+    for (VoteCollector batch : inquiries.values()) {
+      Invariant.holds(batch.isWaiting(), "each open batch has a timer");
+      open += batch.purpose == VoteCollector.Purpose.DISPUTE ? 1 : 0;
+    }
+    Invariant.holds(open == disputes, "open disputes are counted");
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import quarry.core.cores.JobQueue;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
@@ -38,6 +37,16 @@ final class VoteCollector {
     AWAITED,
     /** It calls a panel on another peer's vote, and its answer is not used. */
     DISPUTE
+  }
+
+  /** It starts within one event, and then always has a timer until it closes. */
+  private sealed interface State {
+    enum Untimed implements State {
+      STARTING,
+      CLOSED
+    }
+
+    record Waiting(Clock.Timer timer) implements State {}
   }
 
   /** After so many checkers beyond f have failed to fetch, the next ones are not asked at once. */
@@ -97,15 +106,13 @@ final class VoteCollector {
   private final Map<Person, Long> laterClocks = new HashMap<>(0);
 
   private CheckerDraw checkerDraw;
-  private Clock.@Nullable Timer timer;
+  private State state = State.Untimed.STARTING;
   private List<Identity> parties = List.of();
   private int engagements;
   private int refusals;
 
   /** How many verdicts have lacked a vote for want of data that this peer has. */
   private int unfetched;
-
-  private boolean closed;
 
   VoteCollector(
       Certifier certifier, JobQueue account, List<PendingClaim> questions, Purpose purpose) {
@@ -541,24 +548,29 @@ final class VoteCollector {
     for (Engagement engagement : engaged.values()) {
       delayMs = engagement.dueMs > nowMs ? Math.min(delayMs, engagement.dueMs - nowMs) : delayMs;
     }
-    if (timer != null) {
+    become(new State.Waiting(env.clock().after(delayMs, this::advance)));
+  }
+
+  private void become(State next) {
+    if (state instanceof State.Waiting(Clock.Timer timer)) {
       timer.cancel();
     }
-    timer = env.clock().after(delayMs, this::advance);
+    state = next;
+  }
+
+  boolean isWaiting() {
+    return state instanceof State.Waiting;
   }
 
   private boolean closeIfOver() {
-    if (!closed && questions.stream().noneMatch(PendingClaim::isOpen)) {
+    if (state != State.Untimed.CLOSED && questions.stream().noneMatch(PendingClaim::isOpen)) {
       close();
     }
-    return closed;
+    return state == State.Untimed.CLOSED;
   }
 
   private void close() {
-    closed = true;
-    if (timer != null) {
-      timer.cancel();
-    }
+    become(State.Untimed.CLOSED);
     endCanvass();
     engaged.forEach((peer, engagement) -> {
       WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Invariant;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Incoming;
@@ -73,6 +74,7 @@ final class LedgerStore {
 
   LedgerStore(Env env) {
     this.env = env;
+    env.monitor().watchInvariants(this::checkInvariants, rows::size);
   }
 
   void load() {
@@ -222,5 +224,13 @@ final class LedgerStore {
     bytes += change;
     env.monitor().gauge("homes_bytes", bytes);
     bytesByOwner.merge(row.ownerKey, change, (old, add) -> old + add == 0 ? null : old + add);
+  }
+
+  private void checkInvariants() {
+    long sum = rows.values().stream().mapToLong(row -> row.bytes).sum();
+    Invariant.holds(sum == bytes, "all ledgers' bytes are counted");
+    Invariant.holds(
+        byTask.values().stream().mapToInt(Set::size).sum() == rows.size(),
+        "each ledger is found by its task");
   }
 }

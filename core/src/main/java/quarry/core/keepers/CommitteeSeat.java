@@ -649,4 +649,8 @@ final class CommitteeSeat {
   private PeerId peerAt(int seat) {
     return chain.committee().keepers().get(seat).peer();
   }
+
+  void checkInvariants() {
+    consensusReplica.checkInvariants();
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Signer;
+import quarry.core.kernel.Invariant;
 import quarry.model.Hash;
 import quarry.wire.Ballot;
 import quarry.wire.Decision;
@@ -392,5 +393,17 @@ final class ConsensusReplica {
 
   static Ballot ballot(int seat, ByteString signature) {
     return Ballot.newBuilder().setSeat(seat).setSignature(signature).build();
+  }
+
+  void checkInvariants() {
+    Invariant.holds(lockView() <= view(), "no lock is of a later view");
+    Invariant.holds(
+        catchUp == null || (votes.getClosed() && !prepares.containsKey(self)),
+        "a keeper does not vote while it catches up");
+    Stand.Choice own = commits.get(self);
+    Invariant.holds(
+        own == null
+            || (own.getView() == lockView() && own.getMotion().equals(votes.getLock().getMotion())),
+        "a keeper commits only what it has locked");
   }
 }

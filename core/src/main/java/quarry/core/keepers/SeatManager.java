@@ -109,6 +109,11 @@ final class SeatManager implements CommitteeSeat.Holder {
     standIn =
         new StandIn(
             keeperContext, recordStore, valuePins, undecided, runningJobs, this::releaseBlobs);
+    keeperContext
+        .env()
+        .monitor()
+        .watchInvariants(
+            () -> tenures.values().forEach(CommitteeSeat::checkInvariants), tenures::size);
   }
 
   void start() {

@@ -1,5 +1,6 @@
 package quarry.core.kernel;
 
+import java.util.function.IntSupplier;
 import quarry.core.job.Job;
 import quarry.wire.Task;
 
@@ -22,5 +23,10 @@ public interface Monitor {
    * simulator runs it between the peer's events, and a real peer never does. It must change
    * nothing, not even the order of an {@code Lru}, and throw if an invariant is broken.
    */
-  default void watchInvariants(Runnable check) {}
+  default void watchInvariants(Runnable check) {
+    watchInvariants(check, () -> 0);
+  }
+
+  /** For a check that looks at so many things. At least as many events pass before the next. */
+  default void watchInvariants(Runnable check, IntSupplier size) {}
 }

@@ -14,6 +14,7 @@ import quarry.core.facts.Hints;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Invariant;
 import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -45,6 +46,7 @@ public final class Lender {
   public Lender(Env env, Eligibility standing) {
     this.env = env;
     this.standing = standing;
+    env.monitor().watchInvariants(this::checkInvariants, () -> loans.size() + lost.size());
   }
 
   public TaskLoans lending(LendableTask lent) {
@@ -291,6 +293,16 @@ public final class Lender {
       if (lending.loans.isEmpty()) {
         lending.lent.vacated(loan, LoanMessage.GiveBack.getDefaultInstance());
       }
+    }
+  }
+
+  private void checkInvariants() {
+    for (Loan loan : loans.values()) {
+      Invariant.holds(loan.lending.loans.contains(loan), "a loan that is renewed has a task");
+      Invariant.holds(!lost.containsKey(loan.ticket), "no loan is both open and lost");
+    }
+    for (Loan loan : lost.values()) {
+      Invariant.holds(loan.lending.lost.contains(loan), "a lost loan goes with its task");
     }
   }
 }

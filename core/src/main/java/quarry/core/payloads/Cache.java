@@ -13,6 +13,7 @@ import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Invariant;
 import quarry.core.kernel.PayloadDisk;
 import quarry.model.Hash;
 import quarry.wire.Payload;
@@ -75,6 +76,7 @@ final class Cache implements PayloadDisk.Listener {
     this.onLoss = onLoss;
     this.env = env;
     disk = env.payloadDisk();
+    env.monitor().watchInvariants(this::checkInvariants, entries::size);
   }
 
   void start() {
@@ -338,5 +340,21 @@ final class Cache implements PayloadDisk.Listener {
 
   private static boolean isQuiet(Interest interest, long nowMs) {
     return interest.holds == 0 && nowMs - interest.heardMs > QUIET_MS;
+  }
+
+  private void checkInvariants() {
+    long onDisk = 0;
+    long claimed = 0;
+    for (Entry entry : entries.values()) {
+      onDisk += entry.diskBytes;
+      Invariant.holds(entry.holds >= 0 && entry.needs >= 0, "a hold or a need ends only once");
+      if (entry.holds > 0) {
+        claimed += entry.here || entry.arrival != null ? entry.payload.getSize() : 0;
+        Invariant.holds(
+            !spare.contains(entry) && !needed.contains(entry) && !heardOf.contains(entry),
+            "a held payload cannot be evicted");
+      }
+    }
+    Invariant.holds(onDisk == diskBytes && claimed == claimedBytes, "all bytes are counted");
   }
 }

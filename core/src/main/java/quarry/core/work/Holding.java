@@ -34,6 +34,13 @@ import quarry.wire.Task;
  * A task that this peer holds: it answers the task's lenders, and rests or ends when none waits.
  */
 final class Holding {
+  private enum State {
+    WANTED,
+    /** A lender has said that the task is not needed, so nobody will come to adopt it. */
+    RELEASED,
+    /** For good. The task may be held again, by a new object. */
+    ENDED
+  }
 
   private static final int MAX_REPORTS_IN_TICK = 32;
 
@@ -46,8 +53,7 @@ final class Holding {
   private final Holdings holdings;
   private final Env env;
 
-  /** A lender has said that the task is not needed, so nobody will come to adopt it. */
-  private boolean released;
+  private State state = State.WANTED;
 
   private LoanMessage.@Nullable Result lastResult;
   private Lead toldBest = Lead.getDefaultInstance();
@@ -58,7 +64,6 @@ final class Holding {
   private int restingTicks;
   private int forsakenTicks;
   private boolean wentToRest;
-  private boolean ended;
 
   /** It was certified while it had no lender. */
   private boolean owesNote;
@@ -84,7 +89,11 @@ final class Holding {
   }
 
   boolean isEnded() {
-    return ended;
+    return state == State.ENDED;
+  }
+
+  private void become(State next) {
+    state = isEnded() ? state : next;
   }
 
   /** Opens or renews a lender's claim, and says whether there was room for it. */
@@ -96,7 +105,9 @@ final class Holding {
     } else if (isNew && !depositor.origin().equals(terms.getLenderTaskId())) {
       depositor.setOrigin(terms.getLenderTaskId(), List.of());
     }
-    released &= !isNew;
+    if (isNew) {
+      become(State.WANTED);
+    }
     root.setUnhurried(terms.getUnhurried());
     share.site.account().attained(terms.getAttainedMicros());
     reviewRest();
@@ -115,7 +126,9 @@ final class Holding {
       claims.bequeath(ticket, PeerId.from(release.getHeir()));
     }
     claims.remove(ticket);
-    released |= !handedOn;
+    if (!handedOn) {
+      become(State.RELEASED);
+    }
     if (claims.isEmpty() && !handedOn) {
       if (node().isWanted()) {
         // A cancelled job may be resumed, and the homes below soon drop what has ended.
@@ -160,7 +173,7 @@ final class Holding {
   }
 
   private void returnIfUnstarted(boolean isLate) {
-    if (ended || !(share.placement.isUnstarted(node()) || share.placement.isReading(node()))) {
+    if (isEnded() || !(share.placement.isUnstarted(node()) || share.placement.isReading(node()))) {
       return;
     }
     Scheduler scheduler = share.site.services().scheduler();
@@ -191,11 +204,10 @@ final class Holding {
 
   /** {@code handedOn} says that another peer will carry on, and adopt the loans below. */
   void end(boolean handedOn) {
-    if (ended) {
+    if (isEnded()) {
       return;
     }
-    ended = true;
-
+    become(State.ENDED);
     claims.clear();
     delivery.close();
     share.graph.release(root, handedOn);
@@ -210,7 +222,7 @@ final class Holding {
   }
 
   void tick() {
-    if (ended) {
+    if (isEnded()) {
       return;
     }
     reportsInTick = 0;
@@ -218,6 +230,7 @@ final class Holding {
     Eligibility standing = share.site.services().standing();
     boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
     orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
+    boolean released = state == State.RELEASED;
     // With a parent here, it needs no lender.
     if (claims.isEmpty() && (released || node().parent() != null)) {
       end(false);
@@ -287,7 +300,7 @@ final class Holding {
 
   /** The task has an outcome or a graph, or better evidence for one. */
   private void changed() {
-    if (ended) {
+    if (isEnded()) {
       return;
     } else if (root.isOneStep() && node().isOpen()) {
       share.graph.want(node());

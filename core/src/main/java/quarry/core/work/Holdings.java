@@ -15,6 +15,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Invariant;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.placement.JobContext;
 import quarry.core.stealing.Demand;
@@ -60,6 +61,10 @@ final class Holdings {
     results = new ResultOutbox(env);
     credit = new LendersCredit(env.clock());
     borrowed = new LoanUsage(credit);
+    env.monitor()
+        .watchInvariants(
+            this::checkInvariants,
+            () -> count + shares.values().stream().mapToInt(it -> it.graph.size()).sum());
   }
 
   Collection<JobShare> shares() {
@@ -299,5 +304,16 @@ final class Holdings {
   private static void checkTerms(LoanMessage.Terms terms) {
     int size = terms.getLenderTaskId().size();
     Malformed.unless(size == 0 || size == Hash.BYTES, "a lender's task is not named by its ID");
+  }
+
+  private void checkInvariants() {
+    int held = 0;
+    for (JobShare share : shares.values()) {
+      Invariant.holds(!share.holdings.isEmpty(), "a job goes with its last task");
+      held += share.holdings.size();
+    }
+    Invariant.holds(held == count, "held tasks are counted");
+    Invariant.holds(
+        byTicket.values().stream().noneMatch(Holding::isEnded), "a ticket goes with its task");
   }
 }

@@ -2,6 +2,7 @@ package quarry.sim.world;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import quarry.core.job.Job;
 import quarry.core.kernel.Monitor;
 import quarry.wire.Task;
@@ -46,8 +47,8 @@ public final class SimMonitor implements Monitor {
   }
 
   @Override
-  public void watchInvariants(Runnable check) {
-    machine.process().invariants.add(check);
+  public void watchInvariants(Runnable check, IntSupplier size) {
+    machine.process().invariants.add(new InvariantCheck(check, size));
   }
 
   /** A liar's protocols are fed lies by their own workers and disk. */

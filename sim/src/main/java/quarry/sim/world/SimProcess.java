@@ -12,7 +12,7 @@ final class SimProcess implements Clock {
 
   final Machine machine;
   final SimWorkers workers;
-  final List<Runnable> invariants = new ArrayList<>();
+  final List<InvariantCheck> invariants = new ArrayList<>();
   Program program = (_, _) -> {};
   boolean alive = true;
 
@@ -113,7 +113,7 @@ final class SimProcess implements Clock {
     if (++uncheckedEvents >= machine.world().eventsPerInvariantCheck) {
       uncheckedEvents = 0;
       if (alive && machine.monitor().keepsInvariants) {
-        invariants.forEach(Runnable::run);
+        invariants.forEach(check -> check.after(machine.world().eventsPerInvariantCheck));
       }
     }
   }
