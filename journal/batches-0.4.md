@@ -31,3 +31,20 @@ Whatever was not mended is a row in [the manual's table](../docs/sandbox.md), wh
   Testers found those only by reading the values, or by running the source with its marks removed. A marked program of one task should equal its unmarked self, and that check is not yet automatic.
 - **The differences changed their nature.** Under 0.3.0 each batch found 8 to 52, in rules that guessed. Now they gather where `@PerTask` meets the order of initialisers, and where the runtime substitutes a JDK class.
 - One is natural code: `found[0] = i; return true` under `any`, where another true task outweighs the stopped one. Failing the job for it would make every `any` wait for the tasks to its left, which is `first`.
+
+## After plain classes and libraries
+
+Each capability that widened the allow-list brought new differences. [One batch](pure-libraries.md#what-an-independent-batch-found) found 16 in 132 programs. The next, by another model, found 23 in 105, and five more that the manual listed.
+None of its 29 natural programs differed.
+
+| Kind | Programs | What was done |
+|---|---|---|
+| **A date parser's error prints a map in the order of addresses.** `Step.attempt` made that text a value, so honest peers disagreed, and a job on four peers made no progress for 104 s | 2 | The message ends before the map. `RepeatabilityTest` has it |
+| A stand-in calls other overridable methods than the JDK's class does, which bypassed an escaping `FilterWriter` | 7 | Mended, but `printf` still writes in one piece |
+| The analysis that spares identities missed the JDK's own `o == this`, in wrappers and entries | 2 | Any `equals` of a plain class, and any wrapped set or map, now counts as comparing objects |
+| A chained comparator was rebuilt through a job's override of `thenComparing` | 1 | It is built by its constructor, as the other composed functions are |
+| A `ByteBuffer` wrote to an array that a marked initialiser had frozen early | 1 | Such arrays are compared when the class's initialiser ends |
+| Other texts of errors, the identity of dates, a property as a number | 10 | Two mended; the rest are rows of the manual's table |
+
+`compare-jobs` called the worst one "same", since it uses one JVM, in which an enum's address never changes. A batch must also run in a second JVM, as with `-XX:hashCode=2`.
+Giving `ChronoField` fixed hash codes was the other option. It lost because the fields of weeks are no enums, and would still have gone by address.

@@ -112,3 +112,13 @@ a time, where it had been held in memory a second time, and its signatures stay 
 | After the next full collection | not recorded | 192 MB |
 
 The three changes were not measured apart.
+
+## New code for hours
+
+`benchmarks/soak.py` keeps eight peers on two cores busy through Python, with about 70 jobs a minute whose code no cache has seen. After ten minutes the compiler's process held 756 MiB, and the largest worker 472 and rising.
+
+- The first guess was that javac keeps soft references. It does not: 40 compilations in one JVM left 8 to 40 MB after a collection, whatever the policy for soft references.
+- The trimmer rested 200 times as long as a collection took **by the clock**. At the lowest priority on crowded cores that is many times its CPU time. It now counts CPU time, and the compiler's heap shrinks at once.
+  The two changes were only measured together.
+- A busy worker lets up to 99% of its old generation stay free, to get a large young one. That share was set once, while little was live, so the heap could grow to about 16 times whatever the caches later held.
+  It is now set again every 30 s. With 30 MiB live, the young generation takes 41 MiB and not 183.
