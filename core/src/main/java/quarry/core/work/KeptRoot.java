@@ -118,6 +118,7 @@ final class KeptRoot implements LendableTask, Offering {
     lending.setHasHistory(resumed || !job().body().getResumes().isEmpty());
     if (resumed) {
       tellOthers(ByteString.EMPTY);
+      quarantine.catchUp();
     } else if (rank() == 0) {
       putOnOffer();
     } else {

@@ -41,7 +41,6 @@ import quarry.wire.Vote;
  */
 final class Quarantine {
   private static final int MAX_LEASES = 256;
-  private static final int MAX_PASSES = 4096;
   private static final long LEASE_MS = Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
 
   /** An audit or a panel waits for cores and runs, and so do those whom a second dissent calls. */
@@ -54,17 +53,17 @@ final class Quarantine {
 
   private static final long MAX_GRACE_MS = 600_000;
 
-  /** Absent voters get one part in so many of the time that doing without them would take. */
+  /** From a conviction, absent voters get one part in so many of the time that a redo takes. */
   private static final int AGE_PER_ROLL_CALL = 4;
 
   /** Calls come ever more seldom, each after one part in so many of the time so far. */
   private static final int WAIT_PER_CALL = 4;
 
-  /**
-   * One voter in so many may stay untested. If 2% of machines share a bug, a lone conviction then
-   * hides a false certificate one time in 1,000.
-   */
-  private static final int VOTERS_PER_UNTESTED = 10;
+  /** The share of all machines that are taken to have the convict's bug. */
+  private static final double FAULTY_SHARE = 0.02;
+
+  /** The chance that a conviction leaves a false certificate standing. */
+  private static final double MAX_RISK = 0.001;
 
   /** With 2% of liars, each caught once a week, redoing such jobs takes under 0.1% of the grid. */
   private static final Duration MAX_REDONE_CPU = Duration.ofHours(10);
@@ -118,10 +117,7 @@ final class Quarantine {
   private final Supplier<List<PeerId>> keepers;
   private final Runnable over;
   private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
-
-  /** The specimen that each peer has last passed. Many have left by the end of the job. */
-  private final Lru<PeerId, Hash> passes = new Lru<>(MAX_PASSES);
-
+  private final SpecimenPasses passes;
   private final Map<PeerId, Vote> alarms = new LinkedHashMap<>();
   private final OpenDisputes disputes;
   private State state = new Free();
@@ -136,6 +132,14 @@ final class Quarantine {
     this.keepers = keepers;
     this.over = over;
     disputes = new OpenDisputes(env, job, selfTest);
+    passes = new SpecimenPasses(env, job, keepers);
+  }
+
+  /** This keeper is new to the job or has restarted, and those who know more may go next. */
+  void catchUp() {
+    if (selfTest.suspicionIn(job, 0).isPresent()) {
+      passes.askOtherKeepers();
+    }
   }
 
   /** The outcome has come, with its holder's last report. */
@@ -185,6 +189,8 @@ final class Quarantine {
       case DISPUTE -> message.getDispute().getJobId();
       case DROPPED -> message.getDropped();
       case PASSED -> message.getPassed().getJobId();
+      case WANT_PASSES -> message.getWantPasses();
+      case PASSES -> message.getPasses().getJobId();
       case ALARM -> message.getAlarm().getJobId();
       default -> null;
     };
@@ -195,12 +201,17 @@ final class Quarantine {
       case DISPUTE -> disputes.hear(from, message.getDispute());
       case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
       case PASSED -> passed(from, message);
+      case WANT_PASSES -> passes.answer(from.peer());
+      case PASSES -> {
+        passes.hear(from.peer(), message.getPasses());
+        releaseIfComplete();
+      }
       default -> alarmed(from.peer(), message.getAlarm().getVote());
     }
   }
 
   private void passed(Identity from, SpecimenMessage message) {
-    passes.put(from.peer(), Hash.from(message.getBasis()));
+    passes.add(from.peer(), Hash.from(message.getBasis()));
     if (!(state instanceof RollCall call)) {
       return;
     }
@@ -218,7 +229,11 @@ final class Quarantine {
       }
       call.witnesses().add(from.peer());
     }
-    if (isComplete(call)) {
+    releaseIfComplete();
+  }
+
+  private void releaseIfComplete() {
+    if (state instanceof RollCall call && isComplete(call)) {
       release();
     }
   }
@@ -269,10 +284,11 @@ final class Quarantine {
     // At f = 0 the convict's parts are void already, and nothing stands behind the others.
     List<Fact.Voter> voters =
         job.collusion() == 0 ? List.of() : FactSources.voters(List.of(held.outcome()));
-    long dueMs = nowMs + lie.foundMs() - env.clock().wallMs() + lie.testMs();
+    long foundMs = nowMs + lie.foundMs() - env.clock().wallMs();
+    long dueMs = foundMs + lie.testMs();
     long untilMs =
         mayRedo(held)
-            ? nowMs + 2 * lie.testMs() + held.rollCallMs()
+            ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs()
             : dueMs + lie.testMs() + Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
     state =
         new RollCall(
@@ -291,14 +307,25 @@ final class Quarantine {
 
   private Stream<Fact.Voter> untested(RollCall call) {
     return call.unheard().stream()
-        .filter(it -> !call.specimen().equals(passes.get(PeerId.from(it.getMachine()))));
+        .filter(it -> !passes.has(PeerId.from(it.getMachine()), call.specimen()));
   }
 
   private boolean isComplete(RollCall call) {
     long members = untested(call).map(Fact.Voter::getMember).distinct().count();
     boolean listsAll = call.called() > 0 && call.called() < FactSources.MAX_VOTERS;
     return (listsAll && members <= job.collusion())
-        || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
+        || (env.clock().nowMs() >= call.dueMs() && risk(call, members) <= MAX_RISK);
+  }
+
+  /**
+   * For each dispute, a shared bug gives half its share in false certificates. One stands only if
+   * its voters are untested, and no tested voter happens to have the bug, which would be an
+   * outbreak. So an eighth of 16 voters may stay untested, and a quarter of 64.
+   */
+  private double risk(RollCall call, long untestedMembers) {
+    long tested = call.called() - untested(call).count();
+    double untestedShare = (double) untestedMembers / Math.max(1, call.called());
+    return FAULTY_SHARE / 2 * untestedShare * StrictMath.pow(1 - FAULTY_SHARE, (double) tested);
   }
 
   private void callRoll(RollCall call) {

@@ -329,6 +329,56 @@ class OutbreakTest {
     assertThat(grid.world().log().count("checks_alarms")).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 8})
+  void norIfSoManyKeepersThenRestartInTurn(int restarts) {
+    infect(pair.getFirst(), 2000);
+    Order order = submit(4 * LEAVES, 2000);
+    runUntilDone(order, 0.1);
+    convict(pair.getFirst());
+    grid.world().runFor(10_000);
+    Faults faults = new Faults(grid);
+    List<PeerId> keepers = order.chain().committee().peers();
+    Predicate<Host> isKeeper = it -> keepers.contains(it.machine().id());
+    grid.hosts().stream()
+        .filter(isKeeper.negate())
+        .limit(4)
+        .forEach(it -> faults.destroy(it, false));
+    for (Host keeper : grid.hosts().stream().filter(isKeeper).limit(restarts).toList()) {
+      faults.crash(keeper, false, 1000);
+      grid.world().runFor(8000);
+    }
+    assertThat(order.isClosed()).isFalse();
+
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("forgetful keepers").violations()).isEmpty();
+    assertThat(grid.world().log().count("checks_alarms")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 4, true", "60, 11, false", "60, 20, true"})
+  void theMoreVotersHavePassedTheLargerAShareMayHaveLeft(int peers, int leavers, boolean isRedone) {
+    grid = Grid.fast(1, Fleet.uniform(peers));
+    Host liar = grid.hosts().getLast();
+    infect(liar, 2000);
+    Order order = submit(24 * peers, 2000);
+    runUntilDone(order, 0.2);
+    grid.hosts().stream()
+        .filter(it -> !order.chain().committee().peers().contains(it.machine().id()))
+        .limit(leavers)
+        .forEach(it -> new Faults(grid).destroy(it, false));
+    convict(liar);
+    runUntilDone(order, 0.99);
+
+    assertThat(
+            grid.world().runUntil(() -> grid.world().log().count("checks_outbreaks") > 0, 30_000))
+        .as("with no long wait for those who have been away since the conviction")
+        .isEqualTo(isRedone);
+    assertThat(order.isClosed()).isNotEqualTo(isRedone);
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("early leavers").violations()).isEmpty();
+  }
+
   @Test
   void aLargeItemThatIsServedToOneVoterAloneGetsNothingDoneAgain() {
     infect(pair.getFirst(), 2000);
@@ -600,7 +650,11 @@ class OutbreakTest {
   }
 
   private Order submit(int leafMs) {
-    JobSpec spec = JobSpec.of(Shape.BINARY, LEAVES, leafMs);
+    return submit(LEAVES, leafMs);
+  }
+
+  private Order submit(int leaves, int leafMs) {
+    JobSpec spec = JobSpec.of(Shape.BINARY, leaves, leafMs);
     return grid.start().newResearcher(0).shipping(LARGE).submit(spec, 1);
   }
 
@@ -608,6 +662,13 @@ class OutbreakTest {
     long micros = (long) (share * (double) order.answer().cpuUs());
     grid.world()
         .runUntil(() -> order.isSaved() && order.books().totals().firstUs() >= micros, 100_000_000);
+  }
+
+  private void convict(Host infected) {
+    keepFaultyRunsFromBeingWithdrawn();
+    meetOne(List.of(infected));
+    assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 60_000))
+        .isTrue();
   }
 
   private void meetOne(List<Host> hosts) {
