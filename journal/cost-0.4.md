@@ -2,7 +2,7 @@
 
 **Problem.** Many protocols changed since release 0.3.0 (546e2d86), and nobody had timed the whole. Nor was it known whether today's `fleet` stands under load above 1,000 peers.
 
-**Found.** Neither of the first two is mended.
+**Found.** The stall was [traced and mended later](absent-voters.md).
 
 - **`real` is worse than in 0.3.0 on two of three fresh seeds.** On seed 81723 the grid stalls for 25 s, in three runs of three.
 - **The loaded `fleet` stands at 3,000 peers, and is overloaded at 10,000 and 30,000.** The steady peers' threads fill, and their commonest frames are the transport's own.

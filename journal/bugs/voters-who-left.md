@@ -14,4 +14,4 @@ With the convict they were over a tenth of the voters. So the keepers waited a q
 
 **Test.** `OutbreakTest.votersWhoPassAndThenLeaveHoldNothingUp`, which had alarms before. The cause was read from the code and the script. The real seed was not run again, and its simulated twin gains little.
 
-**Cost.** Sixteen messages from each peer that runs a specimen. A keeper that restarts or is new has missed them. Voters that left *before* the conviction still cost the wait and the redo.
+**Cost.** Sixteen messages from each peer that runs a specimen. A keeper that restarts or is new has missed them, so **the seed still stalled**. [The second fix](../absent-voters.md) cured it.
