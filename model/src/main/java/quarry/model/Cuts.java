@@ -38,7 +38,15 @@ public final class Cuts {
   /** A checker allows this stake whatever is claimed. It is twice what one task may use. */
   private static final long FREE_STAKE = 300 * MAX_FUEL;
 
+  /** What a byte costs that a cut has to store, move and have fetched for a check. */
+  private static final long SPILL_NANOS_PER_BYTE = 10;
+
   private Cuts() {}
+
+  /** How long a narrow fork stays uncut, if its values are so large. */
+  public static long spillNanos(long valueBytes) {
+    return Math.min(SPILL_NANOS_PER_BYTE * valueBytes, STEP_MS * 1_000_000L);
+  }
 
   /**
    * A step that draws on a table may cost its checker far more than its host, and nobody can say

@@ -56,6 +56,8 @@ public final class Placement implements Placer {
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
+  private @Nullable Recutter recutter;
+  private boolean hasMadeOutcome;
   private long serial;
   private int newCertificates;
   private boolean widening;
@@ -124,6 +126,9 @@ public final class Placement implements Placer {
 
   @Override
   public void withdraw(Node node, boolean handedOn) {
+    if (recutter != null) {
+      recutter.withdraw(node);
+    }
     Place place = places.remove(node);
     if (place == null) {
       return;
@@ -438,6 +443,10 @@ public final class Placement implements Placer {
         && !ownEvidence.isVouched()
         && site.services().scrutiny().auditsHint(micros)) {
       graph.want(node);
+    }
+    if (report.hasOutcome() && !hasMadeOutcome) {
+      hasMadeOutcome = true;
+      recutter = Recutter.after(this, node, report);
     }
     graph.accept(node, ownEvidence);
     if (trials.has(place)) {

@@ -35,9 +35,6 @@ final class Pace {
   /** A step that was told where to end is left alone for this long. */
   private static final long ORDERED_NANOS = 4 * Cuts.LONGEST_MS * MS;
 
-  /** What a byte costs that a cut has to store, move and have fetched for a check. */
-  private static final long SPILL_NANOS_PER_BYTE = 10;
-
   private static final long MAX_SPILL_NANOS = Cuts.STEP_MS * MS;
 
   /** With the largest values, the rules for lazy steps are stretched so many times. */
@@ -193,7 +190,7 @@ final class Pace {
   }
 
   private long spillNanos() {
-    return Math.min(SPILL_NANOS_PER_BYTE * valueBytes, MAX_SPILL_NANOS);
+    return Cuts.spillNanos(valueBytes);
   }
 
   private long lazyMs() {

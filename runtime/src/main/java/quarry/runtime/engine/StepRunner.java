@@ -34,6 +34,9 @@ public final class StepRunner {
 
   private static final long FUEL_PER_LOOKUP = 200;
 
+  /** Less may be many small values, which a graph would hold as they are. */
+  private static final long LEAST_CONSUMED_BYTES = 4L * Limits.FRONTIER_BYTES;
+
   /** Stands for the outcome of a call that this step cannot finish. */
   private static final Object UNFINISHED = new Object();
 
@@ -310,7 +313,21 @@ public final class StepRunner {
 
   /** Whether a frontier could hold no more. */
   private boolean isCrowded() {
-    return frames > Limits.FRONTIER_FRAMES || frontierBytes + sharedBytes > Limits.FRONTIER_BYTES;
+    return frames > Limits.FRONTIER_FRAMES
+        || frontierBytes + sharedBytes - consumedBytes() > Limits.FRONTIER_BYTES;
+  }
+
+  /**
+   * The data that the next call takes off the stack, if it is a continuation. A cut would store all
+   * of it, only for the next step to load it.
+   */
+  private long consumedBytes() {
+    return top != null
+            && top.kind == Vertex.Kind.THEN
+            && top.next > 0
+            && bytes >= LEAST_CONSUMED_BYTES
+        ? bytes / Limits.DATA_PER_FRONTIER_BYTE
+        : 0;
   }
 
   private boolean isStuck(Node node) {

@@ -62,6 +62,7 @@ class PayloadTest {
             case "formula" -> Step.allOf(reads.stream().map(Step::forward).toList());
             case "rounds" -> round(n, new long[1 << 20]);
             case "matrix rounds" -> rounds(n, n, matrix);
+            case "sum" -> sum(n);
             case "fails" -> Step.forward(new Read(-1, array));
             default -> Step.all(reads).then(Job::count);
           };
@@ -73,6 +74,11 @@ class PayloadTest {
         static Step<Integer> rounds(int left, int n, double[][] data) {
           if (left == 0) return Step.done(n);
           return Step.all(2, i -> new Read(i, data)).then(v -> rounds(left - 1, n, data));
+        }
+        static Step<?> sum(int levels) {
+          if (levels == 0) return Step.done(new byte[20_000_000]);
+          Job half = new Job("sum", levels - 1);
+          return Step.all(List.of(half, half)).then(two -> Step.done(two.getFirst()));
         }
         static Step<Integer> count(List<?> values) { return Step.done(values.size()); }
         record Read(int i, Object data) implements Task<Integer> {
@@ -158,6 +164,14 @@ class PayloadTest {
 
   private static Outcome solve(Run run, Task root) throws Exception {
     return TestJobs.with(run.program, _ -> run.solve(root));
+  }
+
+  @Test
+  void valuesThatFillAFrontierAreNotStoredIfTheNextCallJoinsThem() throws Exception {
+    var job = TestJobs.source(SOURCE, "sum", "3");
+    Run run = new Run(TestJobs.load(job), () -> Integer.MAX_VALUE, 0);
+    assertThat(solve(run, job.root()).hasValue()).isTrue();
+    assertThat(run.tasks.size()).isOne();
   }
 
   @Test

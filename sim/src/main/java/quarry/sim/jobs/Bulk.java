@@ -35,7 +35,7 @@ final class Bulk {
   static Outcome named(Node node, Outcome outcome) {
     return isBulky(node)
         ? outcome.toBuilder()
-            .addAllPayloads(contents(outcome).map(Content::payload).distinct().toList())
+            .addAllPayloads(contents(node, outcome).map(Content::payload).distinct().toList())
             .build()
         : outcome;
   }
@@ -50,7 +50,7 @@ final class Bulk {
         Stream.concat(
                 Stream.of(report.getOutcome()),
                 report.getGraph().getVerticesList().stream().map(Vertex::getOutcome))
-            .flatMap(Bulk::contents);
+            .flatMap(outcome -> contents(node, outcome));
     return Stream.concat(values, report.hasGraph() ? Stream.of(capture(node)) : Stream.of())
         .filter(content -> !task.getPayloadsList().contains(content.payload()))
         .toList();
@@ -65,14 +65,14 @@ final class Bulk {
   }
 
   /** The value is a number, or a list of numbers. */
-  private static Stream<Content> contents(Outcome outcome) {
+  private static Stream<Content> contents(Node node, Outcome outcome) {
     ByteString value = outcome.getValue();
     List<Content> contents = new ArrayList<>();
     int first = value.size() == NUMBER_BYTES ? 0 : LIST_HEADER_BYTES;
     for (int at = first; at + NUMBER_BYTES <= value.size(); at += NUMBER_BYTES) {
       long seed = Mix.of(0, value.substring(at, at + NUMBER_BYTES));
-      contents.add(
-          Content.synthetic(seed, seed % VALUES_PER_LARGE == 0 ? LARGE_BYTES : SMALL_BYTES));
+      boolean isLarge = node.spec().depth() == 1 || seed % VALUES_PER_LARGE == 0;
+      contents.add(Content.synthetic(seed, isLarge ? LARGE_BYTES : SMALL_BYTES));
     }
     return contents.stream();
   }

@@ -7,7 +7,8 @@ import quarry.wire.Task;
 /**
  * A synthetic job. Every task carries these few numbers, so nothing is stored for any task.
  *
- * @param depth for {@link Shape#SKEWED}, {@link Shape#SPINE} and both kinds of rounds
+ * @param depth for {@link Shape#SKEWED}, {@link Shape#SPINE} and both kinds of rounds. With 1,
+ *     every value of a {@link Shape#BULKY} job is large
  * @param leafUs the least time that a leaf takes on a machine of speed 1
  * @param maxLeafUs the most; times in between are heavy-tailed
  * @param salt varies the values, the times and the places of answers
