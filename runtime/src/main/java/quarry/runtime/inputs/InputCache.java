@@ -3,9 +3,12 @@ package quarry.runtime.inputs;
 import com.google.protobuf.ByteString;
 import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.wire.Payload;
 
 /** What a process keeps of all jobs' inputs. Every entry follows from its key. For any thread. */
 public final class InputCache {
@@ -16,6 +19,8 @@ public final class InputCache {
   private static final long MAX_CHECKED_CHUNKS = 8192;
   private static final long ENTRY_BYTES = 256;
   private static final long MAX_REMEMBERED_FILES = 4096;
+
+  private record FileKey(Payload root, String name) {}
 
   /** A whole file. All its readers fill it with the same bytes, so none waits for another. */
   static final class WholeFile {
@@ -63,7 +68,8 @@ public final class InputCache {
   }
 
   /** A file that only one task reads is left to the collector, and one that is read again stays. */
-  synchronized WholeFile wholeFile(Object key, int size) {
+  synchronized WholeFile wholeFile(Payload root, String name, int size) {
+    FileKey key = new FileKey(root, name);
     WholeFile file = readAgain.get(key);
     if (file != null) {
       return file;
@@ -80,6 +86,11 @@ public final class InputCache {
     return file;
   }
 
+  /** Leaves the files under that root to the collector, since their job has gone. */
+  public void release(Payload root) {
+    readAgain.removeIf(key -> ((FileKey) key).root.equals(root));
+  }
+
   /** Drops the least recently used entries, by their sizes. */
   private static final class Bounded<V> {
     private record Sized<V>(V value, long bytes) {}
@@ -94,6 +105,12 @@ public final class InputCache {
     synchronized @Nullable V get(Object key) {
       Sized<V> entry = entries.get(key);
       return entry == null ? null : entry.value();
+    }
+
+    synchronized void removeIf(Predicate<Object> isDropped) {
+      for (Object key : entries.keySet().stream().filter(isDropped).toList()) {
+        freeBytes += Objects.requireNonNull(entries.remove(key)).bytes();
+      }
     }
 
     synchronized void put(Object key, V value, long bytes) {

@@ -22,7 +22,6 @@ import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.sandbox.support.StepThread;
 import quarry.wire.InputFile;
 import quarry.wire.InputTree;
-import quarry.wire.Payload;
 
 /** One thread's view of a job's inputs. */
 public final class JobInputs implements Inputs.Source {
@@ -38,8 +37,6 @@ public final class JobInputs implements Inputs.Source {
   private static final int FUEL_PER_NAME = 50;
   private static final int FIRST_LINE_END_BYTES = 1 << 10;
   private static final int NAMES_SHOWN = 20;
-
-  private record Whole(Payload root, String name) {}
 
   private final InputTree tree;
   private final ChunkSource source;
@@ -211,7 +208,7 @@ public final class JobInputs implements Inputs.Source {
 
   private byte[] whole(InputFile file) {
     InputCache.WholeFile whole =
-        cache.wholeFile(new Whole(tree.getRoot(), file.getName()), lengthOf(file, file.getSize()));
+        cache.wholeFile(tree.getRoot(), file.getName(), lengthOf(file, file.getSize()));
     return fill(file.getStart(), whole.bytes, whole.filled);
   }
 

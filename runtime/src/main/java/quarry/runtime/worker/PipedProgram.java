@@ -57,6 +57,7 @@ final class PipedProgram {
   /** Ends a load, to which no more chunks will come. */
   synchronized void drop() {
     dropped = true;
+    cache.release(definition.getInputs().getRoot());
     chunks.add(ByteString.EMPTY);
     steer();
   }
