@@ -7,7 +7,7 @@ To see why the design is as it is, begin with [prior art](prior-art.md), [checki
 
 | Area | Decisions |
 |---|---|
-| Jobs and steps | [The work core](work-core.md), [plain names](names.md), [the job API](job-api.md), [C, C++ and Rust](webassembly.md), [a failure as a value](attempt.md), [results as they come](partial-results.md), [inline steps](inline-steps.md), [cuts](cuts.md), [the encoding](encoding.md), [naming payloads](payload-encoding.md), [identity and order in travel](identity.md), [the worker process](worker-process.md), [what a fresh job costs it](fresh-workers.md), [hungry tasks](hungry-tasks.md), [graphs in tiles](tiles.md), [small steps](small-steps.md), [games](games.md) |
+| Jobs and steps | [The work core](work-core.md), [plain names](names.md), [the job API](job-api.md), [C, C++ and Rust](webassembly.md), [a failure as a value](attempt.md), [results as they come](partial-results.md), [inline steps](inline-steps.md), [cuts](cuts.md), [shallower cuts](shallower-cuts.md), [the encoding](encoding.md), [naming payloads](payload-encoding.md), [identity and order in travel](identity.md), [the worker process](worker-process.md), [what a fresh job costs it](fresh-workers.md), [hungry tasks](hungry-tasks.md), [graphs in tiles](tiles.md), [small steps](small-steps.md), [games](games.md) |
 | The sandbox | [Frozen statics](frozen-statics.md), [frozen collections](frozen-collections.md), [travel](travel.md), [plain classes](plain-classes.md), [pure libraries](pure-libraries.md), [libraries' caches](library-caches.md), [the oracle](oracle.md), [jobs against plain Java](plain-java-batches.md), [aimed batches](batches-0.4.md), [bits that depend on the platform](platform-bits.md), [fuel with a table](fuel-with-a-table.md), [the bytecode check](bytecode-check.md), [metering](metering.md), [static fields by inference](static-state.md), [repeatable collections](repeatable-collections.md), [the last known silent differences](pure-marks.md) |
 | Right answers | [Checking](checking.md), [who may vote](electorate.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [rare shared bugs](rare-bugs.md), [the same in large jobs](bugs-in-large-jobs.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md), [drawing checkers](draws.md), [what an end waits for](quarantine.md), [absent voters](absent-voters.md), [panels on the small side of a split](small-sides.md), [what a conviction costs](cost-of-a-conviction.md), [hearsay](hearsay.md), [members who only waste](credit.md) |
 | Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [the night](night.md), [large results](large-results.md), [a damaged database](damaged-disks.md), [a disk that fails](failing-disks.md), [a keeper that cannot write](unwritable-keepers.md), [a value without a decision](not-final.md), [a profile's memory](profile-memory.md), [who keeps jobs in a large grid](spreading-keepers.md), [dividing inputs](dividing-inputs.md), [a gateway that stalls](stalled-gateways.md), [one store of bytes](one-store.md) |
