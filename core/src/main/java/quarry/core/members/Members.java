@@ -46,6 +46,11 @@ public interface Members {
    */
   List<Member> all();
 
+  /** The listed peers that have left or gone silent. It too is for people. */
+  default List<Member> offline() {
+    return List.of();
+  }
+
   /** Whether there may be live peers that {@link #all} lacks. */
   default boolean mayOmitPeers() {
     return false;

@@ -71,14 +71,23 @@ record View(
 
   @Override
   public List<Member> all() {
-    List<Member> live = new ArrayList<>();
+    return listed(it -> it.alive);
+  }
+
+  @Override
+  public List<Member> offline() {
+    return listed(it -> !it.alive && it.kind != Listing.Kind.WITHDRAWN);
+  }
+
+  private List<Member> listed(Predicate<Listing> wanted) {
+    List<Member> found = new ArrayList<>();
     list.roster()
         .forEach(listing -> {
-          if (listing.alive) {
-            live.add(listing.member());
+          if (wanted.test(listing)) {
+            found.add(listing.member());
           }
         });
-    return live;
+    return found;
   }
 
   @Override

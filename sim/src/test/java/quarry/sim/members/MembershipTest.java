@@ -160,8 +160,12 @@ class MembershipTest {
     grid.membership(brief).leave(brief::crash);
     grid.machine(0).crash();
     grid.world.runFor(5000);
+    assertThat(grid.view(grid.machine(1)).offline())
+        .extracting(Member::peer)
+        .containsExactlyInAnyOrder(brief.id(), grid.machine(0).id());
     brief.restart();
     assertThat(grid.converges(3000)).isTrue();
+    assertThat(grid.view(grid.machine(1)).offline()).hasSize(1);
   }
 
   @Test
