@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Cost;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -16,6 +17,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.TopJoins;
 import quarry.model.Weight;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
@@ -104,15 +106,20 @@ public final class Home {
     }
     // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers. Those
     // of a large value stay, since its bytes may be lost and are then made again from its parts.
-    // So do those of a top join that has failed, for its parts to the right of the failure.
+    // So do those that may have finished parts of a job that fails.
     Outcome end = fact.fact().getOutcome();
-    if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
+    if (end.getPayloadsCount() == 0
+        && !TopJoins.leavesParts(end, fact.taskId().equals(job.rootId()))) {
       ledgerStore.keysOf(fact.taskId()).stream()
           .filter(key -> ledgerStore.isOfJob(key, job.id().bytes()))
           .forEach(ledgerStore::supersede);
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
-    outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
+    outcome
+        .addEntriesBuilder()
+        .setTask(fact.taskId().a())
+        .setFact(fact.fact())
+        .setCost(Cost.of(ending.getCost()).wire());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));
