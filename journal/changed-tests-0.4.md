@@ -1,7 +1,7 @@
 # A second reading of 0.4.0's changed tests and protocols
 
 A model that wrote none of the changes read the diff of every existing test from f38066eb to a615b88c, and most of that of `core` and of the peer's network, disk and updates.
-It found no wrong answer and no loss. All figures are simulated. Nobody else has read the reader's own changes.
+It found no wrong answer and no loss. All figures are simulated. Another model [read its last changes](#a-reading-of-the-late-changes).
 
 ## Tests
 
@@ -46,3 +46,24 @@ It found no wrong answer and no loss. All figures are simulated. Nobody else has
 - A member can have every gateway survey usage, which costs 384 questions each, every three minutes.
 - A worker passes a chunk on only after its CRC, which the peer took of hashed bytes. That stops rot, and no other member writes there.
 - A finished part needs certified graphs from the root down. A publication needs the charter's key.
+
+## A reading of the late changes
+
+| Change | Verdict |
+|---|---|
+| `RevisionTest`, pinned again in e7582c26 and 635c051b | Sound for an unreleased runtime. Each changes a tag of the top join, and 8 of 18 hashes. Tasks, steps and fuel are the same in every line |
+| Weather on lines | As strict: it makes the same draws as without lines. It hits a relayed message once, and spares the relays' own messages. It had no test, and now has `WeatherOnLinesTest` |
+| `CancelledLoansTest`, `EndedPartsTest` | Stricter: expected failures must now pass |
+| `ForgettingTest`'s strings | Only names changed |
+| `LendersCredit` puts debts in force only when a debtor lends again | **Laxer on a waster, and kept,** since the earlier form broke the two seconds. `WastersTest`'s case of needless loans passes with debts ignored, so `DroppedLoansTest` now guards them |
+
+One liar among eight peers lent each thief an endless task, and renewed it for 12 s. The job had 640 s of work. These are seeds 1 to 6.
+
+| Debts | The liar's loans | The job's seconds |
+|---|---|---|
+| Ignored | 52, 277, 246, 261, 251, 242 | 451, 333, 370, 335, 299, 316 |
+| In force after any loan | 22, 17, 21, 18, 26, 21 | 372, 319, 375, 330, 404, 337 |
+| In force after a debtor's loan | 45, 42, 40, 44, 42, 46 | 422, 282, 265, 332, 337, 296 |
+
+So thieves come back twice as often as before, and the job's time differs by less than it does between seeds.
+From the code alone: a thief that avoids a debtor gets no loan from it, so the debts lapse after 30 s, and the waits of 32 and 64 s are cut short. The thief then refuses only the first of the loans that it asked for.
