@@ -126,6 +126,11 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
+  public boolean withdrawsFrom(PeerId debtor) {
+    return thief.withdrawsFrom(debtor);
+  }
+
+  @Override
   public void borrowed(Identity lender, Job job) {
     if (workload.idleSlots() == 0) {
       crews.yieldedTo(job);

@@ -131,6 +131,15 @@ final class Thief {
     return idleMs > 0 && idleSinceMs > env.clock().nowMs() - idleMs;
   }
 
+  /** As {@link #avoids}, and it looks for work again when the lender's wait is over. */
+  private boolean putsOff(PeerId lender) {
+    boolean avoids = avoids(lender);
+    if (avoids && idleSinceMs != NEVER) {
+      earliestTimer.ringBy(idleSinceMs + workload.idleFirstMs(lender));
+    }
+    return avoids;
+  }
+
   /** The patron hears of idle cores anyway, and has enough requests from those it called. */
   void setPatron(@Nullable PeerId patron) {
     this.patron = patron;
@@ -194,7 +203,6 @@ final class Thief {
   void introduced(PeerId victim, Offer offer) {
     long nowMs = env.clock().nowMs();
     if (idleSlots() > 0
-        && !avoids(victim)
         && (!offer.getOnlyBackups() || takesBackups())
         && introductionsPaidMs < nowMs) {
       introductionsPaidMs =
@@ -209,7 +217,7 @@ final class Thief {
     if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.has(victim))) {
       lifelines.keep(victim);
     }
-    if (avoids(victim)) {
+    if (withdrawsFrom(victim)) {
       env.monitor().count("stealing_offers_of_debtors", 1);
       pass(victim);
       return;
@@ -259,6 +267,19 @@ final class Thief {
     return asked != null && asked.deadlineMs() > env.clock().nowMs();
   }
 
+  boolean withdrawsFrom(PeerId debtor) {
+    if (!putsOff(debtor)) {
+      return false;
+    }
+    welcome.remove(debtor);
+    pending.remove(debtor);
+    if (idleSlots() > 0) {
+      // It would not offer its backups again unasked.
+      lifelines.keep(debtor);
+    }
+    return true;
+  }
+
   void borrowed(PeerId lender, OwnerId researcher) {
     settle(lender, 1);
     lifelines.shareLoanWith(lender, researcher);
@@ -282,7 +303,7 @@ final class Thief {
   private boolean isCovered(PeerId peer) {
     return pending.containsKey(peer)
         || peer.equals(patron)
-        || avoids(peer)
+        || putsOff(peer)
         || (asksOnlyColleagues() && !lifelines.isColleague(peer));
   }
 

@@ -19,6 +19,11 @@ public interface WorkMatcher {
    */
   boolean claimAsked(PeerId lender);
 
+  /** The lender has turned out to be in debt. Whether that voids what this peer has asked of it. */
+  default boolean withdrawsFrom(PeerId debtor) {
+    return false;
+  }
+
   /** A loan arrived and was accepted. {@link #changed} follows. */
   void borrowed(Identity lender, Job job);
 

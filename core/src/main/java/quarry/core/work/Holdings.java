@@ -133,7 +133,7 @@ final class Holdings {
         lender.peer().equals(env.self().peer())
             || (workMatcher.claimAsked(lender.peer())
                 && job != null
-                && !credit.unmasks(lender, job)
+                && !(credit.unmasks(lender, job) && workMatcher.withdrawsFrom(lender.peer()))
                 && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
     if (job == null
         || endedJobs.has(job)

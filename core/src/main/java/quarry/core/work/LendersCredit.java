@@ -18,6 +18,9 @@ final class LendersCredit {
   /** A job's debtors are avoided for so long after one of them has lent a task of it again. */
   private static final long IN_FORCE_MS = 30_000;
 
+  /** Honest lenders drop loans too, as in a search, and an idle core must find work within 2 s. */
+  private static final long MAX_WAIT_MS = 1_000;
+
   private static final long KEPT_MS = 600_000;
 
   private static final class Book {
@@ -27,6 +30,10 @@ final class LendersCredit {
 
     Book(Credit credit) {
       this.credit = credit;
+    }
+
+    long waitMs(PeerId lender) {
+      return Math.min(credit.waitMs(lender), MAX_WAIT_MS);
     }
   }
 
@@ -54,7 +61,7 @@ final class LendersCredit {
     long waitMs = 0;
     for (Book book : books.values()) {
       if (clock.nowMs() < book.inForceUntilMs) {
-        waitMs = Math.max(waitMs, book.credit.waitMs(lender));
+        waitMs = Math.max(waitMs, book.waitMs(lender));
       }
     }
     return waitMs;
@@ -65,7 +72,7 @@ final class LendersCredit {
     long knownMs = waitMs(lender.peer());
     Book book = bookOf(job);
     boolean isNew = book.credit.unmasks(lender);
-    long waitMs = book.credit.waitMs(lender.peer());
+    long waitMs = book.waitMs(lender.peer());
     if (waitMs > 0) {
       book.inForceUntilMs = clock.nowMs() + IN_FORCE_MS;
     }
