@@ -43,7 +43,7 @@ None but the last was built.
 
 Honest members waste too, in cancels, splits and games, and when they pass a liar's task on. So one loan counts for at most 12 s, finished work pays for up to 30 s in advance,
 and a debt shrinks by 1% of the time that passes. The first two steps of debt keep within the two seconds in which an idle core finds work.
-That was not enough for repeated cancels, so loans now have [a balance for each job](bugs/cancels-put-honest-lenders-in-debt.md), and gain less than the figures below.
+That was not enough for repeated cancels, so loans now have [a balance for each job](bugs/cancels-put-honest-lenders-in-debt.md), and gain less than the figures below. A lender's wait [no longer doubles](bugs/searches-put-honest-lenders-in-debt.md).
 
 ## Each change's gain
 

@@ -166,6 +166,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One needless loan held a job for ever](endless-loans.md)
 - [A liar sat on tasks, and its needless loans kept their backups waiting](sitter-with-needless-loans.md)
 - [Cancelled jobs put honest lenders in debt](cancels-put-honest-lenders-in-debt.md)
+- [So did repeated searches](searches-put-honest-lenders-in-debt.md)
 - [Voters who had passed a specimen and left had a job done again](voters-who-left.md)
 - [Catching a faulty machine stalled a job at f = 0](caught-cheat-stalls-a-job.md)
 - [A false "no solution" stood until all else was searched](hidden-solution.md)
