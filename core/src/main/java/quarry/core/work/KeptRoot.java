@@ -3,7 +3,6 @@ package quarry.core.work;
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -50,6 +49,23 @@ final class KeptRoot implements LendableTask, Offering {
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
 
+  /** In this order, except that an outcome which is unserved or discredited is sought again. */
+  private sealed interface State {}
+
+  private record Lending() implements State {}
+
+  private sealed interface Returned extends State {
+    Payloads.Hold payloads();
+  }
+
+  private record Fetching(Payloads.Hold payloads) implements Returned {}
+
+  /** The outcome's payloads are here, apart from any that the disk has no room for. */
+  private record Finished(Payloads.Hold payloads, Fact outcome, List<Payload> roomless)
+      implements Returned {}
+
+  private record Closed() implements State {}
+
   final Quarantine quarantine;
   private final JobContext.Services services;
   private final Env env;
@@ -65,15 +81,12 @@ final class KeptRoot implements LendableTask, Offering {
   private final Hash rootId;
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
-  private @Nullable Fact outcome;
-  private Payloads.@Nullable Hold payloads;
+  private State state = new Lending();
   private List<LoanMessage.Ticket> lost = List.of();
   private List<Payload> unserved = List.of();
-  private List<Payload> roomless = List.of();
   private Progress last = Progress.getDefaultInstance();
   private BackupDeadline.Due due = BackupDeadline.Due.NOTHING;
   private boolean onOffer;
-  private boolean closed;
   private boolean isResumed;
   private long retryAtMs;
   private long lostMs;
@@ -127,12 +140,13 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   void close() {
-    closed = true;
+    State before = state;
+    state = new Closed();
     quarantine.close();
     lending.close(false);
     services.scheduler().close(account);
-    if (payloads != null) {
-      payloads.release();
+    if (before instanceof Returned returned) {
+      returned.payloads().release();
     }
   }
 
@@ -141,7 +155,7 @@ final class KeptRoot implements LendableTask, Offering {
     if (lending.loans().isEmpty()) {
       // Between two holders, what the last one finished still stands.
       Tally.add(sum, last);
-      if (payloads == null && !retries.reason().isEmpty()) {
+      if (state instanceof Lending && !retries.reason().isEmpty()) {
         sum.setWaitReason(retries.describe(rootId, job().body().getRoot()));
       }
       status.explain(sum, false, () -> shortOfRuntime().orElseGet(this::whyUnheld));
@@ -169,7 +183,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   void receive(Identity from, LoanMessage.Root message) {
-    if (!committee.contains(from.peer()) || payloads != null) {
+    if (!committee.contains(from.peer()) || !(state instanceof Lending)) {
       return;
     } else if (message.getHolder().isEmpty()) {
       lending.loans().stream()
@@ -204,7 +218,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   void hear(Discord discord) {
     Certified failure = discords.hear(discord, committee);
-    if (failure != null && payloads == null) {
+    if (failure != null && state instanceof Lending) {
       end(failure, env.self().peer());
     }
   }
@@ -212,7 +226,7 @@ final class KeptRoot implements LendableTask, Offering {
   /** Returns how many messages it has sent to other keepers. */
   int tick() {
     int before = told;
-    if (!closed) {
+    if (!(state instanceof Closed)) {
       review();
     }
     return told - before;
@@ -220,7 +234,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   private void review() {
     account.attained(progress().getCpuMicros());
-    if (payloads != null || env.clock().nowMs() < retryAtMs) {
+    if (state instanceof Returned || env.clock().nowMs() < retryAtMs) {
       return;
     } else if (!lending.loans().isEmpty()) {
       if (++ticks % Timings.ANNOUNCE_TICKS == 0 && rank() == 0) {
@@ -393,68 +407,75 @@ final class KeptRoot implements LendableTask, Offering {
     onOffer = false;
     lending.close(false);
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
-    payloads = services.payloads().fetch(job(), named, fetched -> fetched(fact, holder, fetched));
+    Payloads.Hold payloads =
+        services.payloads().fetch(job(), named, fetched -> fetched(fact, holder, fetched));
+    state =
+        state instanceof Finished earlier
+            ? new Finished(payloads, earlier.outcome, earlier.roomless)
+            : new Fetching(payloads);
   }
 
   private void fetched(Certified fact, PeerId holder, Payloads.Fetched fetched) {
-    roomless = services.payloads().lackedRoomFor(fetched.missing()) ? fetched.missing() : List.of();
+    Payloads.Hold payloads = ((Returned) state).payloads();
+    List<Payload> roomless =
+        services.payloads().lackedRoomFor(fetched.missing()) ? fetched.missing() : List.of();
     if (!roomless.isEmpty()) {
       // Running the job again would make no room. The keeper looks for heirs that have some.
       env.clock().after(Timings.NO_ROOM_MS, () -> fetchAgain(fact, holder));
     }
     if (fetched.missing().isEmpty() || !roomless.isEmpty()) {
-      if (outcome == null) {
+      if (state instanceof Finished earlier) {
+        state = new Finished(payloads, earlier.outcome, roomless);
+      } else {
         // Stamping it anew cuts padded sources down.
-        outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
+        Fact outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
+        state = new Finished(payloads, outcome, roomless);
         tellKeeper();
       }
     } else {
       // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would
       // find the same fact.
       unserved = fetched.missing();
-      dropOutcome();
+      dropOutcome(payloads);
       failed(holder, "the result's data was at no peer that answered");
     }
   }
 
   /** What the outcome has waited for may have discredited it. */
   private void released() {
-    if (closed || outcome == null) {
+    if (!(state instanceof Finished finished)) {
       return;
-    } else if (roomless.isEmpty() && provenance.isDiscredited(job(), outcome)) {
+    } else if (finished.roomless.isEmpty() && provenance.isDiscredited(job(), finished.outcome)) {
       env.monitor().discredited(job(), job().body().getRoot());
       env.monitor().event("audits_outcomes_dropped", "job " + job().id());
-      dropOutcome();
+      dropOutcome(finished.payloads);
     } else {
       tellKeeper();
     }
   }
 
-  private void dropOutcome() {
-    outcome = null;
-    Objects.requireNonNull(payloads).release();
-    payloads = null;
+  private void dropOutcome(Payloads.Hold payloads) {
+    payloads.release();
+    state = new Lending();
     lending.setHasHistory(true);
   }
 
   private void fetchAgain(Certified fact, PeerId holder) {
-    if (!closed) {
-      Payloads.Hold earlier = Objects.requireNonNull(payloads);
+    if (state instanceof Finished earlier) {
       end(fact, holder);
-      earlier.release();
+      earlier.payloads.release();
     }
   }
 
   /** Later, since the keeper may well drop the job in answer. */
   private void tellKeeper() {
-    Fact known = outcome;
-    if (known != null && !quarantine.isHolding()) {
+    if (state instanceof Finished finished && !quarantine.isHolding()) {
       env.clock()
           .after(
               0,
               () -> {
-                if (!closed) {
-                  certified.accept(known);
+                if (!(state instanceof Closed)) {
+                  certified.accept(finished.outcome);
                 }
               });
     }
@@ -501,7 +522,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   /** Nothing can be certified then, whatever else the job's holders are waiting for. */
   private Optional<String> shortOfRuntime() {
-    if (job().runtime().isEmpty() || outcome != null || payloads != null) {
+    if (job().runtime().isEmpty() || state instanceof Returned) {
       return Optional.empty();
     }
     int needed = Math.max(2, job().collusion() + 1);
@@ -515,19 +536,17 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private String whyUnheld() {
-    if (!roomless.isEmpty()) {
-      return "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
-          .formatted(WaitReasons.megabytes(roomless));
-    } else if (outcome != null && quarantine.isHolding()) {
-      return quarantine.reason();
-    } else if (outcome != null) {
-      return "it has its result, and its keepers have yet to agree on its end";
-    } else if (payloads != null) {
-      return "its keepers are fetching its result";
-    }
-    return !onOffer && isGridReturning()
-        ? "the grid is starting again, and more peers are coming back with its finished work"
-        : RootStatus.untaken(services.scheduler().obstacles(), account);
+    return switch (state) {
+      case Finished finished when !finished.roomless.isEmpty() ->
+          "it has its result, and the keeper that says so has no room on its disk for %d MB of it"
+              .formatted(WaitReasons.megabytes(finished.roomless));
+      case Finished _ when quarantine.isHolding() -> quarantine.reason();
+      case Finished _ -> "it has its result, and its keepers have yet to agree on its end";
+      case Fetching _ -> "its keepers are fetching its result";
+      case Lending _ when !onOffer && isGridReturning() ->
+          "the grid is starting again, and more peers are coming back with its finished work";
+      case Lending _, Closed _ -> RootStatus.untaken(services.scheduler().obstacles(), account);
+    };
   }
 
   private BackupDeadline.Pace pace(int rank) {
