@@ -57,3 +57,42 @@ Plain Java pays for the first. With metering's two more variables, the machine c
 Workers now always inline `SplittableRandom`'s draws. `Bootstrap` went from 237 ms to 167, where plain Java takes 186. Plain Java with the same flags takes 123, so metering still costs this loop a third.
 `-XX:MinInlineFrequencyRatio=0` gained the same, but would inline every cold call of every job. The same flags did nothing for `java.util.Random`.
 Spilling to vector registers, no safepoints in counted loops, no partial peeling and no tiers each left 1.16 to 1.19.
+
+## The peer's thread
+
+A sampling profile of 8 peers under `real-calm` is as flat as [earlier ones](peer-cost.md). A message costs 0.87 ms over its two ends, and the run above had 200,000 for 11,600 steps.
+
+| Share of the thread | |
+|---|---|
+| Ending each event: filling cores, and telling the search for work | 15% |
+| Keepers, with their timers | 14% |
+| Flushing links; parsing frames | 7%; 6% |
+| Signatures | 6% |
+| Making lambdas, and records' own `equals` and `hashCode` | 6% |
+| A home's deposit, which parses, weighs and writes the whole ledger again | 5% |
+
+The rows overlap. `PeerId` and `OwnerId` now have plain `equals` and `hashCode`. Theirs were 1.4% of the profile, and the gain was not timed.
+With waiting tasks on 16 peers, keepers' stands are 18% of the messages, beats 12% and inventories 9%. Lending a task, returning it and having it checked are 10% together.
+There were 407 requests to take a holding over beside 1,492 loans: a holding that only waits for its turn becomes overdue too. That deadline bounds what a liar can cost, and was left alone.
+
+## What gained nothing
+
+One pair of `real-calm --peers 16 --duration 20s --seed 7` had these flags on one side. Its goodput was 0.280, against 0.279. The machine waited for its processors 5% of the time.
+
+| Flags | Saved | Cost |
+|---|---|---|
+| Peers inline 35 bytes, compile four times later, and have a young generation of 16 MB | 4 s of 69 on their threads | 7 s of compiling |
+| Workers never optimise the engine or the codec | 8 s of 42 in compiling | 5 s in steps |
+
+`Duel`'s metering did not improve with other limits on recursive inlining or on inlined code. `-XX:-DontCompileHugeMethods` was not timed apart.
+Loading and rewriting classes is 1.2% of a worker's profile even in a run of 18 s. Linking and loading are 3% of a peer's thread, so an ahead-of-time cache was not tried again.
+Workers keep code by its jar, so each warms up nine programs once, and fewer workers for each job would save little here.
+
+## Short jobs
+
+**4,096 leaves of 5 ms at f = 0** had an efficiency of 0.46 and 0.47 on 16 peers, in two runs side by side. They ran as 1,900 to 2,000 steps, and first runs had 10 of the 16 cores.
+An eager step descends to its first leaf before it is cut. That leaves subtrees of 1, 2, 4 and 8 leaves, each a step with another for its continuation, where the thief wanted only the largest.
+A cut just below the top would make three steps, but the host must then know that the task is large, or a chain of tiny tasks becomes a step for each. It was not built.
+
+**A job of 14 queens alone** on 8 peers took 0.412 s against 0.398 on 546e2d86, as the median of the 5th to 12th, and 0.352 against 0.335 in the next twenty.
+A pair on a disturbed machine showed no difference. So the gap was 4 to 5% here, and not [18%](cost-0.4.md). The peers' threads take 0.6 s for such a job, beside 0.76 s of steps.
