@@ -35,6 +35,12 @@ final class Nursery {
   private final Executor later;
   private long allocatedBytes;
 
+  /**
+   * What was allocated while it was too small, less what was allocated otherwise. Steps overlap
+   * briefly in any long job, and that is no reason to double it.
+   */
+  private long crampedBytes;
+
   /** What it was last grown to, or 0. */
   private long youngBytes;
 
@@ -51,7 +57,9 @@ final class Nursery {
     allocatedBytes += bytes;
     long wantedBytes =
         Math.min(BYTES_PER_STEP * Integer.highestOneBit(steps), HEAP.maxMemory() / 8);
-    if (allocatedBytes >= BUSY_BYTES && wantedBytes > youngBytes) {
+    crampedBytes = Math.max(0, crampedBytes + (wantedBytes > youngBytes ? bytes : -bytes));
+    if (crampedBytes >= BUSY_BYTES) {
+      crampedBytes = 0;
       if (youngBytes == 0) {
         later.execute(this::shrinkIfIdle);
       }

@@ -99,7 +99,7 @@ public final class Worker {
     }
     ToWorker.Run order = message.getRun();
     PipedProgram program = Objects.requireNonNull(programs.get(order.getProgram()));
-    MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runs.size()));
+    MemoryGauge memory = new MemoryGauge(bytes -> nursery.allocated(bytes, runningSteps()));
     WorkerRun run =
         new WorkerRun(
             order, program, peer, new PipedDepot(order.getRun(), peer, cache, files), memory);
@@ -108,6 +108,15 @@ public final class Worker {
     threads.execute(this::serve);
     run.run(found);
     runs.remove(order.getRun());
+  }
+
+  /** A step that is paused, as for its inputs, allocates nothing. */
+  private int runningSteps() {
+    int steps = 0;
+    for (WorkerRun run : runs.values()) {
+      steps += run.leash.isHeld() ? 0 : 1;
+    }
+    return steps;
   }
 
   private void receive(ToWorker message) {

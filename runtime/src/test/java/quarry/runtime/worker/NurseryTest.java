@@ -62,6 +62,25 @@ class NurseryTest {
     }
   }
 
+  /** One step runs, and now and then a second beside it. */
+  static final class Overlaps {
+    public static void main(String[] args) {
+      Nursery nursery = new Nursery(_ -> {});
+      nursery.allocated(1 << 30, 1);
+      Events.print();
+      for (int i = 0; i < 1000; i++) {
+        nursery.allocated(3 << 20, i % 10 == 0 ? 2 : 1);
+      }
+      Events.print();
+    }
+  }
+
+  @Test
+  void theYoungGenerationDoesNotGrowWithTheLengthOfAJob() throws Exception {
+    List<Integer> mib = edenSizes(Overlaps.class);
+    assertThat(mib.get(1)).isEqualTo(mib.get(0)).isGreaterThan(8);
+  }
+
   @Test
   void theYoungGenerationDoesNotGrowWithWhatIsLive() throws Exception {
     assertThat(edenSizes(LongBusy.class)).singleElement().matches(mib -> mib > 25 && mib < 128);
