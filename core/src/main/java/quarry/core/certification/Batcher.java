@@ -28,6 +28,7 @@ import quarry.core.kernel.Timings;
 import quarry.model.TopJoins;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
+import quarry.wire.Vertex;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
 public final class Batcher implements Prover {
@@ -45,6 +46,9 @@ public final class Batcher implements Prover {
 
   /** The size at which they go sooner, since the job's end may have to wait for their check. */
   private static final long UNHURRIED_MICROS = 60_000;
+
+  /** Some rounds leave no crumbs, and a chain may be too long to search. */
+  private static final int MAX_ROUNDS_BACK = 8;
 
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
@@ -121,7 +125,7 @@ public final class Batcher implements Prover {
     } else if (parent == null || !node.isFoldable()) {
       enqueue(node, ownEvidence);
     } else {
-      Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
+      Crumbs siblings = crumbsOf(parent);
       siblings.lastMs = env.clock().nowMs();
       siblings.weight += siblings.nodes.add(node) ? ownEvidence.weight() : 0;
       if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
@@ -129,6 +133,35 @@ public final class Batcher implements Prover {
         siblings.nodes.forEach(this::enqueue);
       }
     }
+  }
+
+  /**
+   * A round takes over those of the rounds before it. Left in their rounds they would fold only
+   * when the last has ended, and the job would wait while one checker ran them all.
+   */
+  private Crumbs crumbsOf(Node parent) {
+    Crumbs found = crumbs.get(parent);
+    if (found == null) {
+      Node round = parent;
+      for (int back = 0; found == null && back < MAX_ROUNDS_BACK && followsRound(round); back++) {
+        round = Objects.requireNonNull(round.parent());
+        found = isForReaders(round) ? null : crumbs.remove(round);
+      }
+      found = found == null ? new Crumbs() : found;
+      crumbs.put(parent, found);
+    }
+    return found;
+  }
+
+  private static boolean followsRound(Node node) {
+    return !node.isRoot()
+        && node.parent() != null
+        && (node.kind() == Vertex.Kind.THEN || node.isTail());
+  }
+
+  private static boolean isForReaders(Node node) {
+    Evidence.Sound spawn = node.sound();
+    return spawn != null && TopJoins.isForReaders(spawn.fact().getGraph());
   }
 
   @Override
@@ -228,11 +261,9 @@ public final class Batcher implements Prover {
   /** A top join's tiny parts would stay hidden from readers until their slowest sibling ends. */
   private void certifyIdleParts(Node parent) {
     Crumbs parts = crumbs.get(parent);
-    Evidence.Sound spawn = parent.sound();
     if (parts != null
         && env.clock().nowMs() - parts.lastMs > Timings.OPEN_SPAWN_MS
-        && spawn != null
-        && TopJoins.isForReaders(spawn.fact().getGraph())) {
+        && isForReaders(parent)) {
       crumbs.remove(parent);
       parts.nodes.forEach(this::enqueue);
     }
