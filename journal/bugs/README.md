@@ -236,6 +236,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [On two members, long checks held other jobs up while cores idled](checks-wait-while-cores-idle.md)
 - [Frozen relays held jobs up for half a minute](frozen-relays.md)
 - [A stall of 9 to 12 s in mid-upload ended a submission](stall-in-mid-upload.md)
+- [A sweep or an HTTP submission could take twice the ten seconds](ten-seconds-twice.md)
 - [Python went on watching handles that were dropped](python-watches-dropped-handles.md)
 - [Needless tasks held every core, and a failed graph never ended](needless-tasks-hold-every-core.md)
 - [A host did not find the few unlisted peers that gave cores](few-volunteers.md)

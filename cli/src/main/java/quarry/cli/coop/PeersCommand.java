@@ -40,7 +40,7 @@ public final class PeersCommand implements Callable<Integer> {
               .toList();
       Table table =
           new Table()
-              .row("PEER", "OWNER", "CAMPUS", "ADDRESS", "RELEASE", "PROTOCOL", "RUNTIMES", "");
+              .row("PEER", "MEMBER", "CAMPUS", "ADDRESS", "RELEASE", "PROTOCOL", "RUNTIMES", "");
       for (PeerListing peer : peers) {
         table.row(
             Hash.from(peer.getPeerKey()),

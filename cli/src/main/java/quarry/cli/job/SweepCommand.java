@@ -17,6 +17,7 @@ import quarry.cli.GridOptions;
 import quarry.cli.OnInterrupt;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.Startup;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -78,6 +79,7 @@ public final class SweepCommand implements Callable<Integer> {
       client.warm();
       JobPackage job =
           source.prepareSweep(settings.inputs(source, client), table, folder.tasks, output);
+      client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash id = save(options.draft(job, client), folder, client);
         output.note("Saved as " + id.hex());

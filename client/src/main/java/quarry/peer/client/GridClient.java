@@ -136,8 +136,13 @@ public final class GridClient implements AutoCloseable {
 
   /** Signs a new job and sends it to nobody, for a caller that first stores the ticket. */
   public Ticket sign(Draft draft) throws IOException {
+    return sign(draft, Long.MAX_VALUE);
+  }
+
+  /** The same, for a caller that has only so much of the ten seconds left. */
+  public Ticket sign(Draft draft, long leftMs) throws IOException {
     Object outcome =
-        loop.<Object>await(done -> client.sign(draft.body(), done::accept, done::accept));
+        loop.<Object>await(done -> client.sign(draft.body(), leftMs, done::accept, done::accept));
     if (outcome instanceof JobRecord record) {
       return new Ticket(record, draft.chunks(), draft.inputs());
     }
@@ -151,8 +156,13 @@ public final class GridClient implements AutoCloseable {
 
   /** The same, and tells how much of the inputs the keepers have. It sends only what they lack. */
   public Hash retry(Ticket ticket, InputPacker.Progress progress) throws IOException {
+    return retry(ticket, progress, Long.MAX_VALUE);
+  }
+
+  /** The same, for a caller that has only so much of the ten seconds left. */
+  public Hash retry(Ticket ticket, InputPacker.Progress progress, long leftMs) throws IOException {
     JobData data = dataOf(ticket, progress);
-    return saved(done -> client.retry(ticket.record(), data, done));
+    return saved(done -> client.retry(ticket.record(), data, leftMs, done));
   }
 
   /** As {@link #retry(Ticket)} with the ticket gone: it is made again from what the grid holds. */

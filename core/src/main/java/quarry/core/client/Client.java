@@ -83,8 +83,13 @@ public final class Client {
 
   /** Takes the time that the user has already waited out of later submissions' 10 seconds. */
   public void deduct(long waitedMs) {
+    saveLimitMs = limitAfter(waitedMs);
+  }
+
+  /** How long the grid gets for a submission whose user has already waited so long. */
+  public static long limitAfter(long waitedMs) {
     long leftMs = GatewayRetry.LIMIT_MS + STARTING_ALLOWANCE_MS - waitedMs;
-    saveLimitMs = Math.clamp(leftMs, SHORTEST_SAVE_MS, GatewayRetry.LIMIT_MS);
+    return Math.clamp(leftMs, SHORTEST_SAVE_MS, GatewayRetry.LIMIT_MS);
   }
 
   /**
@@ -119,6 +124,12 @@ public final class Client {
    * Exactly one of the callbacks runs.
    */
   public void sign(Submission.Body draft, Consumer<JobRecord> signed, Consumer<Submitted> failed) {
+    sign(draft, saveLimitMs, signed, failed);
+  }
+
+  /** The same, within a shorter limit. */
+  public void sign(
+      Submission.Body draft, long limitMs, Consumer<JobRecord> signed, Consumer<Submitted> failed) {
     byte[] nonce = new byte[16];
     random.nextBytes(nonce);
     Submission.Body.Builder body =
@@ -160,12 +171,18 @@ public final class Client {
             failed.accept(result.failure());
           }
         };
-    new Reservation(gatewayRotation, trust, request, reserved).reserve(saveLimitMs);
+    new Reservation(gatewayRotation, trust, request, reserved)
+        .reserve(Math.min(limitMs, saveLimitMs));
   }
 
   /** Sends the same signed job again. However often that is done, it is one job. */
   public void retry(JobRecord signed, JobData chunks, Consumer<Submitted> done) {
-    save(signed, chunks, saving -> saving.saveAgain(saveLimitMs), done);
+    retry(signed, chunks, saveLimitMs, done);
+  }
+
+  /** The same, within a shorter limit. */
+  public void retry(JobRecord signed, JobData chunks, long limitMs, Consumer<Submitted> done) {
+    save(signed, chunks, saving -> saving.saveAgain(Math.min(limitMs, saveLimitMs)), done);
   }
 
   public long saveLimitMs() {

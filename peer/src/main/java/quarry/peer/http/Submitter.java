@@ -21,7 +21,8 @@ final class Submitter implements AutoCloseable {
   private static final int MAX_KEY_CHARS = 200;
 
   private interface Sending {
-    Ticket send(Upload upload, UploadRoom.Share share) throws IOException, InterruptedException;
+    Ticket send(Upload upload, UploadRoom.Share share, AnswerDeadline deadline)
+        throws IOException, InterruptedException;
   }
 
   private final UploadRoom room = new UploadRoom();
@@ -46,12 +47,16 @@ final class Submitter implements AutoCloseable {
     int bytes = length(request);
     if (key == null) {
       return withUpload(
-          request, bytes, (upload, share) -> send(client.sign(draft(upload, share)), upload));
+          request,
+          bytes,
+          (upload, share, deadline) ->
+              send(client.sign(draft(upload, share), deadline.leftMs()), upload, deadline));
     }
     try (Retries.Claim claim = retries.claim(key)) {
       Hash earlier = claim.signed();
       try {
-        return withUpload(request, bytes, (upload, share) -> sendOnce(upload, share, claim));
+        return withUpload(
+            request, bytes, (upload, share, deadline) -> sendOnce(upload, share, claim, deadline));
       } catch (GridException.Busy busy) {
         throw toldOf(claim, earlier, Router.explain(busy));
       } catch (Problem problem) {
@@ -74,7 +79,8 @@ final class Submitter implements AutoCloseable {
       throws IOException, InterruptedException {
     try (UploadRoom.Share share = room.share()) {
       share.await(bytes);
-      return sending.send(Upload.read(request.exchange().getRequestBody()), share);
+      Upload upload = Upload.read(request.exchange().getRequestBody());
+      return sending.send(upload, share, new AnswerDeadline(() -> System.nanoTime() / 1_000_000));
     }
   }
 
@@ -103,7 +109,8 @@ final class Submitter implements AutoCloseable {
     }
   }
 
-  private Ticket sendOnce(Upload upload, UploadRoom.Share share, Retries.Claim claim)
+  private Ticket sendOnce(
+      Upload upload, UploadRoom.Share share, Retries.Claim claim, AnswerDeadline deadline)
       throws IOException, InterruptedException {
     Submission.Body signed = claim.resumption(upload.options());
     Draft draft;
@@ -119,11 +126,11 @@ final class Submitter implements AutoCloseable {
     }
     Ticket ticket = claim.earlier(draft);
     if (ticket == null) {
-      ticket = client.sign(draft);
+      ticket = client.sign(draft, deadline.leftMs());
       claim.keep(ticket, upload.options());
     }
     try {
-      return send(ticket, upload);
+      return send(ticket, upload, deadline);
     } catch (GridException.Refused notSaved) {
       claim.forget();
       throw notSaved;
@@ -146,7 +153,7 @@ final class Submitter implements AutoCloseable {
     }
   }
 
-  private Ticket send(Ticket ticket, Upload upload) throws IOException {
+  private Ticket send(Ticket ticket, Upload upload, AnswerDeadline deadline) throws IOException {
     Set<String> staged = upload.inputs.uploads();
     try {
       if (ticket.chunks().isEmpty()) {
@@ -154,7 +161,8 @@ final class Submitter implements AutoCloseable {
       } else {
         client.retry(
             ticket,
-            (done, all) -> staged.forEach(name -> uploads.setPlaced(name, (double) done / all)));
+            (done, all) -> staged.forEach(name -> uploads.setPlaced(name, (double) done / all)),
+            deadline.leftMs());
       }
       return ticket;
     } catch (GridException.NoAnswer e) {
