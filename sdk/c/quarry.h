@@ -159,6 +159,22 @@ extern "C++" template <typename State> size_t quarry_size_() {
 #define QUARRY_CALL_(function, args, ...) \
   QUARRY_CHECKED_(function, args), quarry_bytes(__VA_ARGS__, QUARRY_SIZE_(*(__VA_ARGS__)))
 
+// Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if
+// any has pointers, it links code that fails a task whose pointers no other task could follow.
+quarry_value quarry_checked_bytes_(const char *site, const void *bytes, size_t size);
+#define QUARRY_QUOTE_(text) #text
+#define QUARRY_SITE_(line, count) __FILE_NAME__ ":" QUARRY_QUOTE_(line) "#" QUARRY_QUOTE_(count)
+#if defined QUARRY_SURVEY_
+#define quarry_bytes(...) \
+  quarry_checked_bytes_(__extension__({ \
+    __attribute__((used, section("quarry:" QUARRY_SITE_(__LINE__, __COUNTER__)))) \
+    static __typeof__(__builtin_choose_expr(1, __VA_ARGS__)) *quarry_argument_; \
+    ""; \
+  }), __VA_ARGS__)
+#elif defined QUARRY_CHECK_POINTERS_
+#define quarry_bytes(...) quarry_checked_bytes_(QUARRY_SITE_(__LINE__, __COUNTER__), __VA_ARGS__)
+#endif
+
 // Without this, each task would grow its memory for its first malloc.
 __attribute__((weak, constructor)) void quarry_make_heap_(void) {
   void *volatile block = malloc(1 << 15);

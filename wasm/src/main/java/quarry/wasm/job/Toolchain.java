@@ -10,7 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quarry.runtime.sandbox.classes.Refusal;
@@ -22,7 +25,7 @@ final class Toolchain {
 
   /** The stack lies first, so that filling it traps and overwrites no data. */
   private static final String CLANG_FLAGS =
-      "--target=wasm32-wasi -Wno-deprecated -O2 -fno-exceptions -mexec-model=reactor -mbulk-memory"
+      "--target=wasm32-wasi -Wno-deprecated -O2 -fno-exceptions -mbulk-memory"
           + " -msign-ext -mnontrapping-fptoint"
           + " -Wl,--strip-debug,--compress-relocations,--stack-first,-z,stack-size=1048576";
 
@@ -99,12 +102,24 @@ final class Toolchain {
     Path scratch = module.resolveSibling("");
     unpack("c/quarry.h", scratch.resolve("quarry.h"));
     List<String> command = command(setting("QUARRY_CLANG", findClang()), CLANG_FLAGS);
-    command.addAll(List.of("-I", scratch.toString(), "-o", module.toString()));
+    command.addAll(List.of("-I", scratch.toString()));
     sources.forEach(source -> command.add("./" + source));
-    if (sources.stream().anyMatch(CPP.asMatchPredicate())) {
+    boolean hasCpp = sources.stream().anyMatch(CPP.asMatchPredicate());
+    if (hasCpp) {
       command.addAll(List.of("-lc++", "-lc++abi"));
     }
     command.addAll(words(setting("QUARRY_CFLAGS", "")));
+
+    List<String> survey = new ArrayList<>(command);
+    survey.addAll(words(PointerChecks.SURVEY_FLAGS));
+    Optional<String> checks = PointerChecks.sourceFor(run(survey, folder, GET_CLANG));
+    if (checks.isPresent()) {
+      // The user's flags, such as -std, must fit its language.
+      Path file = scratch.resolve(hasCpp ? "pointer-checks.cpp" : "pointer-checks.c");
+      Files.writeString(file, checks.get());
+      command.addAll(List.of("-DQUARRY_CHECK_POINTERS_", file.toString()));
+    }
+    command.addAll(List.of("-mexec-model=reactor", "-o", module.toString()));
     run(command, folder, GET_CLANG);
   }
 
@@ -139,20 +154,25 @@ final class Toolchain {
     run(job, folder, GET_RUSTC);
   }
 
-  private static void run(List<String> command, Path folder, String advice)
+  /** Gives the compiler's standard output. */
+  private static String run(List<String> command, Path folder, String advice)
       throws Refusal, IOException {
     Process compiler;
     try {
-      compiler =
-          new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+      compiler = new ProcessBuilder(command).directory(folder.toFile()).start();
     } catch (IOException e) {
       throw new Refusal(command.getFirst() + " cannot be started. " + advice, e);
     }
-    String said = new String(compiler.getInputStream().readAllBytes(), UTF_8).strip();
+    CompletableFuture<String> output =
+        CompletableFuture.supplyAsync(
+            () -> compiler.inputReader(UTF_8).lines().collect(Collectors.joining("\n")),
+            Thread::startVirtualThread);
+    String said = new String(compiler.getErrorStream().readAllBytes(), UTF_8).strip();
     if (compiler.onExit().join().exitValue() != 0) {
       throw new Refusal(
           "it does not compile:\n" + said + (INCOMPLETE.matcher(said).find() ? "\n" + advice : ""));
     }
+    return output.join();
   }
 
   private static byte[] read(Path module) throws Refusal, IOException {
