@@ -376,7 +376,7 @@ public final class Work {
     for (JobShare share : List.copyOf(holdings.shares())) {
       share.tick();
       if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
-          || (isInTheWay(share) && holdings.endedJobs.isDueAsking(share.job))) {
+          || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
         stopIfEnded(share.job);
       }
       if (holdings.isAccepting()
@@ -390,11 +390,8 @@ public final class Work {
     roots.tick();
   }
 
-  private boolean isInTheWay(JobShare share) {
-    return scheduler.slots().running().contains(share.site.account())
-        && (holdings.shares().size() > 1
-            || roots.all().stream()
-                .anyMatch(it -> it.tasks() > 0 && !it.job().id().equals(share.job.id())));
+  private boolean hasCore(JobShare share) {
+    return scheduler.slots().running().contains(share.site.account());
   }
 
   private WorkMatcher finder() {

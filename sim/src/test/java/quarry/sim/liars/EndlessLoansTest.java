@@ -75,6 +75,20 @@ class EndlessLoansTest {
     assertThat(done).as("a job of 100 s of CPU ends within 15 minutes").isTrue();
   }
 
+  @Test
+  void anEndedJobDoesNotKeepAnIdleGridBusy() {
+    Grid grid = withLiar(1);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 64, 200), 1);
+    assertThat(grid.finish(60_000)).isTrue();
+    grid.world().runFor(20_000);
+    job = order.chain().job();
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 64, 200), 1);
+    grid.world().runFor(600_000);
+
+    assertThat(order.workOverSequential()).as("the lie was believed").isGreaterThan(4);
+    assertThat(grid.hosts()).allMatch(host -> host.machine().runningSteps() == 0);
+  }
+
   private Grid withLiar(long seed) {
     Grid grid = new Grid(seed, Fleet.uniform(8));
     Host liar = grid.hosts().getLast();
