@@ -85,14 +85,23 @@ final class Admission {
   }
 
   void receive(PeerId from, KeepersMessage.Probe probe) {
+    if (probe.getWithdrawn()) {
+      inputs.uploadLoad.withdraw(probe.getPlace(), from);
+      return;
+    }
+    OwnerId researcher = OwnerId.from(probe.getOwnerKey());
     KeepersMessage.Willing.Builder reply =
         KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
-    Busy overload = overload(OwnerId.from(probe.getOwnerKey()), 1);
+    Busy overload = overload(researcher, 1);
     if (overload == null && valuePins.keepsOut(probe.getBlobBytes())) {
       overload = busy(Busy.Cause.DISK_FULL, "results leave the keepers no room for the job's data");
     }
     if (overload == null) {
-      overload = inputs.hindrance(OwnerId.from(probe.getOwnerKey()), probe.getInputShareBytes());
+      overload = inputs.hindrance(researcher, probe.getInputShareBytes());
+    }
+    long bytes = probe.getBlobBytes() + probe.getInputShareBytes();
+    if (overload == null && !inputs.uploadLoad.admit(probe.getPlace(), researcher, from, bytes)) {
+      overload = busy(Busy.Cause.OVERLOAD, "other uploads fill the keepers' lines");
     }
     if (overload != null) {
       keeperContext.send(from, KeepersMessage.newBuilder().setWilling(reply.setBusy(overload)));

@@ -40,6 +40,7 @@ final class FirstCommitteeSearch {
 
   private final Map<PeerId, Seat> seats = new HashMap<>();
   private final Map<PeerId, Willing> answers = new HashMap<>();
+  private List<PeerId> seated = List.of();
   private int asked;
   private boolean patient = true;
 
@@ -74,6 +75,9 @@ final class FirstCommitteeSearch {
     if (candidates.size() < faultTolerance.size()) {
       tooFew(candidates.size());
       return;
+    }
+    if (UploadLoad.counts(probe.getBlobBytes() + probe.getInputShareBytes())) {
+      gatewayRequest.whenAnswered(this::withdrawFromUnseated);
     }
     askUpTo(candidates.stream().anyMatch(laggards::containsKey) ? candidates.size() : wanted);
     gatewayRequest.after(WAIT_FOR_CLOSER_MS / 2, () -> askUpTo(candidates.size()));
@@ -127,6 +131,14 @@ final class FirstCommitteeSearch {
     keeperContext.send(candidate, KeepersMessage.newBuilder().setProbe(probe));
   }
 
+  private void withdrawFromUnseated() {
+    var withdrawal = KeepersMessage.newBuilder().setProbe(probe.toBuilder().setWithdrawn(true));
+    candidates.stream()
+        .limit(asked)
+        .filter(it -> !seated.contains(it) && (isSilent(it) || seats.containsKey(it)))
+        .forEach(it -> keeperContext.send(it, withdrawal));
+  }
+
   private boolean isSilent(PeerId candidate) {
     return !answers.containsKey(candidate);
   }
@@ -164,6 +176,7 @@ final class FirstCommitteeSearch {
           .map(
               member -> Seat.newBuilder().setKeeper(member.identity().credential()).setVacant(true))
           .forEach(reserved.getSeatingBuilder()::addSeats);
+      seated = candidates.stream().filter(seats::containsKey).limit(wanted).toList();
       reserved.setCharter(keeperContext.env().trust().charter());
       gatewayRequest.answer(ClientReply.newBuilder().setReserved(reserved));
       return;

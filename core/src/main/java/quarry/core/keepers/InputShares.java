@@ -67,10 +67,18 @@ final class InputShares {
     long leasedUntilMs = Long.MIN_VALUE;
     long repairAtMs = Long.MIN_VALUE;
     int failedRepairs;
+    private long countedBytes;
 
     Kept(InputShare share, long bytes) {
       this.share = share;
       this.bytes = bytes;
+    }
+
+    /** What has been stored since the last call. */
+    long countNewBytes() {
+      long before = countedBytes;
+      countedBytes = Math.max(before, share.keptBytes());
+      return countedBytes - before;
     }
 
     long roomBytes() {
@@ -78,6 +86,7 @@ final class InputShares {
     }
   }
 
+  final UploadLoad uploadLoad;
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final ValuePins valuePins;
@@ -91,6 +100,7 @@ final class InputShares {
     this.keeperContext = keeperContext;
     this.recordStore = recordStore;
     this.valuePins = valuePins;
+    uploadLoad = new UploadLoad(keeperContext.env().clock());
     pins = keeperContext.payloads().pins("keeper_inputs_1");
     pins.onLoss(id -> Optional.ofNullable(jobs.get(id)).ifPresent(kept -> kept.share.doubt()));
   }
@@ -157,6 +167,7 @@ final class InputShares {
 
   /** Gets and pins the shares of those seats. The callback runs once, unless the job is dropped. */
   void keep(Chain chain, BitSet seats, PeerId source, Consumer<Blobs.Result> done) {
+    uploadLoad.codeArrived(chain.id());
     if (chain.job().inputBytes() == 0) {
       done.accept(Blobs.Result.STORED);
     } else if (chain.rank() == 1 && seats.equals(ownSeat(chain)) && !admits(chain)) {
@@ -241,6 +252,9 @@ final class InputShares {
       kept.leasedUntilMs = keeperContext.nowMs() + UPLOAD_LEASE_MS;
     }
     kept.share.fallBackOn(gateway);
+    if (jobs.values().stream().anyMatch(other -> !other.offers.isEmpty())) {
+      uploadLoad.renew(chain.id().a(), chain.job().owner(), gateway, kept.bytes);
+    }
     Set<PeerId> offerers = kept.offers.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
     if (offerers.size() == MAX_OFFERED_SOURCES || !offerers.add(gateway)) {
       return;
@@ -283,6 +297,7 @@ final class InputShares {
   private void offerEnded(Kept kept, SegmentMessage offer, Blobs.Result result) {
     if (result == Blobs.Result.STORED) {
       kept.leasedUntilMs = keeperContext.nowMs() + UPLOAD_LEASE_MS;
+      uploadLoad.arrived(kept.countNewBytes());
     }
     SegmentMessage.Answer answer =
         switch (result) {

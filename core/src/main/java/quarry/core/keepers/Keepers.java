@@ -143,7 +143,7 @@ public final class Keepers {
     switch (message.getKindCase()) {
       case PROBE -> admission.receive(peer, message.getProbe());
       case WILLING -> gateway.receive(from, message.getWilling());
-      case ASK -> gatewayReplies.receive(peer, message.getAsk());
+      case ASK -> receive(peer, message.getAsk());
       case TELL -> {
         gateway.receive(peer, message.getTell());
         endProbes.receive(peer, message.getTell());
@@ -307,6 +307,13 @@ public final class Keepers {
                 jobListIndex
                     .list(OwnerId.from(ask.getOwnerKey()), ask.getPart())
                     .setCall(ask.getCall())));
+  }
+
+  /** A gateway asks again and again while a job is being saved. */
+  private void receive(PeerId from, KeepersMessage.Ask ask) {
+    gatewayReplies.receive(from, ask);
+    Hash id = Hash.from(ask.getJobId());
+    inputs.uploadLoad.lacksCode(id, keeperContext.blobs().missingBytes(id));
   }
 
   private void receive(PeerId from, SegmentMessage message) {
