@@ -86,6 +86,7 @@ public final class Checker {
   private final LoadedJobs loadedJobs;
   private final Certifier certifier;
   private final CheckQuotas checkQuotas;
+  private final OutsideFetches outsideFetches;
   private final LongCheckSteps longCheckSteps;
   private final MemoryHeavyChecks memoryHeavyChecks;
   private final SpareCheckCapacity spareCheckCapacity;
@@ -117,6 +118,7 @@ public final class Checker {
     slots = scheduler.slots();
     backlog = new Backlog<>(slots, batches.values());
     checkQuotas = new CheckQuotas(env.clock(), certifier.standing.members(), slots);
+    outsideFetches = new OutsideFetches(env.clock());
     longCheckSteps = new LongCheckSteps(env.clock(), scheduler, checkQuotas);
     memoryHeavyChecks = new MemoryHeavyChecks(env, scheduler);
     spareCheckCapacity = new SpareCheckCapacity(env, scheduler, checkQuotas);
@@ -206,7 +208,8 @@ public final class Checker {
         || !job.reliesOn(from, env.trust())
         || !hasRoomFor(from, job, bytes)
         || (!key.isAudit()
-            && backlog.isLong(from.owner(), job.collusion(), backlogMicros(job, request)))) {
+            && backlog.isLong(from.owner(), job.collusion(), backlogMicros(job, request)))
+        || (!key.isAudit() && !mayFetch(from, job))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       key.over(false);
       return;
@@ -235,6 +238,12 @@ public final class Checker {
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
     }
+  }
+
+  private boolean mayFetch(Identity from, Job job) {
+    return !certifier.decks.isOutsideCrewOf(job)
+        || loadedJobs.has(job)
+        || outsideFetches.admit(from.owner(), job);
   }
 
   private long backlogMicros(Job job, CheckMessage.Request request) {

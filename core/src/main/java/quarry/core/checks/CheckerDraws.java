@@ -44,6 +44,11 @@ final class CheckerDraws {
     return !crew.isWholeGrid() && crew.contains(env.self().owner());
   }
 
+  /** Whether the job has a crew, and this peer is clearly not in it. */
+  boolean isOutsideCrewOf(Job job) {
+    return !crews.apply(job).times(2).isWholeGrid() && !isInCrewOf(job);
+  }
+
   /** That of the job's crew. */
   CheckerDraw of(Job job) {
     Crew crew = crews.apply(job);
