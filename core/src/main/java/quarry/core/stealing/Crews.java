@@ -12,6 +12,12 @@ final class Crews {
   /** A crew has this many times the members that its share would keep busy. */
   private static final double SLACK = 1.4;
 
+  /**
+   * With much code, a share counts for at most this many times the cores that are in use. Shares
+   * are huge in a grid that is short of work, and a narrow job would be fetched by all of it.
+   */
+  private static final double ROOM_TO_GROW = 1.5;
+
   /** A crew has at least so many members on average, besides the f that one batch needs. */
   private static final int SPARE_MEMBERS = 5;
 
@@ -136,9 +142,12 @@ final class Crews {
   }
 
   private double fraction(OwnerId researcher, int collusion, boolean isLight) {
-    double cores =
-        shares.sharesOf(researcher)
-            * Math.max(shares.level(), shares.allCores(researcher) / noise());
+    double used = shares.allCores(researcher);
+    double due =
+        isLight || !shares.isCounted(researcher)
+            ? shares.level()
+            : Math.min(shares.level(), ROOM_TO_GROW * used);
+    double cores = shares.sharesOf(researcher) * Math.max(due, used / noise());
     // Every peer has a core. A light job spreads over the idle ones before any census tells.
     double gridCores = Math.max(members.size(), shares.total());
     double idleCores = isLight ? gridCores - shares.total() : 0;

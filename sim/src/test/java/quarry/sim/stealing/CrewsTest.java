@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.facts.Facts;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.ForwardingWorkers;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.stealing.Crew;
 import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
@@ -27,6 +29,7 @@ import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
 import quarry.sim.liars.Lie;
+import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -116,6 +119,65 @@ class CrewsTest {
     // So small a crew gives it about half its share: see journal/volunteers-traffic.md.
     assertThat(grid.world().runUntil(order::isClosed, 4 * atItsShareMs)).isTrue();
     assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
+  }
+
+  @Test
+  void aNarrowJobWithMuchCodeIsFetchedByFewHoweverLargeItsShare() {
+    grid.forEveryHost(this::watchLoads);
+    grid.start();
+    submit(JobSpec.of(Shape.WIDE_ROUNDS, 1200, 5_000).withDepth(20));
+    grid.world().runFor(8_000);
+    JobSpec narrow = JobSpec.of(Shape.WIDE_ROUNDS, 40, 1_000).withDepth(20);
+    Order order = grid.newResearcher(0).shipping(LARGE_CODE).submit(narrow, 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 60_000)).isTrue();
+    assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 3);
+  }
+
+  @Test
+  void aMemberWhoFloodsChecksHasEachOutsiderFetchOneJob() {
+    fill(_ -> LARGE_CODE);
+    Env liar = grid.hosts().getLast().machine().env();
+    Set<List<Object>> fetches = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          if (to.id().equals(liar.self().peer()) && message.getPayloads().hasWant()) {
+            fetches.add(List.of(from, message.getPayloads().getWant().getTopic()));
+          }
+          return true;
+        });
+    for (Order order : large) {
+      Job job = order.chain().job();
+      for (Host host : grid.hosts()) {
+        WorkMessages.send(liar, host.machine().id(), checkOfWhole(liar, job));
+      }
+    }
+    grid.world().runFor(3_000);
+
+    // Each peer also fetches the jobs in whose crews it may be.
+    assertThat(fetches.size()).isBetween(PEERS / 2, 4 * PEERS);
+  }
+
+  private static CheckMessage.Builder checkOfWhole(Env liar, Job job) {
+    CheckItem item =
+        CheckItem.newBuilder()
+            .setTask(job.body().getRoot())
+            .addSteps(CheckItem.Step.newBuilder().setTask(job.rootId().a()))
+            .setFuel(Long.MAX_VALUE - 1)
+            .setDatedMs(liar.clock().wallMs())
+            .build();
+    Hash mask = job.id();
+    var claim = new Facts.Claim(job.rootId(), Facts.hash(Facts.basis(job, item)), mask);
+    CheckMessage.Builder check = CheckMessage.newBuilder().setInquiry(job.id().a());
+    check
+        .getRequestBuilder()
+        .setSubmission(job.submission())
+        .addEntriesBuilder()
+        .setItem(item)
+        .setMask(mask.bytes())
+        .setVote(Facts.sign(List.of(claim), liar.signer()).getFirst());
+    return check;
   }
 
   @Test
