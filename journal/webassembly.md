@@ -43,6 +43,25 @@ The Lua interpreter, whose main function takes 20 KB, ran 5.6 times slower than 
 
 A task starts by copying the memory: 0.05 ms for the default 1.1 MiB, 1.2 to 1.3 ms with 16 MiB more, and 6 ms with 64. Tracking dirty pages would cost every store.
 
+## Tight loops have no cheap cure
+
+The guess was that testing bounds once before a loop would reach the target. To see the most that it could gain, throwaway builds left the tests out, which is unsafe.
+Each row is one run of `compare.py` on two cores of the busy Xeon, where a kernel's ratio varies by about a tenth.
+
+| Build | Geometric mean | heat | align | matrix | sort | sieve |
+|---|---|---|---|---|---|---|
+| as released | 1.90 | 4.0 | 3.6 | 2.1 | 1.5 | 1.3 |
+| `Unsafe`, with one test for each access | 1.84 | 4.2 | 3.6 | 2.2 | 1.5 | 1.2 |
+| no bounds tests | 1.72 | 3.0 | 3.1 | 1.6 | 1.5 | 1.3 |
+| nor a test of fuel in loops | 1.53 | 3.1 | 2.1 | 1.4 | 1.2 | 1.3 |
+| all tests, and an integer `select` by masks | 1.92 | 4.4 | 3.6 | 2.3 | 1.0 | 1.8 |
+| all tests, and `Math.max` where a `select` of two locals is one | 1.92 | 4.4 | 2.6 | 2.3 | 1.6 | 1.3 |
+
+So code with no bounds tests and no fuel test in its loops still just misses 1.5 and 3 here, and moving the bounds tests could gain a tenth at most. The last two rows each help one kernel and leave the mean alone. None was kept.
+
+**A translation is not kept on the disk.** It takes 0.18 s of CPU for 11 KB of code in a fresh JVM, and 0.03 to 0.05 s in a warm one. For 244 KB of C++ with `iostream` and `regex` it takes 0.9 and 0.35 s.
+A worker pays that once for a job. A cache would not save the JIT's work, and workers may write no files, so the peer would have to store classes that one worker made and the next runs unchecked.
+
 ## What was run
 
 - The specification's tests at `wg-2.0`, without SIMD: 23,917 commands pass and none fails, with functions whole and split. 235 modules are refused for features outside Lime1, and 3,866 commands are skipped.
