@@ -42,6 +42,8 @@ The first wave still lends pieces of one to four leaves, and a join's checker is
 The same trace showed k-means idle for its last quarter. The holder of the rounds runs two or three tasks of each itself. At 12 ms they are too small for certificates, and were counted by round.
 So they were folded into the root's item, and one checker ran them all after the last round. A round now takes over the count of those before it.
 In the simulator, 20 rounds of 16 tasks of 10 ms went from 1,184 to 955 ms, and their longest item from 130 ms to 10 (`CrumbsOfRoundsTest`). The price is a certificate for each such task.
+At first rounds also took over crumbs that only join certified facts. That gained nothing, and tipped the one seed of the test of affinity in `InputsOnDemandTest` past its limit. Now only crumbs of a millisecond or more count.
+The table above is from before that. The test was not changed, and its ratio runs from 0.53 to 0.78 over eight seeds of the older code, against a limit of 0.67.
 
 ## A worker's memory
 

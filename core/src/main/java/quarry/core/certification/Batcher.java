@@ -54,6 +54,7 @@ public final class Batcher implements Prover {
   private static final class Crumbs {
     final Set<Node> nodes = new LinkedHashSet<>();
     long weight;
+    long cpuMicros;
     long lastMs;
 
     /** Certificates for the tiniest would weigh more in the parent's check than they do. */
@@ -127,7 +128,10 @@ public final class Batcher implements Prover {
     } else {
       Crumbs siblings = crumbsOf(parent);
       siblings.lastMs = env.clock().nowMs();
-      siblings.weight += siblings.nodes.add(node) ? ownEvidence.weight() : 0;
+      if (siblings.nodes.add(node)) {
+        siblings.weight += ownEvidence.weight();
+        siblings.cpuMicros += ownEvidence.cpuMicros();
+      }
       if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
         crumbs.remove(parent);
         siblings.nodes.forEach(this::enqueue);
@@ -145,7 +149,13 @@ public final class Batcher implements Prover {
       Node round = parent;
       for (int back = 0; found == null && back < MAX_ROUNDS_BACK && followsRound(round); back++) {
         round = Objects.requireNonNull(round.parent());
-        found = isForReaders(round) ? null : crumbs.remove(round);
+        Crumbs earlier = crumbs.get(round);
+        // Those that only join certified facts take a checker no time.
+        if (earlier != null
+            && earlier.cpuMicros >= FACT_MICROS * earlier.nodes.size()
+            && !isForReaders(round)) {
+          found = crumbs.remove(round);
+        }
       }
       found = found == null ? new Crumbs() : found;
       crumbs.put(parent, found);
