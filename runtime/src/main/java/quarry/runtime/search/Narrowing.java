@@ -23,15 +23,13 @@ import quarry.wire.StepReport;
  * the score, so that neither player can force it.
  */
 final class Narrowing {
-  /** In a range this narrow the author's bounds prune, so probes near its ends are cheap. */
-  private static final int NARROW = 64;
-
   private final SearchStep step;
   private final Engine engine;
   private final Calls calls;
   private final Minimax<Object> game;
   private final StepOrder order;
   private final SearchTask.Narrow.Builder round;
+  private Thresholds thresholds = new Thresholds(-Minimax.MAX_SCORE, Minimax.MAX_SCORE);
 
   Narrowing(SearchStep step, Minimax<Object> game, StepOrder order) {
     this.order = order;
@@ -48,7 +46,9 @@ final class Narrowing {
     boolean isMoveFound = false;
     if (!root.bounds(start)) {
       return failure(root);
-    } else if (!round.getProbed()) {
+    }
+    thresholds = new Thresholds(root.least, root.most);
+    if (!round.getProbed()) {
       round.setLeast(root.least).setMost(root.most).setProbed(true);
     } else if (!engine.hasInput()) {
       SearchTask.Probe asked = question();
@@ -141,19 +141,8 @@ final class Narrowing {
     return failure == null ? null : report().setOutcome(failure);
   }
 
-  /** At least the least score, and below the most. */
   private int threshold() {
-    long least = round.getLeast();
-    long most = round.getMost();
-    long middle = least + (most - least) / 2;
-    if (most - least <= NARROW) {
-      return (int) (middle <= 0 ? Math.min(middle, least / 2) : Math.max(middle, most / 2));
-    }
-    // Most scores are far from the ends of a wide range, so the search goes outwards from 0.
-    return (int)
-        (least > 0
-            ? Math.min(middle, 2 * least + NARROW / 4)
-            : most <= 0 ? Math.max(middle, 2 * most - NARROW / 4) : 0);
+    return thresholds.within(round.getLeast(), round.getMost());
   }
 
   private StepReport.Builder probe() {
