@@ -282,7 +282,7 @@ final class Probing {
   private boolean hasKnownRefutation(Ply frame, int ply) {
     for (int move = 0; move < frame.end; move++) {
       scores.name(frame.moves[move]);
-      if (scores.find(ply + 1, true) && -scores.most > frame.above) {
+      if (scores.find(ply + 1, scores.isHuge(ply)) && -scores.most > frame.above) {
         height = scores.height + 1;
         borrowedFuel += scores.fuel / 2;
         frame.refutation = move;

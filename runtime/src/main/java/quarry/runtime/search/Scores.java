@@ -12,6 +12,9 @@ import quarry.runtime.codec.Fingerprint;
 final class Scores {
   private static final int LARGE_VISITS = 32;
 
+  /** A look for each of a position's moves seldom hits, so it needs a larger search to pay. */
+  private static final int HUGE_VISITS = 200;
+
   /** A proof this large is kept for {@link Adviser}, however little of it was new. */
   private static final long LARGE_FUEL = 1 << 17;
 
@@ -44,11 +47,15 @@ final class Scores {
     large = tables.large().cursor();
     this.print = print;
     this.salt = salt;
-    Arrays.fill(visits, AVERAGED * LARGE_VISITS);
+    Arrays.fill(visits, AVERAGED * HUGE_VISITS);
   }
 
   boolean isLarge(int ply) {
     return visits[ply] >= AVERAGED * LARGE_VISITS;
+  }
+
+  boolean isHuge(int ply) {
+    return visits[ply] >= AVERAGED * HUGE_VISITS;
   }
 
   void name(Object position) {
