@@ -66,7 +66,8 @@ final class Place implements QueuedStep.Errand {
    */
   Node queuedAs;
 
-  boolean hadTrial;
+  /** How many steps {@link AnyTimeSlices} has given it. */
+  int trials;
 
   /** See {@link NeededTaskPriority}. */
   boolean overtakes;
@@ -201,7 +202,7 @@ final class Place implements QueuedStep.Errand {
 
   @Override
   public boolean overtakes() {
-    return overtakes;
+    return overtakes || placement.trials.has(this);
   }
 
   @Override

@@ -62,6 +62,7 @@ public final class Placement implements Placer {
   private int newCertificates;
   private boolean widening;
   private long steppedMs;
+  private int idleAtLastTick;
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
@@ -298,6 +299,7 @@ public final class Placement implements Placer {
   public void tick() {
     tiler.tick();
     trials.tick(places.values(), site.nowMs());
+    speculateOnIdleCores();
     boolean newSuspects = site.suspects().tick();
     long nowMs = site.nowMs();
     for (Place place : List.copyOf(places.values())) {
@@ -475,6 +477,16 @@ public final class Placement implements Placer {
             .toList()
             .forEach(Place::makeReady);
       }
+    }
+  }
+
+  /** No peer steals from itself, so its own idle cores would never get a speculative task. */
+  private void speculateOnIdleCores() {
+    int idle = shelf.speculativeCount() == 0 ? 0 : site.services().scheduler().idleSlots();
+    int lasting = Math.min(idle, idleAtLastTick);
+    idleAtLastTick = idle;
+    if (lasting > 0 && !graph.search().isLeftToRight()) {
+      shelf.speculative().stream().limit(lasting).forEach(place -> graph.promote(place.node));
     }
   }
 
