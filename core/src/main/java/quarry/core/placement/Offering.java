@@ -17,4 +17,9 @@ public interface Offering {
 
   /** Lends the best task that the thief may have, and says whether there was one. */
   boolean lend(Identity thief, boolean orBackup);
+
+  /** The same for a core that takes a backup in place of another job's work. */
+  default boolean lendToBusyCore(Identity thief) {
+    return lend(thief, true);
+  }
 }

@@ -131,9 +131,23 @@ final class StealableTasks implements Offering {
 
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
+    return lendNeeded(thief, orBackup) || (orBackup && lendFrom(speculativeOnOffer(), thief));
+  }
+
+  /**
+   * Such a core gets the smallest speculative task. Its holder takes the parts of one for needed
+   * work, so a large one would keep the job's share from the tasks that may make it needless.
+   */
+  @Override
+  public boolean lendToBusyCore(Identity thief) {
+    return lendNeeded(thief, true)
+        || (!speculativeOnOffer().isEmpty() && lendFrom(speculative.descendingSet(), thief));
+  }
+
+  private boolean lendNeeded(Identity thief, boolean orBackup) {
     return (!isClosed && lendFrom(ready, thief))
         || lendFrom(orBackup ? overdue : urgent(), thief)
-        || (orBackup && (lendFrom(late, thief) || lendFrom(speculativeOnOffer(), thief)));
+        || (orBackup && lendFrom(late, thief));
   }
 
   private Set<Place> urgent() {

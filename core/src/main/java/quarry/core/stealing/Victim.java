@@ -14,6 +14,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
+import quarry.core.stealing.Workload.Backups;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
@@ -165,10 +166,11 @@ final class Victim {
     boolean mustTakeAny =
         idle && (!ask.getAwaitsBoards() || referredThieves.hasInvited(thief.peer()));
     Set<Long> loaded = new HashSet<>(ask.getLoadedList());
+    Backups core = idle ? Backups.ON_IDLE_CORE : Backups.ON_BUSY_CORE;
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
-      boolean orBackup = ask.getBackups() && lent == 0;
+      Backups orBackup = ask.getBackups() && lent == 0 ? core : Backups.NONE;
       Demand taken =
           lend(thief, wanted.and(left::fits), loaded, orBackup, mustTakeAny && lent == 0);
       if (taken == null) {
@@ -226,7 +228,7 @@ final class Victim {
 
   /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
   @Nullable Demand lend(Identity thief, Predicate<Demand> wanted) {
-    return lendFirst(thief, inOrder(wanted, _ -> 0), false, _ -> true);
+    return lendFirst(thief, inOrder(wanted, _ -> 0), Backups.NONE, _ -> true);
   }
 
   /** With {@code anyJob}, the thief gets a task whatever it must fetch for that. */
@@ -234,14 +236,14 @@ final class Victim {
       Identity thief,
       Predicate<Demand> wanted,
       Set<Long> loaded,
-      boolean orBackup,
+      Backups orBackup,
       boolean anyJob) {
     Predicate<Demand> isLoaded = it -> loaded.contains(it.job().id().a());
     Predicate<Demand> isWorthIt = isLoaded.or(it -> crews.isWorthFetching(it, thief.owner()));
     List<Demand> demands = inOrder(wanted, it -> isLoaded.test(it) ? 0 : crews.costOfJoining(it));
-    Demand lent = lendFirst(thief, demands, false, anyJob ? _ -> true : isWorthIt);
-    return lent == null && orBackup
-        ? lendFirst(thief, demands, true, isWorthIt.or(it -> anyJob && hasUnheld(it)))
+    Demand lent = lendFirst(thief, demands, Backups.NONE, anyJob ? _ -> true : isWorthIt);
+    return lent == null && orBackup != Backups.NONE
+        ? lendFirst(thief, demands, orBackup, isWorthIt.or(it -> anyJob && hasUnheld(it)))
         : lent;
   }
 
@@ -263,7 +265,7 @@ final class Victim {
   }
 
   private @Nullable Demand lendFirst(
-      Identity thief, List<Demand> demands, boolean backups, Predicate<Demand> allowed) {
+      Identity thief, List<Demand> demands, Backups backups, Predicate<Demand> allowed) {
     for (Demand demand : demands) {
       if (allowed.test(demand) && workload.lend(thief, demand.job(), backups)) {
         return demand;

@@ -13,6 +13,14 @@ import quarry.wire.Submission;
  * inside {@link WorkMatcher#changed}, and may call that back.
  */
 public interface Workload {
+  /** Whether a backup will do for a thief, and on what kind of core. */
+  enum Backups {
+    NONE,
+    /** The core leaves other work, since the job's researcher is owed it. */
+    ON_BUSY_CORE,
+    ON_IDLE_CORE
+  }
+
   /**
    * One job's ready tasks that no core here can start now.
    *
@@ -72,10 +80,8 @@ public interface Workload {
    * Sends the thief a loan of the job's best task to give away, if there is one that it may have. A
    * thief may give it straight back, when its core has found other work meanwhile. That is routine,
    * and the task is simply ready again.
-   *
-   * @param backups whether a backup will do
    */
-  boolean lend(Identity thief, Job job, boolean backups);
+  boolean lend(Identity thief, Job job, Backups backups);
 
   /**
    * Tasks of this job are likely to come soon, so its code is worth loading. The submission is as a

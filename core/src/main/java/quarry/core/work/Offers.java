@@ -125,7 +125,7 @@ final class Offers implements Workload {
   }
 
   @Override
-  public boolean lend(Identity thief, Job job, boolean backups) {
+  public boolean lend(Identity thief, Job job, Backups backups) {
     if (!services.standing().reliesOn(job, thief)
         || thief.peer().equals(services.env().self().peer())) {
       return false;
@@ -135,12 +135,18 @@ final class Offers implements Workload {
     boolean barred = jobShare != null && jobShare.site.suspects().bars(thief.peer());
     boolean lent =
         !barred
-            && ((jobShare != null && jobShare.placement.offering().lend(thief, backups))
-                || (root != null && root.lend(thief, backups)));
+            && ((jobShare != null && lend(jobShare.placement.offering(), thief, backups))
+                || (root != null && lend(root, thief, backups)));
     if (lent) {
       wake.run();
     }
     return lent;
+  }
+
+  private static boolean lend(Offering offering, Identity thief, Backups backups) {
+    return backups == Backups.ON_BUSY_CORE
+        ? offering.lendToBusyCore(thief)
+        : offering.lend(thief, backups == Backups.ON_IDLE_CORE);
   }
 
   @Override

@@ -210,12 +210,12 @@ public final class Pool implements Workload, Program {
   public void thievesArrived() {}
 
   @Override
-  public boolean lend(Identity thief, Job job, boolean orBackup) {
+  public boolean lend(Identity thief, Job job, Backups orBackup) {
     if (refused.test(thief)) {
       return false;
     }
     Piece piece = take(job, true);
-    piece = piece == null && orBackup ? backups.poll() : piece;
+    piece = piece == null && orBackup != Backups.NONE ? backups.poll() : piece;
     if (piece == null) {
       return false;
     }

@@ -94,7 +94,8 @@ final class RandomStealing implements WorkMatcher {
       int lent = 0;
       while (lent < message.getAsk().getTasks()
           && workload.surplus().stream()
-              .anyMatch(spare -> workload.lend(from, spare.demand().job(), false))) {
+              .anyMatch(
+                  spare -> workload.lend(from, spare.demand().job(), Workload.Backups.NONE))) {
         lent++;
       }
       if (lent == 0) {
