@@ -67,14 +67,70 @@ The two games in `benchmarks/games` were first run for this table, and nothing w
 
 `Domineering` loses in the other way. Little of its work is needless, but separate tables make its proof 3.5 times one thread's whole search, and its checks as large again.
 
-**What is left to try.** Keep transpositions on one worker, for checks too. Let a needed task take the core of a speculative one anywhere in the grid, which needs no guess, but needs loans to carry a priority.
+**What is left to try.** Keep transpositions on one worker, for checks too.
 
 ## The cost of a visit
 
 A visit took about 165 ns in the engine and 87 in the plain copy, on a busy machine. The rules and the table's lookups each have about a quarter of the samples, and nothing else has over a tenth.
 Fetching all the moves' entries at once gained nothing, for the second time (8.4 s against 7.8).
 
+Of 13.0 million looks into the large table on `Score 6 6 3`, most were for a position's moves, and few of those hit. They are now made only at plies whose searches average 200 visits, in place of 32.
+That leaves 5.7 million looks, for 4% more visits, and 9.8 s against 10.3 in single runs, which is within the noise. Keeping only searches of 100 visits gave 3.0 million looks, 18% more visits and 9.6 s.
+
+## Fewer probes
+
+A second model, a plain copy of the search, ran seven small instances of Connect Four, Reversi and Domineering, with steps of a thousandth of one thread's search. It was thrown away.
+The figures are core time and checks over one thread's visits: geometric means of single runs.
+
+| Change | On 16 workers | On one |
+|---|---|---|
+| none | 8.1 | 1 |
+| thieves take the task that is likeliest to be needed, anywhere; holders leave their own for it too | 7.8; 8.1 | |
+| the third and later moves, or all but the next, only for cores with nothing else | 8.9; 8.3 | |
+| told who wins | 7.6 | |
+| others' entries order the moves, which is safe | 7.8 | |
+| others' entries are believed, which is not | 5.6 | |
+| a long first move is interrupted to try its siblings briefly, five ways | 10.5 for one of them | 1.8 to 8.8 |
+| **probes go outwards from 0 by doubling** | 5.6 | 0.88 |
+| told the score, so only two probes | 4.1 | 0.82 |
+
+On five of them, stealing from the last victim, stealing the leftmost, and giving no task to moves that the host's table knows each changed 2% or less. Steps a third as long lost 8%.
+Steps that start short and grow gained 5% on a search of a hundred steps.
+
+The wrong guess was that scheduling mattered most. The order of probes had only been judged on one thread, where a needless probe fills the table for the next. On a grid it is searched by other workers, and checked.
+`Domineering` asked whether its score was above 18, 9, 5, 3, 2 and 1, which is one search six times.
+`Thresholds` now asks about 0, 1, 3, 7 and so on, or their mirror images. In a narrow range it first rules out the outer quarters, so that a quick win stays quick.
+
+The real engine in `GridModel`, with ticks of 1,500 us, on instances that played no part in that choice. Cores and checks, with this change alone:
+
+| Job | Scores | Before | After |
+|---|---|---|---|
+| `Kalah 4 12`, `5 12`, `6 11` | 6, 8, 7 | 8.4, 8.6, 7.2 | 6.1, 12.0, 5.5 |
+| `Reversi 18`, seeds 7 to 10 | -48, -16, -2, -8 | 49, 13.5, 9.4, 5.4 | 38, 14.2, 6.5, 6.6 |
+| `Domineering 6 6`, `7 5` | 1, -1 | 19.8, 8.5 | 6.8, 5.4 |
+| `Score 7 6` from `44536217`, `12344321`, `77441523`; `6 5 34` | -2, 6, 1, 0 | 89, 14.2, 61, 16.5 | 100, 12.9, 33, 9.6 |
+
+The mean ratio is 0.77, and four of thirteen are worse. Scores of -1, 0 and 1 gain most.
+
+On real peers, with both changes: 16 peers on 16 cores of an AMD EPYC at f = 1, with a second such grid on its other 16. Seconds, as the median and range of three alternate runs.
+
+| Job | Before | After |
+|---|---|---|
+| `Score 7 6 32` | 80 (62 to 80) | 71 (68 to 76), so **no gain is shown** |
+| `Score 7 5 -` | 14.7 (13.7 to 21.7) | 8.5 (8.1 to 9.1) |
+| `Domineering 6 7` | 12.6 (11.4 to 13.8) | 10.8 (9.2 to 11.8) |
+| `Kalah 4 15` | 8.6 (7.7 to 11.4) | 6.6 (5.8 to 7.2) |
+| `Reversi 20 5` | 5.5 (4.7 to 6.5) | 3.8 (3.7 to 4.1) |
+
+A host's table could suggest better numbers. That was not built, since the numbers decide which failure a search reports, and all peers must agree on that.
+
 ## Checks of branch and bound
 
 They still follow the search. On full cores, overlapping them saves only the idle time between the phases, and checks that start before the best tour is known cost more.
-[The first entry](search.md#branch-and-bound) timed both ways, and could not tell them apart. That was not repeated.
+[The first entry](search.md#branch-and-bound) could not tell the two ways apart. The runs above also timed the commit "Try checking branch and bound while it searches", which gained nothing.
+
+| `Tsp` | Checks at the end: seconds; workers' CPU seconds | Checks at once |
+|---|---|---|
+| `36 1` | 5.4 (4.3 to 6.8); 46 | 5.8 (5.8 to 5.8); 50 |
+| `37 2` | 7.3 (6.3 to 7.6); 62 | 6.8 (6.7 to 8.6); 64 |
+| `38 2` | 9.3 (8.9 to 12.3); 87 | 11.9 (9.7 to 14.2); 104 |

@@ -30,6 +30,24 @@ To get the first rows, make `Share.isExhaustive` return true.
 others. There, in a full grid, waiting saved 5% of the work (1.65 against 1.73 times the sequential cost, three seeds)
 and made the games 29% slower. A real solver tries its best move first, and that is where the gain is.
 
+## Claimed cores
+
+A simulated game of 65,536 leaves, beside six trees on 16 peers, seemed to cost 17% more in first runs than on 0.3.0. One seed's difference varies by a fifth of its cost, so 16 seeds were too few.
+On 48 fresh ones it was 147.6 s against 139.0, or 6% with a standard error of 3%. No commit was singled out for that.
+
+A trace of the loans showed a larger waste, in both releases. The root's younger siblings were lent while the grid was full. A researcher who is owed cores sends claims, a claim accepts a backup,
+and speculative tasks count as backups. The thief got the shallowest, a third of the game, and took its parts for needed work.
+
+| Five such games and two trees on 16 peers, 8 seeds: seconds for a game of 81 | First runs | Elapsed |
+|---|---|---|
+| the largest speculative task goes first | 147 | 93 |
+| none is lent | 135 | 94 |
+| **the smallest goes first** | 135 | 87 |
+| and the smallest of the ordinary tasks | 137 | 98 |
+| the smallest, and every sibling but the next is speculative | 125 | 102 |
+
+Those trials applied to every thief. Alone on the grid, a game took 11.4 s with the smallest first, against 9.6. So only a claimed core gets the smallest, and an idle one still gets the largest.
+
 ## `first`
 
 At first it got no such care, and the simulator showed only that it ran over three times its sequential work. Then we ran

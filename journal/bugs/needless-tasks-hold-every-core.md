@@ -20,3 +20,5 @@ On 8 real peers it had not ended after 14 minutes. Release 0.3.0 took 8 s, by lu
 
 **After.** `NeedlessTasksTest` ends within a simulated minute, and its three tiled cases did not before. Eight cold peers that shared four busy cores
 gave the failure after 23 s for the chains and 40 s for a stencil. A sound stencil of that size took 23 s there.
+
+A later check, with three such graphs written anew, gave each failure on 8 real peers and four cores. They took 65, 73 and 92 s, with the start and the end of the grid.
