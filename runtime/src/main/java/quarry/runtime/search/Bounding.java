@@ -222,7 +222,7 @@ final class Bounding {
     if (!goal.getPart()) {
       // This check never vouches. It only puts the checks below it off until the best leaf is
       // known.
-      graph.waiting(Vertex.Kind.THEN, least, task.toBuilder().setFinish(goal));
+      graph.waiting(Vertex.Kind.CHECK, least, task.toBuilder().setFinish(goal));
     }
     return graph.report();
   }
