@@ -39,6 +39,8 @@ class PureCallsTest {
           new java.io.ByteArrayInputStream(new byte[2]).read(TABLE) | changes an array in Job.TABLE
           LOCAL.get() | @PerTask
           java.time.format.DateTimeFormatter.ofPattern("VV") | time zone
+          java.time.format.DateTimeFormatter.ofPattern("e EEE uuuu-MM-W") | a weekday twice
+          java.time.format.DateTimeFormatter.ofPattern("uuuu-MM-W ww E") | a weekday twice
           ArrayList.class.getConstructor() | call the constructor directly
           """)
   void whatIsNotPureFailsAtItsLine(String call, String complaint) throws Refusal {

@@ -63,7 +63,13 @@ public final class Texts {
   private static final Pattern SPECIFIER =
       Pattern.compile("%(?:\\d+\\$)?[-#+ 0,(<]*+(\\d*+)(?:\\.(\\d++))?([a-zA-Z%])");
 
-  private static final Pattern NEW_LINE = Pattern.compile("%([1-9]\\d*\\$)?n");
+  private static final Pattern NEW_LINE = Pattern.compile("%(0*[1-9]\\d*\\$)?n");
+
+  /** The JDK's parser would resolve such pairs of fields in the order of their addresses. */
+  private static final Pattern RIVAL_WEEK_FIELDS =
+      Pattern.compile(
+          "(?s)(?=.*(?<![ec])[ec]{1,2}(?![ec]))[^Eec]*+(E++|e++|c++).*[Eec]"
+              + "|(?=.*W).*[wY]|(?=.*g).*[WwY]");
 
   private static final Pattern STANDARD_CHARSET =
       Pattern.compile("(?i)UTF-?8|US-ASCII|ISO-8859-1|UTF-(16|32)(BE|LE)?");
@@ -325,13 +331,20 @@ public final class Texts {
     return chars;
   }
 
-  public static void newLine(BufferedWriter out) throws IOException {
+  public static void newLine(BufferedWriter out) throws IOException, NoSuchMethodException {
+    if (out.getClass() != BufferedWriter.class
+        && out.getClass().getMethod("newLine").getDeclaringClass() != BufferedWriter.class) {
+      throw Guards.forbiddenHere("calls an override of newLine; give that method another name");
+    }
     out.write("\n");
   }
 
   /** The rules and names of time zones change with each update of a JDK. */
   public static DateTimeFormatter ofPattern(String pattern) {
-    if (pattern.replaceAll("'[^']*+'", "").matches("(?s).*[Vvz].*")) {
+    String letters = pattern.replaceAll("'[^']*+'", " ");
+    if (RIVAL_WEEK_FIELDS.matcher(letters).lookingAt()) {
+      throw Guards.forbiddenHere("has a pattern that gives a week or a weekday twice; drop one");
+    } else if (letters.matches("(?s).*[Vvz].*")) {
       throw Guards.forbiddenHere("has a pattern with a time zone; use an offset, as in XXX");
     }
     return DateTimeFormatter.ofPattern(pattern, Locale.US);

@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.StepStopped.Reason;
 
@@ -19,6 +20,7 @@ public final class Thrown {
   private static final Pattern PARSED_FIELDS =
       Pattern.compile(
           "(?s)(: \\{|(?<=Conflict found):| for (Week|Quarter|DayOfQuarter|DayOfWeek)).*");
+  private static final String SECOND_CAUSE = "Can't overwrite cause";
   private static final int CONSTRUCTION_FUEL = 5_000;
 
   /**
@@ -122,11 +124,15 @@ public final class Thrown {
     } else if (thrown instanceof DateTimeException) {
       // A parser keeps its fields in the order of their addresses.
       message = PARSED_FIELDS.matcher(message).replaceFirst("");
+    } else if (thrown instanceof PatternSyntaxException) {
+      message = message.replaceAll("\r++\n", "\n");
+    } else if (message.startsWith(SECOND_CAUSE)) {
+      // The rest is another exception's own text.
+      return SECOND_CAUSE;
     }
-    // The JDK formats some with the host's digits and line separator.
+    // The JDK formats some with the host's digits.
     var portable = new StringBuilder();
     message
-        .replace(System.lineSeparator(), "\n")
         .chars()
         .forEach(
             c -> portable.append((char) (Character.isDigit(c) ? '0' + Character.digit(c, 10) : c)));
