@@ -48,3 +48,14 @@ None of its 29 natural programs differed.
 
 `compare-jobs` called the worst one "same", since it uses one JVM, in which an enum's address never changes. A batch must also run in a second JVM, as with `-XX:hashCode=2`.
 Giving `ChronoField` fixed hash codes was the other option. It lost because the fields of weeks are no enums, and would still have gone by address.
+
+A third model then aimed 100 programs at jobs with two values, and ran them in two JVMs with different locales, line ends and addresses. Twelve differed in new ways. Again no natural program did, of 29.
+
+| Kind | Programs | What was done |
+|---|---|---|
+| **Two values:** CRLF in the data that a message quotes, `%01$n`, the error of a second `initCause`, and a date pattern with two weekdays | 4 | Mended. The last is now refused |
+| **Two values:** addresses decide whether a bucket of a hash table becomes a tree | 2 | **Open.** Only an `equals` that counts, or one at odds with `compareTo`, can tell. Tables without trees would end it, but make a poor `hashCode` quadratic for every job |
+| An override of `newLine` was skipped | 1 | It stops the task |
+| A deque's capacity, a cached zero's identity, and three texts | 5 | Rows of the manual's table |
+
+The count of new differences has gone 16, 23, 12, so it is not converging. Hardly any now lie in the rules on statics. Most lie in the breadth of the JDK that jobs may call.
