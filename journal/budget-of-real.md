@@ -75,6 +75,24 @@ The rows overlap. `PeerId` and `OwnerId` now have plain `equals` and `hashCode`.
 With waiting tasks on 16 peers, keepers' stands are 18% of the messages, beats 12% and inventories 9%. Lending a task, returning it and having it checked are 10% together.
 There were 407 requests to take a holding over beside 1,492 loans: a holding that only waits for its turn becomes overdue too. That deadline bounds what a liar can cost, and was left alone.
 
+## In the whole run
+
+One more pair ran on seed 81722. **The machine waited for its processors 14% of the time,** so neither goodput compares with any other. An earlier pair, as disturbed, timed out and gave nothing.
+The later commit has other changes too, which the totals include.
+
+| | 4625eecf | c2de4b69 |
+|---|---|---|
+| `Cubature`: plain, first runs, checks, in seconds | 71, 98, 100 | 72, 73, 73 |
+| `Bootstrap` | 44, 69, 68 | 45, 50, 53 |
+| `Duel` | 205, 328, 110 | 205, 325, 104 |
+| Step threads | 1,642 | 1,550 |
+| Peers' threads | 250 | 255 |
+| All that honest peers used | 1,986 | 1,905 |
+| Goodput | 0.310 | 0.317 |
+
+So powers save 52 s, or 2.6% of the run's CPU time, and the draws 34 s, or 1.7%. No answer was wrong or lost.
+By arithmetic, that would take the quiet run's 0.369 to about 0.385. **The target is missed.**
+
 ## What gained nothing
 
 One pair of `real-calm --peers 16 --duration 20s --seed 7` had these flags on one side. Its goodput was 0.280, against 0.279. The machine waited for its processors 5% of the time.
