@@ -47,6 +47,7 @@ and speculative tasks count as backups. The thief got the shallowest, a third of
 | the smallest, and every sibling but the next is speculative | 125 | 102 |
 
 Those trials applied to every thief. Alone on the grid, a game took 11.4 s with the smallest first, against 9.6. So only a claimed core gets the smallest, and an idle one still gets the largest.
+With that, and with the other changes made meanwhile, the 48 seeds cost 135.9 s. The game took 111 s, against 113 before and 107 on 0.3.0.
 
 ## `first`
 
