@@ -50,6 +50,22 @@ All uploads go on at once, so the large ones all end late: by the end 48 jobs wi
 From minute 17 steady volunteers reached their caps. The dedicated lines then carried only a third as much, and for two minutes tasks found no peer that served their inputs.
 The simulated drain still had 34 jobs open at minute 20, after three minutes with five times the usual events. Neither was traced.
 
+## What the records showed later
+
+**Neither job was lost.** One was saved at 903 s and still ran new steps at the end. The other gave its result at 790 s, and was read again at 1,440 s, within two seconds of all twelve dedicated peers' shutdown.
+
+**The gap in traffic is the last two minutes.** The mean laptop's pace was 6,200 to 9,700 MiB a day from 210 to 450 s, near the simulator's 7,400 for the measured stretch. From 480 s it rose to 38,000.
+Dozens of researchers were still uploading, so work ran short, and idle peers took any job: hosts fetched 1.2 GB of code in minute 5 and 6.1 in minute 9. In the drain the pace reached 89,000.
+
+**The collapse from minute 17** was [one liar's needless loans](bugs/ended-job-fills-an-idle-grid.md). Uploads are now [admitted a few at a time](admitting-uploads.md).
+
+## The question for a second run
+
+With those changes and [smaller crews](volunteers-traffic.md#crews-that-follow-use), does the same scenario and seed drain with nothing lost or late, and is the simulator's traffic now within 15%? It needs the same 28 machines.
+The verdict at the first run's 24 minutes is given too, but the machines stay for 32, which is the lab's limit on one machine: the uploads alone need over 17.
+
+A further 32 machines in four sites answer what is [only simulated](small-steps.md#on-256-cores): how long graphs take on 256 cores.
+
 ## A wrong guess
 
 In one run four sleepers seemed to die without a word. They were those that were stopped when the lab's shell exited, at which Linux sends a hangup to a group with stopped members. Under `setsid` it did not happen again.

@@ -59,11 +59,31 @@ Deflating the middle column gave another 1.9 to 4.4 times. It was not built, sin
 | Strangers who are in no crew fetch more readily | 122 s against 125 for that job over six seeds, and no clear change in `fleet` |
 | Outsiders refuse to fetch for a check | Not built. A liar would call its request a panel, and masked votes cannot show that two differ |
 
+## Crews that follow use
+
+A crew followed its researcher's share. In a grid that is short of work a share is huge, so a job in its tail drew checkers from everyone. That was 1,155 of the 2,585 MiB fetched in one drain.
+For a job with over 1 MiB of code, a share now counts for at most 1.5 times the cores in use.
+
+A member who flooded checks had its acquaintances fetch one job after another. Now each outsider fetches one job for a member's checks, and the next only after up to ten minutes.
+Refusing by chance would save more, but liars never refuse, and would fill the panels.
+
+Single simulated runs without inputs. Their medians are noisy, as the last row shows, where fewer bytes gave a higher one.
+
+| Change | Run | Median MiB a day | Capped peers | Code fetched in five minutes, MiB | Goodput while full |
+|---|---|---|---|---|---|
+| The ration alone | 250 peers, 5 min, seed 3, which has two flooders | 14,700 to 10,100 | 166 to 144 | 10,160 to 9,170 | 0.468 to 0.468 |
+| Both, with no flooder | 150 peers, 2 min and the drain, seed 4 | 6,100 to 2,000 | 67 to 35 | 4,990 to 2,910 | 0.473 to 0.479 |
+| Both | 150 peers, 5 min, seed 2, never short of work | 1,900 to 3,200 | 42 to 52 | 3,330 to 3,050 | 0.484 to 0.483 |
+
+On 96 peers, a job two tasks wide was fetched by 22 in place of 49, and by 13 in place of 41 beside a job that filled the grid. It was no slower. A wide job alone took 21.2 s against 20.9.
+
+Two ideas were dropped. Not pushing tasks with much code to outsiders who had pledged cores changed nothing on two seeds. Preferring idle peers that have the code could have saved at most 2 to 8% in that drain, since there seldom was one.
+
 ## What is left
 
 - **The protocols alone cost a busy laptop about 1,600 MiB a day:** 300 for ranges of inputs, 310 for homes, 290 for checks and 220 for loans. Fewer certificates would cut that, and lose more in a crash.
 - **Scarce tasks.** In that run of 1,000 peers, jobs ended in tails of 60 to 150 s on few cores, and the scenario shortens jobs near the end of its load. Idle peers must then take any job, which was two thirds of all fetches.
-- **A liar who floods checks** makes each peer that it knows fetch the job. At 150 peers such bursts were up to two fifths of all code.
+- **A liar who floods checks** still makes each peer that it knows fetch one job. At 150 peers such bursts were up to two fifths of all code.
 - `capped_peers` is a pace over five minutes, so one fetch of 10 MB in that time caps a peer.
 
 ## The drain

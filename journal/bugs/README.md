@@ -165,6 +165,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Any member kept voiding a job's large results](false-losses.md)
 - [Two honest workers and one wrong one never ended a job](few-workers-never-end.md)
 - [One needless loan held a job for ever](endless-loans.md)
+- [A liar filled an idle grid with a job that had ended](ended-job-fills-an-idle-grid.md)
 - [A liar sat on tasks, and its needless loans kept their backups waiting](sitter-with-needless-loans.md)
 - [Cancelled jobs put honest lenders in debt](cancels-put-honest-lenders-in-debt.md)
 - [So did repeated searches](searches-put-honest-lenders-in-debt.md)
