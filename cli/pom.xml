@@ -89,7 +89,7 @@
                   <outputDirectory>${licences}</outputDirectory>
                   <includeScope>runtime</includeScope>
                   <excludeGroupIds>org.quarrycommons</excludeGroupIds>
-                  <includes>META-INF/**/*LICENSE*,META-INF/**/*NOTICE*</includes>
+                  <includes>META-INF/**/*LICENSE*,META-INF/**/*NOTICE*,google/protobuf/any.proto</includes>
                   <useSubDirectoryPerArtifact>true</useSubDirectoryPerArtifact>
                   <overWriteReleases>true</overWriteReleases>
                 </configuration>

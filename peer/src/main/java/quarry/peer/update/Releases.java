@@ -1,5 +1,6 @@
 package quarry.peer.update;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
@@ -30,6 +32,12 @@ public record Releases(Path profile) {
   private static final String ARCHIVE_NAME = "archive";
   private static final String WORKER_SUFFIX = ".worker";
   private static final long COMMAND_MINUTES = 10;
+
+  /** A root, a drive, a backslash or an escape, or a part that is empty or only dots and spaces. */
+  private static final Pattern ODD_NAME = Pattern.compile("[:\\\\]|(^|/)[. ]*/|/[. ]+$");
+
+  /** The long listing of anything but a file or a folder. */
+  private static final Pattern ODD_KIND = Pattern.compile("^[^-d]| link to ");
 
   /** Windows deletes no file of a peer or worker that is still on its way out. */
   private static final int DELETE_TRIES = 50;
@@ -79,6 +87,7 @@ public record Releases(Path profile) {
     try {
       delete(draft);
       PrivateFiles.write(draft.resolve(ARCHIVE_NAME), archive);
+      requirePlainEntries(draft);
       // Windows and macOS have a tar too, and theirs also read a zip.
       run(
           new ProcessBuilder("tar", "-xof", ARCHIVE_NAME, "--strip-components=1")
@@ -99,6 +108,34 @@ public record Releases(Path profile) {
     } finally {
       delete(draft);
     }
+  }
+
+  /** Each tar guards in its own way against names and links that lead outside, so none may. */
+  private static void requirePlainEntries(Path draft) throws IOException, InterruptedException {
+    List<String> names = listing(draft, "-tf");
+    String top = names.isEmpty() ? "" : names.getFirst().split("/", -1)[0] + "/";
+    Optional<String> odd =
+        Stream.concat(
+                names.stream().filter(it -> !it.startsWith(top) || ODD_NAME.matcher(it).find()),
+                listing(draft, "-tvf").stream().filter(ODD_KIND.asPredicate()))
+            .findFirst();
+    if (odd.isPresent()) {
+      throw new IOException(
+          "an archive may hold only plain files and folders within one folder, and it has "
+              + odd.get());
+    }
+  }
+
+  private static List<String> listing(Path draft, String options)
+      throws IOException, InterruptedException {
+    Path file = draft.resolve("listing");
+    run(
+        new ProcessBuilder("tar", options, ARCHIVE_NAME)
+            .directory(draft.toFile())
+            .redirectOutput(file.toFile()));
+    List<String> lines = Files.readAllLines(file, ISO_8859_1);
+    Files.delete(file);
+    return lines;
   }
 
   boolean isProven(Version version) throws IOException {
@@ -161,7 +198,7 @@ public record Releases(Path profile) {
   }
 
   private static String run(ProcessBuilder command) throws IOException, InterruptedException {
-    Process process = command.redirectErrorStream(true).start();
+    Process process = command.redirectErrorStream(command.redirectOutput().file() == null).start();
     try {
       if (!process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES)) {
         throw new IOException(command.command().getFirst() + " does not end");

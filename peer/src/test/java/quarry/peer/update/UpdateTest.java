@@ -3,6 +3,7 @@ package quarry.peer.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,9 +13,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
@@ -99,6 +103,33 @@ class UpdateTest {
     assertThat(launch()).isEmpty();
     releases().erase();
     assertThat(dir.resolve("profile")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "tar -Prf a.tar --transform \"s,^x,top/$OUT/x,\" x",
+        "tar -Prf a.tar --transform \"s,^x,$OUT/x,\" x",
+        "tar -Prf a.tar --transform s,^x,top/../../../outside/x, x",
+        "tar -Prf a.tar --transform s,^x,top/C:x, x",
+        "tar -Prf a.tar --transform s,^x,other/x, x",
+        "ln -s $OUT top/l && tar -rf a.tar top/l && tar -rf a.tar --transform s,^x,top/l/x, x",
+        "ln -s $OUT/kept top/proven && tar -rf a.tar top/proven",
+        "ln x top/h && tar -Prf a.tar --transform \"s,^x,top/x,H;s,^x,top/$OUT/kept,R\" x top/h"
+      })
+  @EnabledOnOs(value = OS.LINUX, disabledReason = "GNU tar makes these archives")
+  void anEntryThatCouldReachOutsideItsFolderIsRefused(String addition) throws Exception {
+    Path outside = Files.createDirectory(dir.resolve("outside"));
+    Files.writeString(outside.resolve("kept"), "kept");
+    var making =
+        new ProcessBuilder("sh", "-ec", "mkdir top; echo x >x; tar -cf a.tar top; " + addition);
+    making.directory(dir.toFile()).environment().put("OUT", outside.toString());
+    assertThat(making.start().waitFor()).isZero();
+    Throwable refusal =
+        catchThrowable(() -> releases().unpack(NEXT, out -> Files.copy(dir.resolve("a.tar"), out)));
+    assertThat(outside.toFile().list()).containsExactly("kept");
+    assertThat(refusal).hasMessageContaining("only plain files");
+    assertThat(releases().next()).isEmpty();
   }
 
   @Test
