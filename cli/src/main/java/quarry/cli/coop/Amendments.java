@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import quarry.cli.Exit;
@@ -35,6 +38,7 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
   private static final int PEERS_ASKED = 64;
   private static final int ASKED_AT_ONCE = 64;
   private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+  private static final Duration CONFIRMING = Duration.ofSeconds(15);
 
   /** Signs a change in the operator's folder. */
   interface Change {
@@ -87,10 +91,23 @@ record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
     return new ArrearsPoll(this::keepers, this::arrearsOf);
   }
 
-  /** Whether those online peers say that a job or result cannot do without them. */
+  /**
+   * Whether those online peers keep saying that a job or result cannot do without them. After other
+   * holders restart, a peer says so until they have confirmed their copies, which takes seconds.
+   */
   boolean anyIsNeeded(Predicate<PeerListing> meant) throws IOException {
     List<Keeper> peers = online().stream().filter(meant).map(ArrearsPoll::keeperOf).toList();
-    return arrearsOf(peers).values().stream().anyMatch(it -> it.getSole() != 0);
+    // A peer that falls silent has not taken its word back.
+    Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
+    Instant until = Instant.now().plus(CONFIRMING);
+    while (said.values().stream().anyMatch(it -> it.getSole() != 0)) {
+      if (Instant.now().isAfter(until)) {
+        return true;
+      }
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      said.putAll(arrearsOf(peers));
+    }
+    return false;
   }
 
   private List<Keeper> keepers() throws IOException {

@@ -155,6 +155,22 @@ class ArrearsTest {
     }
   }
 
+  /** {@code quarry revoke} waits for this. */
+  @Test
+  void norSoonAfterTheOthersAreBack() {
+    Chain job = bench.save();
+    bench.finish(job.id());
+    bench.world.runFor(30_000);
+    Station last = bench.keepersOf(job).getLast();
+    List<Station> others = bench.up().stream().filter(it -> !it.equals(last)).toList();
+    others.forEach(it -> it.machine.powerOff());
+    bench.world.runFor(60_000);
+    assertThat(arrears()).singleElement().matches(it -> it.getSole() == 1);
+    others.forEach(it -> it.machine.restart());
+    bench.world.runFor(10_000);
+    assertThat(arrears()).allMatch(it -> it.getSole() == 0);
+  }
+
   @Test
   void butNotWhileItAsksAgainAfterADay() {
     Chain job = bench.save();
