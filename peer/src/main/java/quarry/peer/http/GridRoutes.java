@@ -40,7 +40,7 @@ record GridRoutes(
     return List.of(
         Route.get("/v1/grid", _ -> grid()),
         Route.get("/v1/usage", _ -> usage()),
-        Route.get("/v1/peers", this::peers, "campus", "search", "offset", "limit"));
+        Route.get("/v1/peers", this::peers, "campus", "search", "offline", "offset", "limit"));
   }
 
   /** Looks now and then, until interrupted, so that a page opened after a loss still shows it. */
@@ -112,7 +112,7 @@ record GridRoutes(
     String search = request.text("search").strip().toLowerCase(Locale.ROOT);
     Set<OwnerId> shunned =
         convictions().stream().map(it -> it.liar().owner()).collect(Collectors.toSet());
-    LivePeers.Snapshot live = livePeers.look();
+    LivePeers.Snapshot live = request.flag("offline", false) ? offline() : livePeers.look();
     List<Member> found =
         live.members().stream()
             .filter(it -> campus.isEmpty() || it.identity().campus().equals(campus))
@@ -132,6 +132,14 @@ record GridRoutes(
       page.add(object);
     }
     return Reply.json(Map.of("total", found.size(), "complete", live.complete(), "peers", page));
+  }
+
+  /** Nobody remembers an unlisted peer that has gone. */
+  private LivePeers.Snapshot offline() throws IOException {
+    return daemon.ask(peer -> {
+      Members list = members.apply(peer);
+      return new LivePeers.Snapshot(list.offline(), !list.mayOmitPeers());
+    });
   }
 
   /** One for each liar, however many researchers' jobs have caught it. */

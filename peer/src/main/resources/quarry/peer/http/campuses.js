@@ -14,6 +14,7 @@ const TYPING_PAUSE_MS = 150;
 const GOLDEN_ANGLE = 137.5;
 const places = new Map();
 let listing = { search: "", limit: FIRST_FOUND };
+let offline = false;
 
 /** A campus keeps its colour for as long as the page is open. */
 export function toneOf(campus) {
@@ -100,16 +101,25 @@ function findMore() {
 
 const drawFound = (found) => [
   ...found.peers.map(drawPeer),
-  note(`${count(found.total, "peer")} found${found.complete ? "" : " so far"}`),
+  note(`${count(found.total, "peer")} ${offline ? "offline" : found.complete ? "found" : "found so far"}`),
+  offline && !found.complete && note("A large grid forgets its casual peers. The operator sees all with: quarry members --offline"),
   found.peers.length < Math.min(found.total, MAX_FOUND) && button("more-peers", "Show more", findMore),
 ];
 
+/** Turns the search to the peers that have left or gone silent, or back. */
+export function toggleOffline() {
+  offline = !offline;
+  byId("offline").textContent = offline ? "Who is here" : "Who has left";
+  return findPeers();
+}
+
 export async function findPeers() {
+  const asked = offline;
   const typed = () => byId("search").value.trim();
   const search = typed();
   await new Promise((resolve) => setTimeout(resolve, TYPING_PAUSE_MS));
   if (search !== typed()) return;
   if (search !== listing.search) listing = { search, limit: FIRST_FOUND };
-  const found = search && (await call(`peers?${new URLSearchParams(listing)}`));
-  if (search === typed()) show("found", found, () => found && drawFound(found));
+  const found = (asked || search) && (await call(`peers?${new URLSearchParams({ ...listing, offline: asked })}`));
+  if (search === typed() && asked === offline) show("found", [found, asked], () => found && drawFound(found));
 }

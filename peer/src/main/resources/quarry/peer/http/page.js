@@ -1,7 +1,7 @@
 // Polls the peer while the page is visible. Each part has its own loop, so a slow one holds up no other.
 
 import { call } from "./api.js";
-import { findPeers, showGrid } from "./campuses.js";
+import { findPeers, showGrid, toggleOffline } from "./campuses.js";
 import { byId } from "./dom.js";
 import { listPeriodMs, refreshList, refreshStatuses } from "./jobs.js";
 import { startLimits } from "./limits.js";
@@ -34,6 +34,7 @@ async function every(periodMs, action) {
 byId("pause").addEventListener("click", togglePause);
 byId("survey").addEventListener("click", showUsage);
 startLimits(showMachine);
+byId("offline").addEventListener("click", () => attempt(toggleOffline));
 field("search", () => attempt(findPeers));
 every(() => 2000, findPeers);
 every(() => 2000, async () => showGrid(await call("grid")));

@@ -27,6 +27,10 @@ final class Crowd {
   }
 
   static Members of(List<Member> all) {
+    return of(all, List.of());
+  }
+
+  static Members of(List<Member> all, List<Member> offline) {
     Map<String, Integer> sizes =
         all.stream()
             .collect(
@@ -38,6 +42,8 @@ final class Crowd {
             (_, method, args) ->
                 switch (method.getName()) {
                   case "all" -> all;
+                  case "offline" -> offline;
+                  case "mayOmitPeers" -> true;
                   case "size" -> all.size();
                   case "campuses" -> List.copyOf(sizes.keySet());
                   case "sizeOf" -> sizes.get((String) args[0]);

@@ -318,6 +318,9 @@ class PageTest {
         Crowd.of(
             everyone.all().stream()
                 .filter(it -> !it.identity().campus().equals("campus 3"))
+                .toList(),
+            everyone.all().stream()
+                .filter(it -> it.identity().campus().equals("campus 3"))
                 .toList());
     await("#found", "%,d peers found".formatted(crowd.all().size() - 1));
     browser.navigate().refresh();
@@ -325,6 +328,9 @@ class PageTest {
     assertThat(text(".lost"))
         .contains("campus 3", "%,d peers".formatted(everyone.sizeOf("campus 3")));
     await("#found", "peers found");
+    click("offline");
+    await("#found", "%,d peers offline".formatted(everyone.sizeOf("campus 3")));
+    assertThat(text("#found")).contains("campus 3", "members --offline").doesNotContain("campus 2");
   }
 
   @Test
