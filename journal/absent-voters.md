@@ -48,6 +48,30 @@ All are simulated, and single runs. The three changes were not measured apart, b
 | Run | Before | After |
 |---|---|---|
 | `real`, seed 81723: seconds, and goodput | 96, 0.298 | 66, 0.436 |
+| `fleet`, seed 9104: the wait for the absent, in seconds | 124 | 33 |
+| The same: repeated work, and that for convictions | 7.9%, 3.0% | **7.7%, 2.9%** |
+
+**That `fleet` run still has its alarm, and the shorter wait is why.** A sixth voter was awake, and had not passed after 33 s. Within the old wait it had, which the new limit would have allowed.
+
+## Built, and left out
+
+Peers who pass a specimen without having voted are evidence too. With them counted, by member, the same seed raised no alarm and repeated 4.2%, none of it for convictions.
+That was one run, whose draws other changes had shifted. In a directed test with 5 of 20 voters untested and 55 passes, it cut the extra runs from 124% to 22%.
+
+It changes a defence against wrong answers, and had no runs under random faults, so it is not in the release. A model's review also found two flaws.
+Past 49 passes a bug that is rarer than 2% is the worst case, and from 114 on no alarm could ever sound. It needs that worst share in the formula, and a cap of a half on the untested.
+
+## Other repeated work
+
+| Simulated run | Repeated | Largest parts |
+|---|---|---|
+| `fleet`, 200 peers, a seed with no alarm | 2.2% | withdrawn checks 0.4%, steps with two hosts 0.4%, released loans 0.25% |
+| The same, seed 9104 | 7.7% | the redo, and 1.0% for specimens |
+| `real-calm`, one seed | 0.9% | steps with two hosts |
+| `real`, five seeds | 4.1 to 5.8% | none over 1.4%. The gap to `real-calm` comes with the faults, the liar and the slow machines |
+| `real`, seed 9202 | 12.6% | 4.3% for checks that followed the liar's own |
+
+None of these was reduced.
 
 ## Still open
 

@@ -350,6 +350,7 @@ final class Quarantine {
         message.getRollCallBuilder().setItemHolder(holder.bytes());
       }
       call.unheard().forEach(it -> WorkMessages.send(env, PeerId.from(it.getMachine()), message));
+      passes.askOtherKeepers();
       long leftMs = (nowMs < call.dueMs() ? call.dueMs() : untilMs) - nowMs;
       long gapMs =
           Math.max(

@@ -208,8 +208,15 @@ class OutbreakTest {
           }
           List<Bulletin> specimens =
               message.getMembers().getBulletins().getBulletinsList().stream()
-                  .filter(it -> it.getTopic().equals("specimens") && finders.contains(from))
+                  .filter(it -> it.getTopic().equals("specimens"))
                   .toList();
+          // A checker's own panel may come first, and sends it no dissent.
+          if (lost.isEmpty() && !specimens.isEmpty()) {
+            finders.add(from);
+          }
+          if (!finders.contains(from)) {
+            return true;
+          }
           specimens.forEach(it -> lost.add(it.getNews()));
           return specimens.isEmpty();
         });
@@ -330,8 +337,15 @@ class OutbreakTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 8})
-  void norIfSoManyKeepersThenRestartInTurn(int restarts) {
+  @CsvSource({"8, false", "6, true"})
+  void norIfSoManyKeepersThenRestartInTurn(int restarts, boolean areFirstQuestionsLost) {
+    boolean[] isLost = {areFirstQuestionsLost};
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          isLost[0] &= !message.getWork().getSpecimen().hasRollCall();
+          return !isLost[0] || !message.getWork().getSpecimen().hasWantPasses();
+        });
     infect(pair.getFirst(), 2000);
     Order order = submit(4 * LEAVES, 2000);
     runUntilDone(order, 0.1);
