@@ -32,11 +32,6 @@ public final class TopJoins {
         && graph.getVerticesList().stream().anyMatch(it -> it.getTopPartsCount() > 0);
   }
 
-  /** Whether a task that ends so may have finished parts which its outcome does not carry. */
-  public static boolean leavesParts(Outcome outcome, boolean isOfRoot) {
-    return outcome.hasFailure() && (isOfRoot || outcome.getFailure().getTopParts() > 0);
-  }
-
   /** The value of an ALL or CONCAT of a top join. */
   public static Rope marked(Rope list) {
     return withHeader(Values.TOP_LIST_TAG, Values.countOf(list), Values.elementsOf(list));

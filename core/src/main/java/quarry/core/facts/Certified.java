@@ -12,10 +12,8 @@ public final class Certified implements Evidence.Sound {
   private final Hash taskId;
   private final Fact fact;
   private final List<Identity> voters;
-  private final Cost cost;
 
-  private Certified(Fact fact, List<Identity> voters, Cost cost) {
-    this.cost = cost;
+  private Certified(Fact fact, List<Identity> voters) {
     this.voters = List.copyOf(voters);
     taskId = Hash.from(fact.getTaskId());
     this.fact = fact;
@@ -23,8 +21,7 @@ public final class Certified implements Evidence.Sound {
 
   /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
   public static Certified verify(Job job, Fact fact, Signatures signatures) {
-    return new Certified(
-        fact, Facts.requireVotes(job, job.electorate(), fact, signatures), Cost.NONE);
+    return new Certified(fact, Facts.requireVotes(job, job.electorate(), fact, signatures));
   }
 
   public Hash taskId() {
@@ -36,14 +33,6 @@ public final class Certified implements Evidence.Sound {
     return voters;
   }
 
-  public Cost cost() {
-    return cost;
-  }
-
-  public Certified costing(Cost other) {
-    return new Certified(fact, voters, other);
-  }
-
   @Override
   public Fact fact() {
     return fact;
@@ -53,6 +42,6 @@ public final class Certified implements Evidence.Sound {
   Certified annotated(Fact notes) {
     Fact.Builder signed =
         fact.toBuilder().clearSources().clearVotersBelow().clearScreened().clearContested();
-    return new Certified(signed.mergeFrom(notes).build(), voters, cost);
+    return new Certified(signed.mergeFrom(notes).build(), voters);
   }
 }

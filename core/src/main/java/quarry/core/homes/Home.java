@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
-import quarry.core.facts.Cost;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -17,7 +16,6 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
-import quarry.model.TopJoins;
 import quarry.model.Weight;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
@@ -106,20 +104,15 @@ public final class Home {
     }
     // Anyone can sign a job that asks for fewer votes, so it speaks only for its own ledgers. Those
     // of a large value stay, since its bytes may be lost and are then made again from its parts.
-    // So do those that may have finished parts of a job that fails.
+    // So do those of a top join that has failed, for its parts to the right of the failure.
     Outcome end = fact.fact().getOutcome();
-    if (end.getPayloadsCount() == 0
-        && !TopJoins.leavesParts(end, fact.taskId().equals(job.rootId()))) {
+    if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
       ledgerStore.keysOf(fact.taskId()).stream()
           .filter(key -> ledgerStore.isOfJob(key, job.id().bytes()))
           .forEach(ledgerStore::supersede);
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
-    outcome
-        .addEntriesBuilder()
-        .setTask(fact.taskId().a())
-        .setFact(fact.fact())
-        .setCost(Cost.of(ending.getCost()).wire());
+    outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));

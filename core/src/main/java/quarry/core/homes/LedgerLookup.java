@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
-import quarry.core.facts.Cost;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -31,6 +30,7 @@ import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
+import quarry.wire.Progress;
 
 /**
  * One look for what is known of a task, at its homes and its earlier holders. Facts are taken from
@@ -60,9 +60,12 @@ public final class LedgerLookup {
     void heardLate();
 
     /** Once at most, before either: a holder has sent more than its homes can have kept. */
-    default void heardLarge() {}
+    default void heardLarge(Progress finished) {}
 
     default void heardSpan(long task, long micros) {}
+
+    /** Of an orphan's outcome, which the last holder did not have. */
+    default void heardCost(long task, Progress cost) {}
   }
 
   /** One entry of one writer's. */
@@ -111,6 +114,9 @@ public final class LedgerLookup {
 
   /** The tasks that the last holder has said something of. */
   private final Set<Long> mentioned = new HashSet<>();
+
+  /** Those whose outcome it had, and so their cost. */
+  private final Set<Long> counted = new HashSet<>();
 
   final Hash taskId;
   private List<PeerId> homes = List.of();
@@ -274,7 +280,7 @@ public final class LedgerLookup {
         && last != null
         && !hasHeardLarge) {
       hasHeardLarge = true;
-      listener.heardLarge();
+      listener.heardLarge(last.getFinished());
     }
     if (over) {
       takeNotes();
@@ -321,7 +327,7 @@ public final class LedgerLookup {
         fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
     if (entry.hasFact()) {
       Certified fact = verify(entry);
-      store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
+      store.add(fact, rank);
       locate(fact, ledger);
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);
@@ -390,9 +396,15 @@ public final class LedgerLookup {
    */
   private void takeNotes() {
     notes.stream().filter(this::isLast).forEach(note -> mentioned.add(note.entry().getTask()));
+    notes.stream()
+        .filter(note -> isLast(note) && note.entry().getFact().hasOutcome())
+        .forEach(note -> counted.add(note.entry().getTask()));
     for (Note note : notes) {
       Ledger ledger = note.ledger();
       Ledger.Entry entry = note.entry();
+      if (entry.hasCost() && !counted.contains(entry.getTask())) {
+        listener.heardCost(entry.getTask(), entry.getCost());
+      }
       boolean isOrphans = ledger.getAgeMs() == 0 && entry.getHolder().equals(ledger.getWriter());
       if (isOrphans
           || isLast(note)

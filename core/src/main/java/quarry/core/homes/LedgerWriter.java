@@ -110,10 +110,7 @@ public final class LedgerWriter {
    */
   public void end(Certified outcome) {
     var ending =
-        HomeMessage.Ending.newBuilder()
-            .setSubmission(job.submission())
-            .setFact(outcome.fact())
-            .setCost(outcome.cost().wire());
+        HomeMessage.Ending.newBuilder().setSubmission(job.submission()).setFact(outcome.fact());
     tellHomes(HomeMessage.newBuilder().setEnding(ending));
   }
 

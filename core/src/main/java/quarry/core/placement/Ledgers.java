@@ -9,6 +9,7 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.graph.Tally;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
@@ -59,9 +60,13 @@ public final class Ledgers {
 
   /** A root as its lender would have listed it. */
   public static Ledger.Entry note(Node node, PeerId self) {
+    Ledger.Entry.Builder entry = entry(node.id());
     return (node.evidence() instanceof Certified fact
-            ? entry(fact)
-            : entry(node.id()).setHolder(self.bytes()))
+            ? entry
+                .setFact(fact.fact())
+                .setCost(
+                    Tally.beyond(node.root().finished().build(), Progress.getDefaultInstance()))
+            : entry.setHolder(self.bytes()))
         .build();
   }
 
@@ -151,7 +156,7 @@ public final class Ledgers {
       return;
     }
     factBytes += bytes;
-    ledger.addEntries(entry(fact));
+    ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
     payloads.addAll(Facts.payloads(fact.fact()));
   }
 
@@ -171,12 +176,6 @@ public final class Ledgers {
 
   private long clock(long localMs) {
     return Math.max(0, localMs - originMs);
-  }
-
-  private static Ledger.Entry.Builder entry(Certified fact) {
-    return entry(fact.taskId())
-        .setFact(fact.fact())
-        .setCost(fact.cost().wire().clearWorkRegained());
   }
 
   private static Ledger.Entry.Builder entry(Hash taskId) {

@@ -112,6 +112,7 @@ final class Place implements QueuedStep.Errand {
     if (!known.hasOutcome() && !node.isRoot() && loans.adopt(known.holders())) {
       return true;
     } else if (fact != null) {
+      node.recallCost(site.nowMs());
       placement.graph.accept(node, fact);
       return true;
     } else if (trouble != null && !node.isRoot() && !retries.any()) {

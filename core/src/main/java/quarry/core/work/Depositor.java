@@ -15,7 +15,6 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.placement.Ledgers;
 import quarry.model.Hash;
-import quarry.model.TopJoins;
 import quarry.wire.Ledger;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
@@ -129,8 +128,7 @@ final class Depositor {
     Outcome outcome = node.outcome();
     // A top join that fails drops its other parts, which the last ledger still has for a reader.
     return !root.isOneStep()
-        && (outcome == null
-            || !TopJoins.leavesParts(outcome, node.id().equals(jobShare.job.rootId())))
+        && (outcome == null || outcome.getFailure().getTopParts() == 0)
         && (node.isOpen() || (node.isStored() && node.evidence() instanceof OwnEvidence));
   }
 
