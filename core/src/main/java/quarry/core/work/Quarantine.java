@@ -59,11 +59,11 @@ final class Quarantine {
   /** Calls come ever more seldom, each after one part in so many of the time so far. */
   private static final int WAIT_PER_CALL = 4;
 
-  /** The share of all machines that are taken to have the convict's bug. */
-  private static final double FAULTY_SHARE = 0.02;
-
-  /** The chance that a conviction leaves a false certificate standing. */
-  private static final double MAX_RISK = 0.001;
+  /**
+   * One voter in so many may stay untested. If 2% of machines share a bug, a lone conviction then
+   * hides a false certificate one time in 1,000. See journal/absent-voters.md for a laxer rule.
+   */
+  private static final int VOTERS_PER_UNTESTED = 10;
 
   /** With 2% of liars, each caught once a week, redoing such jobs takes under 0.1% of the grid. */
   private static final Duration MAX_REDONE_CPU = Duration.ofHours(10);
@@ -314,18 +314,7 @@ final class Quarantine {
     long members = untested(call).map(Fact.Voter::getMember).distinct().count();
     boolean listsAll = call.called() > 0 && call.called() < FactSources.MAX_VOTERS;
     return (listsAll && members <= job.collusion())
-        || (env.clock().nowMs() >= call.dueMs() && risk(call, members) <= MAX_RISK);
-  }
-
-  /**
-   * For each dispute, a shared bug gives half its share in false certificates. One stands only if
-   * its voters are untested, and no tested voter happens to have the bug, which would be an
-   * outbreak. So an eighth of 16 voters may stay untested, and a quarter of 64.
-   */
-  private double risk(RollCall call, long untestedMembers) {
-    long tested = call.called() - untested(call).count();
-    double untestedShare = (double) untestedMembers / Math.max(1, call.called());
-    return FAULTY_SHARE / 2 * untestedShare * StrictMath.pow(1 - FAULTY_SHARE, (double) tested);
+        || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
   }
 
   private void callRoll(RollCall call) {

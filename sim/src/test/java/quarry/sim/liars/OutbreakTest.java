@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
@@ -370,17 +371,14 @@ class OutbreakTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 4, true", "60, 11, false", "60, 20, true"})
-  void theMoreVotersHavePassedTheLargerAShareMayHaveLeft(int peers, int leavers, boolean isRedone) {
+  @CsvSource({"20, 4, true", "60, 4, false", "60, 11, true", "60, 20, true"})
+  void aJobIsDoneAgainIfOverATenthOfItsVotersHaveLeft(int peers, int leavers, boolean isRedone) {
     grid = Grid.fast(1, Fleet.uniform(peers));
     Host liar = grid.hosts().getLast();
     infect(liar, 2000);
     Order order = submit(24 * peers, 2000);
     runUntilDone(order, 0.2);
-    grid.hosts().stream()
-        .filter(it -> !order.chain().committee().peers().contains(it.machine().id()))
-        .limit(leavers)
-        .forEach(it -> new Faults(grid).destroy(it, false));
+    destroyNonKeepers(order, leavers);
     convict(liar);
     runUntilDone(order, 0.99);
 
@@ -391,6 +389,45 @@ class OutbreakTest {
     assertThat(order.isClosed()).isNotEqualTo(isRedone);
     assertThat(grid.finish(900_000)).isTrue();
     assertThat(grid.report("early leavers").violations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aFalseCertificateIsUndoneIfItsVotersLeaveWithASixthOfALargeCrew(long seed) {
+    assertRightAfterThePairLeavesWith(8, seed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a tenth of the voters may stay untested, and no tested one has the bug",
+      withExceptions = AssertionError.class)
+  void alsoIfTheyLeaveItAlone() {
+    assertRightAfterThePairLeavesWith(0, 1);
+  }
+
+  private void assertRightAfterThePairLeavesWith(int soundLeavers, long seed) {
+    grid = Grid.fast(seed, Fleet.uniform(60));
+    pair = grid.hosts().subList(58, 60);
+    others = grid.hosts().subList(57, 58);
+    pair.forEach(host -> infect(host, 2000));
+    others.forEach(host -> infect(host, 2000));
+    Order order = submit(24 * 60, 2000);
+    assertThat(getsAFalseValueCertified(2000)).isTrue();
+    runUntilDone(order, 0.2);
+    pair.forEach(host -> new Faults(grid).destroy(host, false));
+    destroyNonKeepers(order, soundLeavers);
+    showTheBugToASoundChecker();
+
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
+    assertThat(grid.report("absent pair").violations()).isEmpty();
+  }
+
+  private void destroyNonKeepers(Order order, int count) {
+    grid.hosts().stream()
+        .filter(it -> !order.chain().committee().peers().contains(it.machine().id()))
+        .limit(count)
+        .forEach(it -> new Faults(grid).destroy(it, false));
   }
 
   @Test
