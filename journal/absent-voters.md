@@ -21,7 +21,7 @@ The first fix was made from reading, and its seed was not run again. `lab predic
 | No alarms | The modelled bound does not count on them until half a crew is away. But two faulty machines that leave a grid of 20 would win, which `OutbreakTest` forbids |
 | Signed passes, which any keeper can hand on | A signature and its certificates for each, where eight bytes do. Not built |
 | **A keeper asks the others, and believes f + 1** | Chosen. It asks when it takes its seat or restarts, and in the roll call. One lying keeper can clear nobody |
-| **Count those who have passed as evidence** | Chosen. See below |
+| Count those who have passed as evidence | Built, and [taken back](#why-the-tenth-came-back) |
 | **Count the wait from the conviction** | Chosen. Whoever has been away for a quarter of the job is not waited for again. A few steps remain, for those who are there |
 
 ## The share that may stay untested
@@ -39,11 +39,26 @@ At the same 0.1%, 2 of 16 may stay untested, 5 of 33, and 16 of 64. For a rarer 
 | 64 | 0.17% | 0.16% | 0.16% |
 | 200 | 0.26% | 0.26% | 0.26% |
 
-**What it gives up.** Both take machines to be away by chance. If the faulty ones leave *together*, as one lab's would, up to a quarter of a large job's voters can now do so unnoticed, where it was a tenth.
+**What it gives up.** Both take machines to be away by chance. If the faulty ones leave *together*, as one lab's would, up to a quarter of a large job's voters could so go unnoticed.
+
+## Why the tenth came back
+
+A second reader tested that case. Of 60 simulated peers, three share a bug. Two certify a false value and leave with some sound peers, and the third is then convicted.
+
+| Sound peers that leave too | Seeds | With the laxer rule | With a tenth |
+|---|---|---|---|
+| 0 | 1 | wrong | wrong |
+| 8 | 1 to 3 | **wrong** | right |
+| 20 | 1 | right | right |
+
+So the laxer rule bought time with right answers, and "Let only a tenth of the voters stay untested again" removed it. Seed 81723 of `real` did not need it: with a tenth it takes 66 s, at a goodput of 0.439.
+More jobs of `fleet` will be done again, which was not measured. The first row is a known issue, and a test in `OutbreakTest` that is expected to fail.
+
+Nor is the risk always lower for a rarer bug. With n voters tested it peaks at a share of 1 / (n + 1), which is under 2% from n = 50 on.
 
 ## Gains
 
-All are simulated, and single runs. The three changes were not measured apart, but each has a row in `OutbreakTest` that needs it.
+All are simulated, and single runs. They include the laxer rule, and the three changes were not measured apart.
 
 | Run | Before | After |
 |---|---|---|
@@ -75,5 +90,5 @@ None of these was reduced.
 
 ## Still open
 
-- On 16 peers, a convict and two voters who left before its conviction still get a job done again. That is exactly how a shared bug looks there.
+- On 16 peers, a convict and one voter who left before its conviction still get a job done again. That is exactly how a shared bug looks there.
 - A pass that only one keeper remembers does not count at the others. After a blackout, none is remembered.
