@@ -67,3 +67,27 @@ One liar among eight peers lent each thief an endless task, and renewed it for 1
 
 So thieves come back twice as often as before, and the job's time differs by less than it does between seeds.
 From the code alone: a thief that avoids a debtor gets no loan from it, so the debts lapse after 30 s, and the waits of 32 and 64 s are cut short. The thief then refuses only the first of the loans that it asked for.
+
+## A reading of the last changes
+
+A third model read the changes from 4625eecf to 5e271213 in `core`, `model`, `client`, `peer` and the runtime's engine and search, and every changed line of an existing test. Nobody else has read its own changes.
+
+| Test | Verdict |
+|---|---|
+| `OutbreakTest`, 11 of 60 voters gone | **Weaker, and restored.** The new row pinned a rule that [gave wrong answers](absent-voters.md#why-the-tenth-came-back). It now demands the redo, and a row with 4 gone demands none |
+| `OutbreakTest`, a lost specimen | As strict: whoever first sends the specimen now loses it. The seed and the assertions are the same |
+| `OutbreakTest`, restarting keepers | Stricter: six restarts with lost questions replace three |
+| The audit's `--untimed` | No weaker than before. It excuses only late answers, and only in `audit local`, which used to bind just five rules. CI on a small machine still does not hold the ten seconds |
+| The audit's judge | Stricter: 10 s in place of 11, exit statuses, cancellations that nobody asked for, and jobs that ran unacknowledged. Only the new reads by name may be refused |
+| The audit's `strike` | Stricter: a job must end within 240 s and before the lost peers are replaced. The old wait of 40 s was not judged. `audit local` has 10 peers in place of 8, so it no longer runs with six keepers and no spare |
+| `EndedPartsTest`, `HeapTrimmerTest`, `NurseryTest`, `LongSearchesTest` | Stricter: each old case stays or has an equal, and one expected failure must now pass |
+| `TopJoinWalkTest` | As strict: its list has the new tag |
+| `ProfileTest` | Unchanged in the end. Its strict form went with [the fix that was taken back](bugs/miscounted-progress.md) |
+| `CostOfAConvictionTest` | Unchanged. It passes again because that fix went, and [the fault that it found](bugs/two-holders-of-a-root.md) is still there |
+| The simulator's invariants | As strict: only the new checks are paced by the size of their state |
+
+- **Uploads.** By reading, one member's probes in invented names could fill a keeper's [places for uploads](admitting-uploads.md) for as long as any real upload flowed.
+- **The manual.** The rewording weakened no promise. It had moved one bound out of `guarantees.md`, which has it again. The known issue on shared bugs named only large jobs, and small ones have it too.
+- **Found sound by reading:** the states of `KeptRoot`, `Holding` and `VoteCollector`, the HTTP deadline, re-cutting, the crumbs of rounds, asking after ended jobs, games' thresholds and trials, and the top join's tag.
+- **On ten real peers,** with two killed and one paused, five jobs gave the values of `quarry run`. They had large values in rounds, for which two peers re-cut, and/or searches, and a top join whose tasks share an object.
+  With three more paused, HTTP answered "busy" within 2 s, and a retry saved the job. In `lab run liars --tasks wait`, 20 jobs ended right beside 33 lies.
