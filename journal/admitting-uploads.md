@@ -1,6 +1,6 @@
 # Admitting uploads
 
-**Problem.** On [1,000 real processes](fleet-on-real-processes.md), 200 researchers submitted within ten seconds, and every upload went ahead at once. Of 1,304 answers, 673 were "no answer", which leaves a job's fate open, and two were "busy".
+**Problem.** On [1,000 real processes](fleet-on-real-processes.md), 200 researchers submitted within ten seconds, and every upload went ahead at once. Of 1,205 answers, 673 were "no answer", which leaves a job's fate open, and two were "busy".
 Seven came late. A job with 15 MB of code took four tries and 224 s, and no job with large inputs was saved in the first 337 s.
 
 ## The ceiling
