@@ -20,7 +20,8 @@ A keeper counts an upload from its offer of a seat, since a rush is over before 
 An upload stops counting when its job is stored, or after 15 s in which it did not have to queue. So a slow sender holds no place.
 
 Anyone can ask for seats in invented names. A keeper therefore believes that it is full for only 15 s in a minute, unless about a megabyte a second really arrives.
-A liar can still make uploads of over 1 MiB go one at a time. Those who are turned away have no queue, so one can be unlucky many times.
+A second reading found that this still let one member turn every first try away, so one member's word now fills at most half of the places. That came after the runs below.
+Two liars can still make uploads of over 1 MiB go one at a time. Those who are turned away have no queue, so one can be unlucky many times.
 
 ## Figures
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.KeeperLimits.Load;
@@ -84,9 +85,10 @@ final class Admission {
     }
   }
 
-  void receive(PeerId from, KeepersMessage.Probe probe) {
+  void receive(Identity gateway, KeepersMessage.Probe probe) {
+    PeerId from = gateway.peer();
     if (probe.getWithdrawn()) {
-      inputs.uploadLoad.withdraw(probe.getPlace(), from);
+      inputs.uploadLoad.withdraw(probe.getPlace(), gateway.owner());
       return;
     }
     OwnerId researcher = OwnerId.from(probe.getOwnerKey());
@@ -100,7 +102,8 @@ final class Admission {
       overload = inputs.hindrance(researcher, probe.getInputShareBytes());
     }
     long bytes = probe.getBlobBytes() + probe.getInputShareBytes();
-    if (overload == null && !inputs.uploadLoad.admit(probe.getPlace(), researcher, from, bytes)) {
+    if (overload == null
+        && !inputs.uploadLoad.admit(probe.getPlace(), researcher, gateway.owner(), bytes)) {
       overload = busy(Busy.Cause.OVERLOAD, "other uploads fill the keepers' lines");
     }
     if (overload != null) {

@@ -253,7 +253,7 @@ final class InputShares {
     }
     kept.share.fallBackOn(gateway);
     if (jobs.values().stream().anyMatch(other -> !other.offers.isEmpty())) {
-      uploadLoad.renew(chain.id().a(), chain.job().owner(), gateway, kept.bytes);
+      uploadLoad.renew(chain.id().a(), chain.job().owner(), chain.job().owner(), kept.bytes);
     }
     Set<PeerId> offerers = kept.offers.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
     if (offerers.size() == MAX_OFFERED_SOURCES || !offerers.add(gateway)) {

@@ -141,7 +141,7 @@ public final class Keepers {
   public void receive(Identity from, KeepersMessage message) {
     PeerId peer = from.peer();
     switch (message.getKindCase()) {
-      case PROBE -> admission.receive(peer, message.getProbe());
+      case PROBE -> admission.receive(from, message.getProbe());
       case WILLING -> gateway.receive(from, message.getWilling());
       case ASK -> receive(peer, message.getAsk());
       case TELL -> {

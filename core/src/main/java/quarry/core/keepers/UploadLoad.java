@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
-import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
 
@@ -13,8 +12,8 @@ import quarry.model.Hash;
  * only make all of them late. Long uploads and short ones are counted apart, so that neither kind
  * keeps the other out. See journal/admitting-uploads.md.
  *
- * <p>Invariant: probes alone, which anyone can send, make a keeper busy for at most a quarter of
- * the time. Beyond that, bytes must really arrive.
+ * <p>Invariants: one member's word fills at most half of the limit for others. Probes alone make a
+ * keeper busy for at most a quarter of the time. Beyond that, bytes must really arrive.
  */
 final class UploadLoad {
   /** A job up to this size is always admitted. */
@@ -35,14 +34,17 @@ final class UploadLoad {
 
   private final class Upload {
     final OwnerId researcher;
-    final PeerId gateway;
+
+    /** On whose word it counts: a gateway's owner, until a signed job names the researcher. */
+    final OwnerId sponsor;
+
     final long bytes;
     long untilMs = clock.nowMs() + LAPSE_MS;
     long missingCodeBytes;
 
-    Upload(OwnerId researcher, PeerId gateway, long bytes) {
+    Upload(OwnerId researcher, OwnerId sponsor, long bytes) {
       this.researcher = researcher;
-      this.gateway = gateway;
+      this.sponsor = sponsor;
       this.bytes = bytes;
     }
   }
@@ -61,32 +63,39 @@ final class UploadLoad {
   }
 
   /** Counts an upload that would bring this keeper so many bytes, unless the line is full. */
-  boolean admit(long place, OwnerId researcher, PeerId gateway, long bytes) {
+  boolean admit(long place, OwnerId researcher, OwnerId sponsor, long bytes) {
     if (!counts(bytes)) {
       return true;
     }
     uploads.values().removeIf(upload -> upload.untilMs <= clock.nowMs());
     if (!uploads.containsKey(place)
-        && weightOfOthers(researcher, bytes > LONG_BYTES) >= LIMIT_BYTES
+        && weightOfOthers(researcher, sponsor, bytes > LONG_BYTES) >= LIMIT_BYTES
         && believesLoad()) {
       return false;
     }
-    renew(place, researcher, gateway, bytes);
+    renew(place, researcher, sponsor, bytes);
     return true;
   }
 
   /** For an upload that is waiting for this line. One with a slow sender is left to lapse. */
-  void renew(long place, OwnerId researcher, PeerId gateway, long bytes) {
-    uploads.put(place, new Upload(researcher, gateway, bytes));
+  void renew(long place, OwnerId researcher, OwnerId sponsor, long bytes) {
+    uploads.put(place, new Upload(researcher, sponsor, bytes));
   }
 
   /** The gateway has no use for the seat that it was offered. */
-  void withdraw(long place, PeerId gateway) {
-    uploads.computeIfPresent(place, (_, it) -> it.gateway.equals(gateway) ? null : it);
+  void withdraw(long place, OwnerId sponsor) {
+    uploads.computeIfPresent(place, (_, it) -> it.sponsor.equals(sponsor) ? null : it);
   }
 
   /** An upload goes on counting while its code arrives. */
   void lacksCode(Hash job, long missingBytes) {
+    // A fetch that was given up lacks nothing either.
+    if (missingBytes > 0) {
+      countCode(job, missingBytes);
+    }
+  }
+
+  private void countCode(Hash job, long missingBytes) {
     Upload upload = uploads.get(job.a());
     if (upload != null) {
       if (missingBytes < upload.missingCodeBytes) {
@@ -99,7 +108,7 @@ final class UploadLoad {
 
   /** A keeper gets the code last, so that ends the upload. */
   void codeArrived(Hash job) {
-    lacksCode(job, 0);
+    countCode(job, 0);
     uploads.remove(job.a());
   }
 
@@ -123,13 +132,20 @@ final class UploadLoad {
     return clock.nowMs() < believedUntilMs;
   }
 
-  private long weightOfOthers(OwnerId researcher, boolean isLong) {
-    Map<OwnerId, Long> weights = new HashMap<>();
+  private long weightOfOthers(OwnerId researcher, OwnerId sponsor, boolean isLong) {
+    Map<OwnerId, Long> byResearcher = new HashMap<>();
+    Map<OwnerId, Long> bySponsor = new HashMap<>();
     for (Upload upload : uploads.values()) {
       if ((upload.bytes > LONG_BYTES) == isLong && !upload.researcher.equals(researcher)) {
-        weights.merge(upload.researcher, Math.min(upload.bytes, MAX_WEIGHT_BYTES), Long::sum);
+        long leftBytes = MAX_WEIGHT_BYTES - byResearcher.getOrDefault(upload.researcher, 0L);
+        long weightBytes = Math.min(upload.bytes, leftBytes);
+        byResearcher.merge(upload.researcher, weightBytes, Long::sum);
+        bySponsor.merge(upload.sponsor, weightBytes, Long::sum);
       }
     }
-    return weights.values().stream().mapToLong(it -> Math.min(it, MAX_WEIGHT_BYTES)).sum();
+    long ownBytes = bySponsor.getOrDefault(sponsor, 0L);
+    bySponsor.remove(sponsor);
+    return ownBytes
+        + bySponsor.values().stream().mapToLong(it -> Math.min(it, LIMIT_BYTES / 2)).sum();
   }
 }

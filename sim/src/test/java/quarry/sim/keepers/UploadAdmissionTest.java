@@ -86,8 +86,20 @@ class UploadAdmissionTest {
   }
 
   @Test
-  void aMemberWhoOnlyAnnouncesUploadsDelaysOneBriefly() {
+  void aMemberWhoAnnouncesUploadsInInventedNamesKeepsNobodyOut() {
     start(100);
+    announceForEver(grid.hosts().getLast().machine().env());
+    grid.world().runFor(1_000);
+    Order order = submit(grid.newResearcher(0), MUCH_CODE);
+
+    assertThat(grid.world().runUntil(order::isSaved, 30_000)).isTrue();
+    assertThat(attempts(Reply.BUSY)).isEmpty();
+  }
+
+  @Test
+  void twoWhoDoThatDelayAnUploadBriefly() {
+    start(100);
+    announceForEver(grid.hosts().getFirst().machine().env());
     announceForEver(grid.hosts().getLast().machine().env());
     grid.world().runFor(1_000);
     Order order = submit(grid.newResearcher(0), MUCH_CODE);
@@ -97,7 +109,8 @@ class UploadAdmissionTest {
   }
 
   private void announceForEver(Env liar) {
-    for (int place = 0; place < 8; place++) {
+    for (int i = 0; i < 8; i++) {
+      long place = liar.self().peer().key().a() + i;
       KeepersMessage.Builder message = KeepersMessage.newBuilder();
       message
           .getProbeBuilder()
