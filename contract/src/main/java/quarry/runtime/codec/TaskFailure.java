@@ -1,5 +1,7 @@
 package quarry.runtime.codec;
 
+import quarry.model.Malformed;
+
 /** The runtime fails a task, with a message that is the same on every peer. */
 public final class TaskFailure extends RuntimeException {
   private final String kind;
@@ -20,5 +22,10 @@ public final class TaskFailure extends RuntimeException {
 
   public String kind() {
     return kind;
+  }
+
+  /** A join's list adds a level to its values, which shows only when that list is read. */
+  public static String kindOf(Malformed unreadable) {
+    return Sizes.TOO_DEEP.equals(unreadable.getMessage()) ? "limit" : "mistake";
   }
 }

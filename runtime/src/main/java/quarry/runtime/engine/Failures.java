@@ -63,7 +63,7 @@ final class Failures {
   private static String kind(Throwable thrown) {
     return switch (thrown) {
       case TaskFailure failure -> failure.kind();
-      case Malformed _ -> "mistake";
+      case Malformed unreadable -> TaskFailure.kindOf(unreadable);
       case StepStopped stop ->
           stop.reason() == StepStopped.Reason.FORBIDDEN ? "forbidden" : "limit";
       default -> thrown.getClass().getName();
