@@ -100,7 +100,8 @@ def fill(cell: str, reports: list[Any]) -> str:
     """Each {key.path:format} becomes its value, or the range of its values in several runs."""
 
     def spread(match: re.Match[str]) -> str:
-        values = sorted(look_up(report, match[1]) for report in reports)
+        values = [look_up(report, match[1]) for report in reports]
+        values.sort(key=lambda value: float(str(value).lstrip("<>")))  # A METG may be ">64".
         least, most = format(values[0], match[2]), format(values[-1], match[2])
         return least if least == most else f"{least} to {most}"
 

@@ -25,7 +25,7 @@ Solver = Callable[[Graph], int]
 
 def on_quarry(cores: int, collusion: int) -> Solver:
     jar = one_task.QUARRY.parent / "target/builds/current/quarry.jar"
-    plain = '. "$0/scripts/find-jdk" && "$JAVA_HOME/bin/java" -cp "$1" "$2"'
+    plain = '. "$0/scripts/find-jdk" && "$JAVA_HOME/bin/java" -XX:-UsePerfData -cp "$1" "$2"'
     turns_per_ms = int(subprocess.check_output(["bash", "-c", plain, one_task.ROOT, jar, JOB]))
     grid = Path(tempfile.mkdtemp(), "grid")
     one_task.quarry("grid", "up", "--peers", str(cores), "--slots", "1", "--dir", grid)

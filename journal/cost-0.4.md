@@ -2,7 +2,7 @@
 
 **Problem.** Many protocols changed since release 0.3.0 (546e2d86), and nobody had timed the whole. Nor was it known whether today's `fleet` stands under load above 1,000 peers.
 
-**Found.** The stall was [traced and mended later](absent-voters.md).
+**Found.** The stall was [traced and mended later](absent-voters.md). [The release](#the-release) was measured again after that.
 
 - **`real` is worse than in 0.3.0 on two of three fresh seeds.** On seed 81723 the grid stalls for 25 s, in three runs of three.
 - **The loaded `fleet` stands at 3,000 peers, and is overloaded at 10,000 and 30,000.** The steady peers' threads fill, and their commonest frames are the transport's own.
@@ -107,3 +107,35 @@ Before the first job, under ten events were queued in all. These were a steady p
 
 The two sizes look alike, so the limit lies between 3,000 and 10,000 peers. A guess, not tested: notices, reports and searches go to more peers than the cap on links allows, so that
 many of them pay for a new link. Whether the grid recovers later, and whether it keeps its promises meanwhile, was not seen.
+
+## The release
+
+[The manual](../docs/performance.md) has the tables. Three VMs of 32 EPYC cores ran them, two runs side by side. Those of a repeated pair swapped halves. The VMs waited for their processors under 0.6% of the time.
+The rows' commands were run by a throwaway script, and only some keys of each report came back, so `benchmarks/results` has those alone.
+
+`real` first ran with 0.3.0 and 5a264f57c side by side. Then a rule about untested voters was taken back, as it gave wrong answers, and 5e2712130 ran on another VM, two seeds side by side. No answer was wrong, lost or changed.
+
+| Seed | Commit | Goodput | Seconds | Plain CPU, s | CPU used, s | Slowdown, median and worst | Repeated work | Longest stall, s |
+|---|---|---|---|---|---|---|---|---|
+| 983615 | 546e2d86 | 0.457 | 109 | 724 | 1,451 | 3.9, 16.9 | 0.031 | 0.7 |
+| | 5a264f57c | 0.469 | 106 | 724 | 1,408 | 4.0, 10.9 | 0.046 | 0.3 |
+| | 5e2712130 | 0.407 | 115 | 682 | 1,543 | 3.9, **29.9** | 0.034 | 0.2 |
+| 166166 | 546e2d86 | 0.400 | 110 | 650 | 1,480 | 4.1, 11.1 | 0.031 | 0.3 |
+| | 5a264f57c | 0.396 | 104 | 605 | 1,400 | 5.1, 12.6 | 0.053 | 0.2 |
+| | 5e2712130 | 0.410 | 118 | 708 | 1,582 | 4.4, 12.4 | 0.036 | 0.4 |
+| 511723 | 546e2d86 | 0.403 | 113 | 673 | 1,536 | 4.2, 11.8 | 0.034 | 0.4 |
+| | 5a264f57c | 0.409 | 111 | 665 | 1,438 | 4.8, 18.0 | 0.036 | 1.1 |
+| | 5e2712130 | 0.451 | 120 | 806 | 1,663 | 3.3, 12.3 | 0.058 | 0.3 |
+| 81723 | 5e2712130 | 0.426 | 115 | 687 | 1,573 | 3.6, 10.9 | 0.037 | 1.0 |
+
+- **The stall is gone, and no gain in goodput is shown.** Within a pair the new build used 3 to 6% less CPU and ended 2 to 5% sooner, but it repeated more work and its median job was slower.
+- **The yardstick moves more than the builds do.** The same plain programs took 665 s and 806 s, so neither 0.469 nor 0.451 says that the target is near.
+- 5e2712130 used 10 to 16% more CPU than 5a264f57c, and its plain programs 10% more in all. That suggests a slower VM, but no pair tells it apart from a cost of the rule.
+- Against 0.3.0, in three pairs, the wavefront takes 28 to 32% less time, merge sort 23 to 26% less, and the captured array 3 to 12% less. The other two data jobs are level. So are the searches, in one pair, but for `Reversi`, which took 9% longer.
+- **`Lattice 20 32 50000000 1` takes 99 s in both, and took 10.7 s in 0.2.0,** with the same source and answer. It was not traced.
+- `Carry` took 17.5 and 10.8 s on one grid, beside a Maven build and five plain solvers, and 4.6 to 7.1 s on the other two. All are in the table.
+- The plain solvers ran beside each other and the metering. They give the answers of `Tsp`, `Score` and `Perft`. Those of the other searches and the data jobs are from `quarry run` at 4625eecf.
+
+Two starts gave no figure. `task_bench.py` read a JVM's warning as a number, because JVMs in two PID namespaces wanted one file of counters; it now turns them off. And 0.3.0 refused the folder that `job_inputs.py` gives to `quarry run`.
+
+There was no time for `real-search`, `search`, `alone`, `campus-baseline`, small jobs, searches at f = 0, the skewed tree, four data rows, Task Bench's other patterns, or 0.3.0 on trees and graphs. Nor was `real` run on 224 cores. [The old figures](release-0.2.0-figures.md) have left the manual.
