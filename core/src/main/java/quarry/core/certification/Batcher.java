@@ -28,7 +28,6 @@ import quarry.core.kernel.Timings;
 import quarry.model.TopJoins;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
-import quarry.wire.Vertex;
 
 /** Decides what of one job's own evidence gets a certificate, and gathers that into batches. */
 public final class Batcher implements Prover {
@@ -47,14 +46,10 @@ public final class Batcher implements Prover {
   /** The size at which they go sooner, since the job's end may have to wait for their check. */
   private static final long UNHURRIED_MICROS = 60_000;
 
-  /** Some rounds leave no crumbs, and a chain may be too long to search. */
-  private static final int MAX_ROUNDS_BACK = 8;
-
   /** Small results under one parent, which wait to be checked as a part of it. */
   private static final class Crumbs {
     final Set<Node> nodes = new LinkedHashSet<>();
     long weight;
-    long cpuMicros;
     long lastMs;
 
     /** Certificates for the tiniest would weigh more in the parent's check than they do. */
@@ -126,52 +121,14 @@ public final class Batcher implements Prover {
     } else if (parent == null || !node.isFoldable()) {
       enqueue(node, ownEvidence);
     } else {
-      Crumbs siblings = crumbsOf(parent);
+      Crumbs siblings = crumbs.computeIfAbsent(parent, _ -> new Crumbs());
       siblings.lastMs = env.clock().nowMs();
-      if (siblings.nodes.add(node)) {
-        siblings.weight += ownEvidence.weight();
-        siblings.cpuMicros += ownEvidence.cpuMicros();
-      }
+      siblings.weight += siblings.nodes.add(node) ? ownEvidence.weight() : 0;
       if (node.isInTile() ? siblings.weight >= MOST_CRUMBS_MICROS : siblings.needCertificates()) {
         crumbs.remove(parent);
         siblings.nodes.forEach(this::enqueue);
       }
     }
-  }
-
-  /**
-   * A round takes over those of the rounds before it. Left in their rounds they would fold only
-   * when the last has ended, and the job would wait while one checker ran them all.
-   */
-  private Crumbs crumbsOf(Node parent) {
-    Crumbs found = crumbs.get(parent);
-    if (found == null) {
-      Node round = parent;
-      for (int back = 0; found == null && back < MAX_ROUNDS_BACK && followsRound(round); back++) {
-        round = Objects.requireNonNull(round.parent());
-        Crumbs earlier = crumbs.get(round);
-        // Those that only join certified facts take a checker no time.
-        if (earlier != null
-            && earlier.cpuMicros >= FACT_MICROS * earlier.nodes.size()
-            && !isForReaders(round)) {
-          found = crumbs.remove(round);
-        }
-      }
-      found = found == null ? new Crumbs() : found;
-      crumbs.put(parent, found);
-    }
-    return found;
-  }
-
-  private static boolean followsRound(Node node) {
-    return !node.isRoot()
-        && node.parent() != null
-        && (node.kind() == Vertex.Kind.THEN || node.isTail());
-  }
-
-  private static boolean isForReaders(Node node) {
-    Evidence.Sound spawn = node.sound();
-    return spawn != null && TopJoins.isForReaders(spawn.fact().getGraph());
   }
 
   @Override
@@ -271,9 +228,11 @@ public final class Batcher implements Prover {
   /** A top join's tiny parts would stay hidden from readers until their slowest sibling ends. */
   private void certifyIdleParts(Node parent) {
     Crumbs parts = crumbs.get(parent);
+    Evidence.Sound spawn = parent.sound();
     if (parts != null
         && env.clock().nowMs() - parts.lastMs > Timings.OPEN_SPAWN_MS
-        && isForReaders(parent)) {
+        && spawn != null
+        && TopJoins.isForReaders(spawn.fact().getGraph())) {
       crumbs.remove(parent);
       parts.nodes.forEach(this::enqueue);
     }
