@@ -199,6 +199,10 @@ public final class LedgerLookup {
     return store == other && env.clock().nowMs() - startMs < Timings.LATE_NEWS_MS;
   }
 
+  boolean hasAsked(PeerId holder) {
+    return holders.containsKey(holder);
+  }
+
   void takeOver(List<LoanMessage.Ticket> earlier) {
     for (LoanMessage.Ticket ticket : earlier) {
       PeerId holder = PeerId.from(ticket.getHolder());

@@ -49,6 +49,12 @@ public final class LedgerLookups {
     return true;
   }
 
+  /** Whether this peer's look at the task has named that peer as an earlier holder. */
+  public boolean hasAsked(Hash taskId, PeerId holder) {
+    LedgerLookup ledgerLookup = readings.get(taskId);
+    return ledgerLookup != null && ledgerLookup.hasAsked(holder);
+  }
+
   public void found(Identity from, HomeMessage.Found found) {
     LedgerLookup ledgerLookup = readings.get(Hash.from(found.getTaskId()));
     if (ledgerLookup != null && byteQuota.isSpent(from.owner())) {

@@ -1,5 +1,6 @@
 package quarry.core.work;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -56,6 +57,17 @@ final class Handover {
     }
     Node node = holding.node();
     boolean obeys = holding.claims.obeys(ticket, successor, holding.isJobRoot());
+    var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
+    if (holding.isJobRoot() && holding.share.placement.isReading(node)) {
+      // Several keepers have lent it at once. An empty ledger would outrank those of the homes.
+      WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found));
+      if (obeys && givesWayTo(successor, holding)) {
+        env.monitor().count("loans_roots_given_way", 1);
+        holding.giveBack(LoanMessage.GiveBack.newBuilder().setSuccessor(successor.bytes()));
+        holding.end(true);
+      }
+      return;
+    }
     // Once the outcome is known, the guesses that led to it are gone, and a successor would need
     // them.
     boolean handsOver =
@@ -72,7 +84,6 @@ final class Handover {
     Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
     Ledger ledger = holding.depositor.ledger(kept);
     byteQuota.charge(from.owner(), ledger.getSerializedSize());
-    var found = HomeMessage.Found.newBuilder().setTaskId(node.id().bytes()).setFromHolder(true);
     WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
     if (handsOver) {
       env.monitor().count("loans_handed_over", 1);
@@ -82,6 +93,16 @@ final class Handover {
       holding.share.placement.bequeath(holding.root, successor);
       dissolve(holding, kept);
     }
+  }
+
+  /** Of two that are told to take each other over, the one with the lower key stays. */
+  private boolean givesWayTo(PeerId successor, Holding holding) {
+    int order =
+        ByteString.unsignedLexicographicalComparator()
+            .compare(successor.bytes(), env.self().peer().bytes());
+    boolean isMutual =
+        holding.share.site.services().readings().hasAsked(holding.node().id(), successor);
+    return isMutual ? order < 0 : order != 0;
   }
 
   /** The running steps, and the work that only this peer can get certified. */
