@@ -58,3 +58,9 @@ takes JDK 25 and no later one, as the feature release is part of the runtime's n
 Five jobs, which an ARM peer and a Windows peer both had to run, gave x86's results: Queens, Integrate, every case of `pure.java.txt`, `integrate.c` as a
 `.wasm` file, and Diamond with 8 MB of primes. A run takes about six minutes on three cores. The first run failed when one of three keepers, probably the cold emulated one, missed the
 10 s for saving a job, so the script now makes the retry that the command names.
+
+Before the release, the script's first job never ended. `Runtimes` had moved to a module that the patch for JDK 24 did not search, so the Windows peer lacked `java-25.4`, and said so. The run below used a copy that searches every module.
+No job had aimed at `Math.pow`, which had gained a path, so two were added to that copy: one that hashes the bits of `Math`, and the `floats` of `model.c`. All seven agreed at 24bc86e38, in 15 minutes on two cores that also ran other work.
+
+At that commit, sixteen jobs also went through `SequentialRun` on x86-64 and on the ARM archive under QEMU, with the same outcomes, fuel, tasks and steps. Six were in Java, nine in C and one in Rust.
+They included three million powers, NaNs, traps and recursion to the limit. `scripts/test-archive` passed for the archive for Linux on x86-64 and for the portable one.
