@@ -278,3 +278,43 @@ All runs were of 4625eecf, on two cores where the lines want nine.
 
 The limit of 11 s would have hidden four of those answers. Only `submit` deducts its start and its compiling from the grid's 8.5 s, and `sweep` and HTTP do not. That is read from the code.
 With peers that only stay silent, both commands answered in under 7 s.
+
+## The restored judge under load
+
+A model that had written none of the product or the check ran one line at a time on nine cores, with seeds drawn at random. It changed no rule and no scenario.
+The cores were set aside for it, but the rest of the machine was busy, and the record does not say which process used a core.
+The line with a liar is `--peers 13 --liars 1 --cancels 0.3 strike old_disks split flapping damage blackout shutdown attrition`.
+
+| Commit | Options | Saved | Calls | Violations |
+|---|---|---|---|---|
+| 5a264f57 | `--seed 484988584` | 1,411 | 24,482 | None. The judge noticed all 51 planted violations |
+| ba461dcb | `--seed 770338852`, the line with a liar | 600 | 17,360 | **Four long jobs did not end, and four answers took 10.5 to 11.7 s.** No value or part was wrong, and only the liar was shunned |
+| 31fb395f | `--seed 831056131 --peers 13 --liars 1 --mix parts --cancels 0.3 strike split workers blackout` | | | No verdict: I stopped it in `workers`, after 344 s, to free the cores. No value, part or answer had been wrong or late, and 33 jobs were still running |
+| 31fb395f | `--seed 189190349` | 1,251 | 14,471 | **Two answers took 14.5 s and just over 10 s.** I stopped it after 19 of its 21 scenarios, as the code had changed, so it had no closing checks. No value was wrong, and every job older than 8 s had ended |
+| 433f4b31 | `--seed 414530029` | | | No verdict: it was begun too late to end |
+
+433f4b31 is the release's code. No line has run to its end on it, and the line with a liar has never passed under this judge.
+No run had laptops, two liars, `no_room`, `cramped` or `rot`. Searches, flows and C ran only as part of the default mix.
+
+### Two late acknowledgements of 9 MiB (open)
+
+Both jobs were saved and ended right, and the cores were 98% busy. Both had 9 MiB of input, for which the judge allows no extra time, though the product does.
+The 14.5 s were the command's, and two peers lost their databases 4 s into that call. The other was by HTTP, in `input_strike`. Neither was traced further.
+
+### The grid slowed down after a rolling shutdown (open)
+
+The four jobs were the chains and rounds of `shutdown` and `attrition`. They were still running 7 to 11 minutes after they were saved, and 140 s after the last crash had been healed. The liar went on lying.
+They were slow and not stuck: each had eight keepers, and had made progress within the last seven seconds. The two chains had about half of their work done.
+
+The whole grid was slow from the end of the rolling shutdown on, and a restart of every honest peer did not cure it.
+
+| | The first eight minutes | The next seven |
+|---|---|---|
+| Jobs that ended in a minute | 34 to 92 | 0 to 14 |
+| Median time of a reading by the command | 1.3 to 1.6 s | 5.1 to 7.7 s |
+
+The cores stayed over 90% busy after the clients had stopped submitting. Workers have the lowest priority, so the steps probably starved. I did not find what used the CPU. It may have been the peers, the liar or another process on the machine.
+One short job was also done again after a conviction, once every honest peer had lost its disk. The logs name none of the four jobs.
+
+All four late answers were "no answer", and fell in that time. One was the command's, when its readings took 9 to 11 s. Three were by HTTP, at peers that had restarted within a minute.
+The grid gets 3 s however long compiling took, and the record does not time the compiler.
