@@ -122,3 +122,14 @@ The three changes were not measured apart.
   The two changes were only measured together.
 - A busy worker lets up to 99% of its old generation stay free, to get a large young one. That share was set once, while little was live, so the heap could grow to about 16 times whatever the caches later held.
   It is now set again every 30 s. With 30 MiB live, the young generation takes 41 MiB and not 183.
+
+A soak of two hours then ran on 780b2913. All 9,629 jobs ended as they should, and threads and open files stayed level.
+
+| Largest process, MiB | Minutes 5–30 | 31–60 | 61–90 | 91–120 |
+|---|---|---|---|---|
+| peer | 127–167 | 153–197 | 175–223 | 194–223 |
+| worker | 330–638 | 576–672 | 598–689 | 600–681 |
+| compiler | 205–365 | 196–343 | 186–354 | 180–338 |
+
+- The young generation was a wrong guess for the worker, which grew as before and levelled off by itself. Its cache of input files kept those of ended jobs, up to 257 MiB. They now go with the job's classes, which has a test but no soak.
+- **The peer still grows,** by about 7 KB a job. It keeps each result for 30 days, which is the likely reason. That was not traced.

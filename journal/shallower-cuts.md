@@ -68,3 +68,8 @@ The worker is level. The peer is not: its heap and its compiled code grow. What 
 | Blocks of 256 bytes, for fewer bytes fetched than 1.31 for each read | By arithmetic a read of 3 KB would go from 1.27 to 1.20, and the fleet to about 1.24. Every whole chunk would take a quarter longer to check |
 
 On a new grid k-means uses about 105 s of CPU, upload included, where its second run uses 30. Most of the difference is 32 JVMs warming up. In half the first runs a few input fetches also waited about a second, which was not traced.
+
+## The crumbs of rounds were taken back
+
+With them, `GraphsTest` failed: a tiled graph whose holder crashes ran each step 2.7 times, where 2.3 are allowed. [Its causes are older](bugs/a-root-lent-three-times.md), and only one was mended in time.
+So the change is gone ("Take back checking the crumbs of rounds as they add up"), with its gain for k-means. The test's one seed passes without it, but that is timing and no cure: before either step, 8 of 12 seeds were over the limit.
