@@ -238,7 +238,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [On two members, long checks held other jobs up while cores idled](checks-wait-while-cores-idle.md)
 - [Frozen relays held jobs up for half a minute](frozen-relays.md)
 - [A stall of 9 to 12 s in mid-upload ended a submission](stall-in-mid-upload.md)
-- [A stranded job stands still on two members (open)](stranded-with-two-members.md)
+- [A stranded job stands still on two members (open)](last-checker-never-starts.md)
 - [A root was lent three times (partly open)](a-root-lent-three-times.md)
 - [Two holders of a root run the job side by side (open)](two-holders-of-a-root.md)
 - [A sweep or an HTTP submission could take twice the ten seconds](ten-seconds-twice.md)

@@ -15,3 +15,6 @@ In seeds 8200905 and 8200929 some checks did run, so they may have another cause
 **A wrong guess.** That the batches wait for a third vote. Those that were read needed two.
 
 There is no fix, and no test that is marked as expected to fail. The seeds may stop failing after any change to `core`.
+
+**The whole sweep** had 1,500 fresh seeds on c5982c8d, from 8200000 on, with 500 each on 8, 12 and 16 peers. No other seed failed, and no answer was wrong, lost or changed.
+The goal was 3,000 after the last change to a protocol, and four changes came after these.
