@@ -291,15 +291,16 @@ The line with a liar is `--peers 13 --liars 1 --cancels 0.3 strike old_disks spl
 | ba461dcb | `--seed 770338852`, the line with a liar | 600 | 17,360 | **Four long jobs did not end, and four answers took 10.5 to 11.7 s.** No value or part was wrong, and only the liar was shunned |
 | 31fb395f | `--seed 831056131 --peers 13 --liars 1 --mix parts --cancels 0.3 strike split workers blackout` | | | No verdict: I stopped it in `workers`, after 344 s, to free the cores. No value, part or answer had been wrong or late, and 33 jobs were still running |
 | 31fb395f | `--seed 189190349` | 1,251 | 14,471 | **Two answers took 14.5 s and just over 10 s.** I stopped it after 19 of its 21 scenarios, as the code had changed, so it had no closing checks. No value was wrong, and every job older than 8 s had ended |
-| 433f4b31 | `--seed 414530029` | | | No verdict: it was begun too late to end |
+| 433f4b31 | `--seed 414530029` | 1,029 | 10,729 | **Late answers: 12.8 s.** I stopped it after 17 of its 21 scenarios for lack of time, so it had no closing checks. No other rule had broken. 3 jobs were still running, the oldest for 18 s |
 
 433f4b31 is the release's code. No line has run to its end on it, and the line with a liar has never passed under this judge.
 No run had laptops, two liars, `no_room`, `cramped` or `rot`. Searches, flows and C ran only as part of the default mix.
 
-### Two late acknowledgements of 9 MiB (open)
+### Late acknowledgements of 9 MiB (open)
 
-Both jobs were saved and ended right, and the cores were 98% busy. Both had 9 MiB of input, for which the judge allows no extra time, though the product does.
+At 31fb395f both jobs were saved and ended right, and the cores were 98% busy. Both had 9 MiB of input, for which the judge allows no extra time, though the product does.
 The 14.5 s were the command's, and two peers lost their databases 4 s into that call. The other was by HTTP, in `input_strike`. Neither was traced further.
+The answer of 12.8 s at 433f4b31 also saved 9 MiB, by the command, on cores that were 99% busy.
 
 ### The grid slowed down after a rolling shutdown (open)
 
