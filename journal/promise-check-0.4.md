@@ -319,3 +319,7 @@ One short job was also done again after a conviction, once every honest peer had
 
 All four late answers were "no answer", and fell in that time. One was the command's, when its readings took 9 to 11 s. Three were by HTTP, at peers that had restarted within a minute.
 The grid gets 3 s however long compiling took, and the record does not time the compiler.
+
+## A lost upload was a refusal
+
+CI's short run on 433f4b31 broke `refused_valid`: a peer's disk was replaced between Python's upload and its submission. Python now sends the inputs once more. A plain HTTP client must still do that itself.

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import os
+import re
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -63,6 +64,20 @@ def show_bar(activity: str, done: int, total: int) -> None:
 
 
 def submit(
+    peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
+) -> str:
+    """Sends the inputs once more if the peer has lost them, as when its folder is restored."""
+    if isinstance(inputs, Iterator):
+        inputs = list(inputs)
+    try:
+        return _submit_once(peer, body, inputs, key, progress)
+    except Refused as refusal:
+        if not re.match(r"the upload \w+ has \d+ bytes, too few", str(refusal)):
+            raise
+    return _submit_once(peer, body, inputs, key, progress)
+
+
+def _submit_once(
     peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
 ) -> str:
     """Saves the job, and returns its ID. `body` makes the submission from its "inputs"."""
