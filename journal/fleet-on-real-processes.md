@@ -66,6 +66,22 @@ The verdict at the first run's 24 minutes is given too, but the machines stay fo
 
 A further 32 machines in four sites answer what is [only simulated](small-steps.md#on-256-cores): how long graphs take on 256 cores.
 
+## The second run
+
+**It did not drain either.** It ran at `5a264f57c`, which had the looser rule on absent voters that was taken back later. [The manual](../docs/scale.md) has the simulator's figures beside it.
+
+| | First | Second |
+|---|---|---|
+| At 24 minutes: unsaved, still running | 45, 1 | 24, 6 |
+| At the stop, after 32 | | 0, 6 |
+| "No answer"; late | 673; 7 | 286; 5 |
+| Volunteers stopped by their caps | 11 | 0 |
+| Median MiB a day: real, simulated | 17,200; 7,490 | 12,100; 8,630 |
+| Worst wait for work | 14 s | 21 s |
+
+The lab counts those six as lost. All were saved after 1,680 s, and finished steps in the last 20 s. Needless loans took over half of all steps in most of the time from minute 18, and cut the keepers' traffic to a third at worst.
+The simulated median rose, so the gains on small grids did not show at this size. It took 308 core-hours with the graphs, some of them idle. A run of `real` in four sites was void, as three machines were not ready in time.
+
 ## A wrong guess
 
 In one run four sleepers seemed to die without a word. They were those that were stopped when the lab's shell exited, at which Linux sends a hangup to a group with stopped members. Under `setsid` it did not happen again.
