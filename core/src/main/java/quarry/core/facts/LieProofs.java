@@ -11,6 +11,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -51,10 +52,13 @@ public final class LieProofs {
   private final Map<Long, OwnerId> byShortName = new HashMap<>();
   private Runnable onShun = () -> {};
   private long latestMs;
-  private boolean reviewing;
+  private final Repeater reviews;
 
   public LieProofs(Env env, Bulletins bulletins) {
     this.env = env;
+    reviews =
+        new Repeater(
+            env.clock(), () -> REVIEW_EVERY_MS, () -> !convictions.isEmpty(), this::dropLapsed);
     this.bulletins = bulletins;
     bulletins.subscribe(TOPIC, this::read);
   }
@@ -148,7 +152,7 @@ public final class LieProofs {
     countByResearcher.merge(charge.researcher(), 1, Integer::sum);
     byShortName.put(FactSources.shortName(charge.liar()), charge.liar());
     env.trust().setCaught(charge.liar(), charge.researcher(), true);
-    reviewLater();
+    reviews.keepGoing();
     if (news) {
       env.monitor()
           .event(
@@ -165,19 +169,6 @@ public final class LieProofs {
     return conviction.untilMs() > env.clock().wallMs()
         && conviction.hasPanel(env.trust())
         && !env.trust().charter().getBody().getLiftedList().contains(conviction.id().bytes());
-  }
-
-  private void reviewLater() {
-    if (!reviewing && !convictions.isEmpty()) {
-      reviewing = true;
-      env.clock().after(REVIEW_EVERY_MS, this::review);
-    }
-  }
-
-  private void review() {
-    reviewing = false;
-    dropLapsed();
-    reviewLater();
   }
 
   private void dropLapsed() {

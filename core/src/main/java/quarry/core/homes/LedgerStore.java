@@ -16,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Invariant;
+import quarry.core.kernel.Repeater;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Incoming;
@@ -70,10 +71,16 @@ final class LedgerStore {
   private final Map<Key, Long> toDelete = new LinkedHashMap<>();
 
   private long bytes;
-  private boolean flushing;
+  private final Repeater flushes;
 
   LedgerStore(Env env) {
     this.env = env;
+    flushes =
+        new Repeater(
+            env.clock(),
+            () -> Timings.FLUSH_MS,
+            () -> !rows.isEmpty() || !toDelete.isEmpty(),
+            () -> flush(() -> {}));
     env.monitor().watchInvariants(this::checkInvariants, rows::size);
   }
 
@@ -153,22 +160,8 @@ final class LedgerStore {
     rows.put(key, row);
     byTask.computeIfAbsent(key.taskId(), _ -> new LinkedHashSet<>()).add(key);
     account(row, 1);
-    flushLater();
+    flushes.keepGoing();
     return row;
-  }
-
-  private void flushLater() {
-    if (!flushing && !(rows.isEmpty() && toDelete.isEmpty())) {
-      flushing = true;
-      env.clock()
-          .after(
-              Timings.FLUSH_MS,
-              () -> {
-                flushing = false;
-                flush(() -> {});
-                flushLater();
-              });
-    }
   }
 
   /** Saved jobs need the room more, so a disk that is nearly full loses its rows. */

@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 
 /**
  * Finds out by trial writes whether this peer can store what a keeper must. A peer with no seat
@@ -34,13 +35,14 @@ final class DiskHealth {
   private final Trial tables;
   private final Trial payloads;
   private BooleanSupplier hasSeats = () -> false;
-  private boolean ticking;
+  private final Repeater ticker;
   private boolean isFailing;
 
   DiskHealth(Env env) {
     this.env = env;
     tables = new Trial("database", done -> env.disk().rehearse(List.of(trialRow(env)), done));
     payloads = new Trial("folder of payloads", done -> env.payloadDisk().rehearse(done));
+    ticker = Repeater.onBeat(env.clock(), TICK_MS, this::needsTicks, this::tick);
   }
 
   /** The value changes, since a database may skip a write that changes nothing. */
@@ -52,7 +54,7 @@ final class DiskHealth {
   /** Makes trials for as long as the peer has seats. */
   void watchWhile(BooleanSupplier hasSeats) {
     this.hasSeats = hasSeats;
-    keepTicking();
+    ticker.keepGoing();
   }
 
   /** Whether the database or the payloads' folder refuses writes, or hangs. */
@@ -80,18 +82,13 @@ final class DiskHealth {
     }
   }
 
-  private void keepTicking() {
-    if (!ticking && (hasSeats.getAsBoolean() || tables.needsTicks() || payloads.needsTicks())) {
-      ticking = true;
-      env.clock().after(env.clock().period(TICK_MS), this::tick);
-    }
+  private boolean needsTicks() {
+    return hasSeats.getAsBoolean() || tables.needsTicks() || payloads.needsTicks();
   }
 
   private void tick() {
-    ticking = false;
     tables.tick();
     payloads.tick();
-    keepTicking();
   }
 
   private void review() {
@@ -172,7 +169,7 @@ final class DiskHealth {
       if (!isUnderWay) {
         isUnderWay = true;
         ticks = 0;
-        keepTicking();
+        ticker.keepGoing();
         write.accept(this::end);
       }
     }
@@ -182,7 +179,7 @@ final class DiskHealth {
       isUnderWay = false;
       ticks = 0;
       vouchesUntilMs = worked ? env.clock().nowMs() + VOUCHES_MS : Long.MIN_VALUE;
-      keepTicking();
+      ticker.keepGoing();
       answer(worked);
     }
 

@@ -21,6 +21,7 @@ import quarry.core.blobs.Blobs;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Repeater;
 import quarry.core.payloads.Pins;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -94,13 +95,16 @@ final class InputShares {
   private final Map<Hash, Kept> jobs = new LinkedHashMap<>();
   private Predicate<Hash> isNeeded = _ -> true;
   private long spareTrafficBytes = Long.MAX_VALUE;
-  private boolean reviewing;
+  private final Repeater reviews;
 
   InputShares(KeeperContext keeperContext, RecordStore recordStore, ValuePins valuePins) {
     this.keeperContext = keeperContext;
     this.recordStore = recordStore;
     this.valuePins = valuePins;
     uploadLoad = new UploadLoad(keeperContext.env().clock());
+    reviews =
+        new Repeater(
+            keeperContext.env().clock(), () -> REVIEW_MS, () -> !jobs.isEmpty(), this::review);
     pins = keeperContext.payloads().pins("keeper_inputs_1");
     pins.onLoss(id -> Optional.ofNullable(jobs.get(id)).ifPresent(kept -> kept.share.doubt()));
   }
@@ -336,13 +340,12 @@ final class InputShares {
   }
 
   private Kept open(Chain chain) {
-    if (!reviewing) {
-      reviewing = true;
-      keeperContext.env().clock().after(REVIEW_MS, this::review);
-    }
-    return jobs.computeIfAbsent(
-        chain.id(),
-        _ -> new Kept(new InputShare(keeperContext, pins, chain.job()), shareBytes(chain)));
+    Kept kept =
+        jobs.computeIfAbsent(
+            chain.id(),
+            _ -> new Kept(new InputShare(keeperContext, pins, chain.job()), shareBytes(chain)));
+    reviews.keepGoing();
+    return kept;
   }
 
   /** Asks a segment's holders first, then {@code others}, and then the other keepers. */
@@ -373,15 +376,12 @@ final class InputShares {
     releaseStrayPins();
     for (Kept kept : jobs.values()) {
       Entry entry = recordStore.find(kept.share.job.id());
-      if (entry != null && entry.durable && entry.chain != null) {
-        repair(kept, entry.chain);
+      Chain chain = entry != null && entry.durable ? entry.chain : null;
+      if (chain != null) {
+        keeperContext.env().monitor().guard(() -> repair(kept, chain));
       }
     }
     keeperContext.env().monitor().gauge("keepers_input_bytes", roomBytesOf(_ -> true));
-    reviewing = !jobs.isEmpty();
-    if (reviewing) {
-      keeperContext.env().clock().after(REVIEW_MS, this::review);
-    }
   }
 
   /** An addition that was under way when its share closed leaves one, and so does a crash. */

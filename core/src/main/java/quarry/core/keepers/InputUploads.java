@@ -15,6 +15,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk;
+import quarry.core.kernel.Repeater;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -62,11 +63,14 @@ final class InputUploads {
   private final PartialChunks partialChunks;
   private final InputFetcher fetcher;
   private final Map<Hash, Open> uploads = new LinkedHashMap<>();
-  private boolean ticking;
+  private final Repeater ticks;
 
   InputUploads(KeeperContext keeperContext, PartialChunks partialChunks, InputFetcher fetcher) {
     this.fetcher = fetcher;
     this.keeperContext = keeperContext;
+    ticks =
+        new Repeater(
+            keeperContext.env().clock(), () -> TICK_MS, () -> !uploads.isEmpty(), this::tick);
     this.partialChunks = partialChunks;
   }
 
@@ -86,7 +90,7 @@ final class InputUploads {
     if (!open.upload.isOver()) {
       open.dropAtMs = keeperContext.nowMs() + IDLE_MS;
     }
-    tickLater();
+    ticks.keepGoing();
     int[] writing = {chunks.size() + 1};
     Consumer<PayloadDisk.Written> written =
         result -> {
@@ -223,22 +227,13 @@ final class InputUploads {
     requireNonNull(uploads.remove(id)).upload.close();
   }
 
-  private void tickLater() {
-    if (!ticking && !uploads.isEmpty()) {
-      ticking = true;
-      keeperContext.env().clock().after(TICK_MS, this::tick);
-    }
-  }
-
   private void tick() {
-    ticking = false;
     for (Open open : List.copyOf(uploads.values())) {
       if (keeperContext.nowMs() >= open.dropAtMs) {
         drop(open.upload.chain.id());
       } else {
-        open.upload.advance();
+        keeperContext.env().monitor().guard(open.upload::advance);
       }
     }
-    tickLater();
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Repeater;
 import quarry.model.Hash;
 import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.KeepersMessage.Item;
@@ -51,7 +52,7 @@ final class ReplicaRepair {
   private final Set<Hash> stale = new HashSet<>();
 
   private Clock.@Nullable Timer batch;
-  private boolean sweeping;
+  private final Repeater sweeps;
   private long listDigest;
 
   /** At a start any charter is new, since a revocation may have come just before. */
@@ -76,10 +77,16 @@ final class ReplicaRepair {
     this.seatTokens = seatTokens;
     this.seatManager = seatManager;
     this.antiEntropy = antiEntropy;
+    sweeps =
+        Repeater.onBeat(
+            keeperContext.env().clock(),
+            SWEEP_MS,
+            () -> !recordStore.entries().isEmpty(),
+            this::sweep);
   }
 
   void start() {
-    sweepLater();
+    sweeps.keepGoing();
   }
 
   void changed(Hash id) {
@@ -95,7 +102,7 @@ final class ReplicaRepair {
         due.add(id);
         visitLater(BATCH_MS);
       }
-      sweepLater();
+      sweeps.keepGoing();
     }
   }
 
@@ -131,15 +138,7 @@ final class ReplicaRepair {
     return keeperContext.nowMs() < charterNewUntilMs;
   }
 
-  private void sweepLater() {
-    if (!sweeping && !recordStore.entries().isEmpty()) {
-      sweeping = true;
-      keeperContext.env().clock().after(keeperContext.env().clock().period(SWEEP_MS), this::sweep);
-    }
-  }
-
   private void sweep() {
-    sweeping = false;
     Set<PeerId> restarted = antiEntropy.takeRestarted();
     if (!restarted.isEmpty()) {
       for (Entry entry : recordStore.entries().values()) {
@@ -169,7 +168,6 @@ final class ReplicaRepair {
       due.add(cursor);
     }
     visitLater(0);
-    sweepLater();
   }
 
   private void visitLater(long delayMs) {
@@ -186,7 +184,7 @@ final class ReplicaRepair {
       unsettled.remove(id);
       Entry entry = recordStore.find(id);
       if (entry != null) {
-        visit(entry, offers);
+        keeperContext.env().monitor().guard(() -> visit(entry, offers));
       }
       if (stale.contains(id) && !isBeingCopied(recordStore.find(id))) {
         stale.remove(id);

@@ -68,7 +68,7 @@ final class Scrubber {
   private void read(Hash id) {
     unread.remove(id);
     if (valuePins.hasLost(id)) {
-      damaged.accept(id);
+      keeperContext.env().monitor().guard(() -> damaged.accept(id));
     }
     readNext();
   }

@@ -18,8 +18,8 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Clock;
 import quarry.core.kernel.PacedTicks;
+import quarry.core.kernel.Repeater;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Busy;
@@ -83,8 +83,8 @@ final class SeatManager implements CommitteeSeat.Holder {
   /** The first keepers that have saved a job which this peer has yet to. */
   private final Lru<Hash, Lru<PeerId, Boolean>> greetings = new Lru<>(MAX_GREETED_JOBS);
 
-  private final PacedTicks<CommitteeSeat> rounds = new PacedTicks<>(ASKS_PER_TICK);
-  private boolean ticking;
+  private final PacedTicks<CommitteeSeat> rounds;
+  private final Repeater ticks;
 
   /** Tells {@code changed} of each job about which there is something new to say. */
   SeatManager(
@@ -104,6 +104,13 @@ final class SeatManager implements CommitteeSeat.Holder {
     this.admission = admission;
     this.changed = changed;
     this.undecided = undecided;
+    rounds = new PacedTicks<>(keeperContext.env().monitor(), ASKS_PER_TICK);
+    ticks =
+        Repeater.onBeat(
+            keeperContext.env().clock(),
+            CommitteeSeat.TICK_MS,
+            () -> !tenures.isEmpty(),
+            this::tick);
     scrubber = new Scrubber(keeperContext, valuePins, changed);
     runningJobs = new RunningJobs(keeperContext, recordStore, undecided, this::certified, changed);
     standIn =
@@ -513,10 +520,7 @@ final class SeatManager implements CommitteeSeat.Holder {
     tenures.put(chain.id(), tenure);
     watchDisk();
     keeperContext.env().monitor().gauge("keepers_seats", tenures.size());
-    if (!ticking) {
-      ticking = true;
-      tickLater();
-    }
+    ticks.keepGoing();
     if (admission.isLeaving()) {
       tenure.setLeaving(true, admission.challenge());
     }
@@ -534,10 +538,6 @@ final class SeatManager implements CommitteeSeat.Holder {
   private void tick() {
     rounds.beat(tenures.values(), this::tick);
     RightOfWay.enforce(tenures(), valuePins);
-    ticking = !tenures.isEmpty();
-    if (ticking) {
-      tickLater();
-    }
   }
 
   private int tick(CommitteeSeat tenure) {
@@ -555,11 +555,6 @@ final class SeatManager implements CommitteeSeat.Holder {
       runningJobs.review(entry, tenure);
     }
     return tenure.tick();
-  }
-
-  private void tickLater() {
-    Clock clock = keeperContext.env().clock();
-    clock.after(clock.period(CommitteeSeat.TICK_MS), this::tick);
   }
 
   private void endTenure(Hash id) {

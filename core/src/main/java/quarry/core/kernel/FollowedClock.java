@@ -22,8 +22,11 @@ public record FollowedClock(Clock clock, Runnable then) implements Clock {
     return clock.after(
         delayMs,
         () -> {
-          action.run();
-          then.run();
+          try {
+            action.run();
+          } finally {
+            then.run();
+          }
         });
   }
 }

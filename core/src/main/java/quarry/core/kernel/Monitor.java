@@ -15,6 +15,14 @@ public interface Monitor {
   /** Something rare that an operator may want to read. Also counts under its name. */
   void event(String name, String detail);
 
+  /**
+   * Runs one job's share of an event. A real peer reports what that throws, and goes on with the
+   * other jobs. The simulator stops there.
+   */
+  default void guard(Runnable share) {
+    share.run();
+  }
+
   /** The task is done again, since what this peer had of it rested on a proven liar. */
   default void discredited(Job job, Task task) {}
 

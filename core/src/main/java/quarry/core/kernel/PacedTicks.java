@@ -10,10 +10,13 @@ import java.util.function.ToIntFunction;
  * ticks, so a crowd stretches them all, where it would otherwise time out on its own backlog.
  */
 public final class PacedTicks<T> {
+  private final Monitor monitor;
   private final int messagesPerBeat;
   private final Deque<T> waiting = new ArrayDeque<>(0);
+  private int sent;
 
-  public PacedTicks(int messagesPerBeat) {
+  public PacedTicks(Monitor monitor, int messagesPerBeat) {
+    this.monitor = monitor;
     this.messagesPerBeat = messagesPerBeat;
   }
 
@@ -26,9 +29,9 @@ public final class PacedTicks<T> {
     if (waiting.isEmpty()) {
       waiting.addAll(jobs);
     }
-    int sent = 0;
+    sent = 0;
     while (sent < messagesPerBeat && !waiting.isEmpty()) {
-      sent += tick.applyAsInt(waiting.remove());
+      monitor.guard(() -> sent += tick.applyAsInt(waiting.remove()));
     }
   }
 }

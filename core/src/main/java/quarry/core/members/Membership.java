@@ -13,6 +13,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.kernel.Repeater;
 import quarry.core.transport.LinkRules;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -73,6 +74,8 @@ public final class Membership {
   private BooleanSupplier hasRole = () -> false;
   private Member.@Nullable Presence offered;
   private boolean going;
+  private final Repeater ticks;
+  private boolean hasTicked;
   private boolean running;
   private boolean newsDue;
   private boolean calling;
@@ -85,6 +88,7 @@ public final class Membership {
 
   public Membership(Env env, Rosters rosters) {
     this.env = env;
+    ticks = new Repeater(env.clock(), this::planTick, () -> running, this::tick);
     Events events = new Events();
     list = new MemberList(env, rosters);
     registry = new Registry(env, list);
@@ -209,7 +213,7 @@ public final class Membership {
               arrange();
               saved.load(listSync::unsettle);
             });
-    scheduleTick(1 + env.random().nextInt(list.beatMs()));
+    ticks.keepGoing();
   }
 
   /** Adds a first contact that was not known at the start, or gives one a new address. */
@@ -459,10 +463,13 @@ public final class Membership {
     env.clock().after(LEAVE_MS, done);
   }
 
-  private void scheduleTick(long delayMs) {
+  /** Says how soon the next tick is due. */
+  private long planTick() {
+    long delayMs =
+        hasTicked ? env.clock().period(list.beatMs()) : 1 + env.random().nextInt(list.beatMs());
     tickDueMs = env.clock().nowMs() + delayMs;
     tickDueWallMs = env.clock().wallMs() + delayMs;
-    env.clock().after(delayMs, this::tick);
+    return delayMs;
   }
 
   /** One clock or the other shows a sleep, whichever way the operating system counts it. */
@@ -474,6 +481,7 @@ public final class Membership {
     if (!running) {
       return;
     }
+    hasTicked = true;
     long lateMs = lateMs();
     withdrawIfWaking();
     if (lateMs > list.beatMs() / 2) {
@@ -506,7 +514,6 @@ public final class Membership {
     arrange();
     links.beat();
     tidy();
-    scheduleTick(env.clock().period(list.beatMs()));
   }
 
   private void tickUnlisted() {

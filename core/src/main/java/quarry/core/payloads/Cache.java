@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Invariant;
 import quarry.core.kernel.PayloadDisk;
+import quarry.core.kernel.Repeater;
 import quarry.model.Hash;
 import quarry.wire.Payload;
 
@@ -69,13 +70,21 @@ final class Cache implements PayloadDisk.Listener {
   private long claimedFileBytes;
 
   private long startedMs;
-  private boolean sweeping;
+  private final Repeater sweeps;
+  private final Repeater syncs;
 
   Cache(Env env, Consumer<Entry> onMade, Consumer<Payload> onLoss) {
     this.onMade = onMade;
     this.onLoss = onLoss;
     this.env = env;
     disk = env.payloadDisk();
+    sweeps =
+        new Repeater(
+            env.clock(),
+            () -> SWEEP_MS,
+            () -> !entries.isEmpty() || !interests.isEmpty(),
+            this::sweep);
+    syncs = new Repeater(env.clock(), this::untilNextSyncMs, () -> !unsynced.isEmpty(), this::sync);
     env.monitor().watchInvariants(this::checkInvariants, entries::size);
   }
 
@@ -97,9 +106,9 @@ final class Cache implements PayloadDisk.Listener {
   }
 
   Interest interestOf(Hash job) {
-    sweepLater();
     Interest interest = interests.computeIfAbsent(job, _ -> new Interest());
     interest.heardMs = env.clock().nowMs();
+    sweeps.keepGoing();
     return interest;
   }
 
@@ -172,9 +181,7 @@ final class Cache implements PayloadDisk.Listener {
     }
     setHere(entry);
     unsynced.add(new Fresh(entry, env.clock().nowMs() + SYNC_AFTER_MS));
-    if (unsynced.size() == 1) {
-      env.clock().after(SYNC_AFTER_MS, this::sync);
-    }
+    syncs.keepGoing();
   }
 
   /** Deletes its bytes, and remembers who else has them. */
@@ -258,8 +265,9 @@ final class Cache implements PayloadDisk.Listener {
   }
 
   private Entry entry(Payload payload) {
-    sweepLater();
-    return entries.computeIfAbsent(payload, Entry::new);
+    Entry entry = entries.computeIfAbsent(payload, Entry::new);
+    sweeps.keepGoing();
+    return entry;
   }
 
   private void claim(Entry entry, int times) {
@@ -288,22 +296,16 @@ final class Cache implements PayloadDisk.Listener {
     entries.remove(entry.payload);
   }
 
+  private long untilNextSyncMs() {
+    return Math.max(SYNC_EVERY_MS, unsynced.element().dueMs - env.clock().nowMs());
+  }
+
   private void sync() {
     while (!unsynced.isEmpty() && unsynced.element().dueMs <= env.clock().nowMs()) {
       Entry entry = unsynced.remove().entry;
       if (entry.here) {
         disk.sync(entry.payload);
       }
-    }
-    if (!unsynced.isEmpty()) {
-      env.clock().after(SYNC_EVERY_MS, this::sync);
-    }
-  }
-
-  private void sweepLater() {
-    if (!sweeping) {
-      sweeping = true;
-      env.clock().after(SWEEP_MS, this::sweep);
     }
   }
 
@@ -325,10 +327,6 @@ final class Cache implements PayloadDisk.Listener {
       }
     }
     heardOf.stream().filter(entry -> isQuiet(entry, nowMs)).toList().forEach(this::remove);
-    sweeping = false;
-    if (!entries.isEmpty() || !interests.isEmpty()) {
-      sweepLater();
-    }
   }
 
   private boolean isQuiet(Entry entry, long nowMs) {

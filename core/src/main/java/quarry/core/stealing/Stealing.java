@@ -9,6 +9,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
@@ -49,6 +50,7 @@ public final class Stealing implements WorkMatcher {
   private static final int COUNTED_OWNERS = 64;
 
   private final Env env;
+  private final Repeater looks;
   private final Members members;
   private final Workload workload;
   private final Shares shares;
@@ -77,6 +79,7 @@ public final class Stealing implements WorkMatcher {
 
   public Stealing(Env env, Members members, Workload workload) {
     this.env = env;
+    looks = new Repeater(env.clock(), this::untilNextLookMs, () -> true, this::lookAround);
     this.members = members;
     this.workload = workload;
     shares = new Shares(env.clock(), env.trust()::sharesOf);
@@ -100,6 +103,7 @@ public final class Stealing implements WorkMatcher {
       listings.add(new BoardEntry(env, members, subject, tree, delayMs));
     }
     lookAround();
+    looks.keepGoing();
   }
 
   @Override
@@ -385,8 +389,11 @@ public final class Stealing implements WorkMatcher {
     knownPeers = members.size();
     lifelines.lookAround();
     changed();
+  }
+
+  private long untilNextLookMs() {
     long youngLookMs = members.settled() ? YOUNG_LOOK_MS : LOST_LOOK_MS;
-    env.clock().after(young ? youngLookMs : env.clock().period(LOOK_MS), this::lookAround);
+    return env.clock().nowMs() < movedMs + YOUNG_MS ? youngLookMs : env.clock().period(LOOK_MS);
   }
 
   private static int checkCount(int tasks) {

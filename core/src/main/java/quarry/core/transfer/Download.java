@@ -198,8 +198,11 @@ final class Download {
     if (!awaitsRoom && underWay.isEmpty() && !fetches.isEmpty()) {
       giveUpSome(usable);
     }
-    if (!fetches.isEmpty() || !underWay.isEmpty()) {
+    if (awaitsRoom || !underWay.isEmpty()) {
       return;
+    } else if (!fetches.isEmpty()) {
+      // With nothing asked, nothing else may ever wake it.
+      wakeAt(clock.nowMs() + POLL_AGAIN_MS);
     } else if (isInCrowd && storedCount > 0 && clock.nowMs() < progressMs + LINGER_MS) {
       wakeAt(progressMs + LINGER_MS);
     } else {

@@ -10,6 +10,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.wire.Part;
 import quarry.wire.Payload;
 import quarry.wire.TransferMessage;
@@ -57,12 +58,13 @@ final class Uploads {
   private final Ration open = new Ration();
   private Ration sent = new Ration();
   private long period;
-  private boolean sweeping;
+  private final Repeater sweeps;
 
   Uploads(Transfers transfers, Env env, PartStore partStore) {
     this.transfers = transfers;
     this.env = env;
     this.partStore = partStore;
+    sweeps = new Repeater(env.clock(), () -> CROWD_MS, () -> !crowds.isEmpty(), this::sweep);
   }
 
   void receive(Identity from, Payload topic, TransferMessage.Want want) {
@@ -201,19 +203,14 @@ final class Uploads {
   }
 
   private Swarm crowdOf(Payload whole) {
-    if (!sweeping) {
-      sweeping = true;
-      env.clock().after(CROWD_MS, this::sweep);
-    }
-    return crowds.computeIfAbsent(whole, _ -> new Swarm(env.random(), env.clock().nowMs()));
+    Swarm crowd = crowds.computeIfAbsent(whole, _ -> new Swarm(env.random(), env.clock().nowMs()));
+    sweeps.keepGoing();
+    return crowd;
   }
 
   private void sweep() {
     crowds.values().removeIf(swarm -> env.clock().nowMs() - swarm.askedMs >= CROWD_MS);
-    sweeping = !crowds.isEmpty();
-    if (sweeping) {
-      env.clock().after(CROWD_MS, this::sweep);
-    } else {
+    if (crowds.isEmpty()) {
       sent = new Ration();
     }
   }

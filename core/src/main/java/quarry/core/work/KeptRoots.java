@@ -11,6 +11,7 @@ import quarry.core.checks.NondeterminismTally;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Monitor;
 import quarry.core.kernel.PacedTicks;
 import quarry.model.Hash;
 import quarry.wire.Fact;
@@ -20,17 +21,19 @@ import quarry.wire.Progress;
 final class KeptRoots implements Roots {
   private static final int MESSAGES_PER_TICK = 256;
 
-  private final PacedTicks<KeptRoot> rounds = new PacedTicks<>(MESSAGES_PER_TICK);
+  private final PacedTicks<KeptRoot> rounds;
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
   private final Provenance provenance;
   private final Runnable wake;
 
   /** Keepers call from inside their own events, so {@code wake} ends this one later. */
-  KeptRoots(Function<Job, KeptRoot> newRoot, Provenance provenance, Runnable wake) {
+  KeptRoots(
+      Monitor monitor, Function<Job, KeptRoot> newRoot, Provenance provenance, Runnable wake) {
     this.provenance = provenance;
     this.newRoot = newRoot;
     this.wake = wake;
+    rounds = new PacedTicks<>(monitor, MESSAGES_PER_TICK);
   }
 
   Collection<KeptRoot> all() {

@@ -6,6 +6,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Credit;
+import quarry.core.kernel.Repeater;
 import quarry.model.Hash;
 
 /**
@@ -39,10 +40,11 @@ final class LendersCredit {
 
   private final Clock clock;
   private final Lru<Hash, Book> books = new Lru<>(MAX_JOBS);
-  private boolean isSweepDue;
+  private final Repeater sweeps;
 
   LendersCredit(Clock clock) {
     this.clock = clock;
+    sweeps = new Repeater(clock, () -> KEPT_MS, () -> !books.isEmpty(), this::sweep);
   }
 
   Credit in(Job job) {
@@ -52,7 +54,7 @@ final class LendersCredit {
   private Book bookOf(Job job) {
     Book book = books.computeIfAbsent(job.id(), _ -> new Book(new Credit(clock)));
     book.usedMs = clock.nowMs();
-    sweepLater();
+    sweeps.keepGoing();
     return book;
   }
 
@@ -79,16 +81,7 @@ final class LendersCredit {
     return isNew || waitMs > knownMs;
   }
 
-  private void sweepLater() {
-    if (!isSweepDue && !books.isEmpty()) {
-      isSweepDue = true;
-      clock.after(KEPT_MS, this::sweep);
-    }
-  }
-
   private void sweep() {
-    isSweepDue = false;
     books.values().removeIf(book -> clock.nowMs() - book.usedMs >= KEPT_MS);
-    sweepLater();
   }
 }

@@ -133,6 +133,7 @@ public final class Work {
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
     roots =
         new KeptRoots(
+            env.monitor(),
             job ->
                 new KeptRoot(services, provenance, selfTest, holdings::isAccepting, arrivals, job),
             provenance,
@@ -369,25 +370,33 @@ public final class Work {
   }
 
   private void tick() {
-    certifier.tick();
-    askAfterEnds();
-    noticeSleep();
-    ticking = false;
+    try {
+      certifier.tick();
+      askAfterEnds();
+      noticeSleep();
+    } finally {
+      // The settling that follows each timer sets the next.
+      ticking = false;
+    }
     for (JobShare share : List.copyOf(holdings.shares())) {
-      share.tick();
-      if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
-          || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
-        stopIfEnded(share.job);
-      }
-      if (holdings.isAccepting()
-          && scheduler.slots().yieldsTo(share.site.account())
-          && share.job.reliesOn(env.self(), env.trust())) {
-        share.placement.takeBackOverdue();
-      }
+      env.monitor().guard(() -> tick(share));
     }
     FactStore.trim(holdings.shares().stream().map(share -> share.site.store()).toList());
     lender.tick();
     roots.tick();
+  }
+
+  private void tick(JobShare share) {
+    share.tick();
+    if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
+        || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
+      stopIfEnded(share.job);
+    }
+    if (holdings.isAccepting()
+        && scheduler.slots().yieldsTo(share.site.account())
+        && share.job.reliesOn(env.self(), env.trust())) {
+      share.placement.takeBackOverdue();
+    }
   }
 
   private boolean hasCore(JobShare share) {
