@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -17,13 +18,14 @@ public final class CpuGauge {
   private long lastCpuNanos;
   private double reportedCores;
 
-  /** Gives each second's figure, unless it is much like the last one given. */
+  /** Gives each second's figure while one is due, and otherwise if it has changed. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs until the process ends.
-  static void report(DoubleConsumer cores) {
+  static void report(BooleanSupplier isDue, DoubleConsumer cores) {
     CpuGauge gauge = new CpuGauge();
     Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("cpu-gauge").daemon().factory())
-        .scheduleWithFixedDelay(() -> gauge.reportChange(cores), 1, 1, TimeUnit.SECONDS);
+        .scheduleWithFixedDelay(
+            () -> gauge.read(isDue.getAsBoolean(), cores), 1, 1, TimeUnit.SECONDS);
   }
 
   static long processNanos() {
@@ -40,9 +42,9 @@ public final class CpuGauge {
     return cores;
   }
 
-  private void reportChange(DoubleConsumer listener) {
+  private void read(boolean isDue, DoubleConsumer listener) {
     double cores = cores();
-    if (Math.abs(cores - reportedCores) > NOTABLE_CORES) {
+    if (isDue || Math.abs(cores - reportedCores) > NOTABLE_CORES) {
       reportedCores = cores;
       listener.accept(cores);
     }

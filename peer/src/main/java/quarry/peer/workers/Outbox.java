@@ -52,6 +52,12 @@ final class Outbox {
     notifyAll();
   }
 
+  /** Has the writing thread do what may block. */
+  synchronized void later(Runnable task) {
+    queue.add(_ -> task.run());
+    notifyAll();
+  }
+
   void workerHasRead(long bytes) {
     readBytes = bytes;
   }

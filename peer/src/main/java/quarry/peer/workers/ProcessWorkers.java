@@ -105,6 +105,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
    */
   public void tick() {
     peerThread.execute(() -> {
+      alive.forEach(WorkerProcess::tick);
       annex.tick();
       shared.values().stream().distinct().forEach(SharedWorker::tick);
     });

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.peer.disk.PayloadFiles;
@@ -33,6 +32,9 @@ final class WorkerPipe {
   /** A slow laptop takes a few seconds. */
   private static final Duration CONFINEMENT_TRIAL = Duration.ofMinutes(2);
 
+  /** A process that the kernel holds, as in a read from a hung disk, may never end. */
+  private static final Duration KILLING = Duration.ofSeconds(10);
+
   private final WorkerCommand command;
   private final ProcessWorkers.Options options;
   private final Executor peerThread;
@@ -43,6 +45,7 @@ final class WorkerPipe {
   private final Semaphore unhandled = new Semaphore(MAX_UNHANDLED_MESSAGES);
   private final WorkerStart start;
   private final Thread reader;
+  private volatile @Nullable Process process;
 
   /** Both callbacks run on the peer's thread; {@code died} once, and last. */
   WorkerPipe(
@@ -62,7 +65,12 @@ final class WorkerPipe {
         new WorkerStart(
             files.folder().resolveSibling(""),
             InstalledRuntime.CURRENT.isConfinementOnTrial() ? CONFINEMENT_TRIAL : null);
-    reader = Thread.ofPlatform().name("worker-reader").daemon().start(this::live);
+    reader = Thread.ofPlatform().name("worker-reader").daemon().unstarted(this::live);
+    try {
+      reader.start();
+    } catch (OutOfMemoryError noThread) {
+      tell(failedStart(noThread));
+    }
   }
 
   void send(ToWorker.Builder message) {
@@ -71,7 +79,7 @@ final class WorkerPipe {
 
   /** Sends a chunk of a program's file, or says that there is none. */
   void sendChunk(long program, @Nullable Payload chunk) {
-    Thread.startVirtualThread(() -> payloads.sendChunk(program, chunk));
+    outbox.later(() -> payloads.sendChunk(program, chunk));
   }
 
   void kill() {
@@ -79,16 +87,32 @@ final class WorkerPipe {
     reader.interrupt();
   }
 
+  /** Zero until the worker has spoken, and where the system does not tell. */
+  Duration cpuTime() {
+    Process worker = process;
+    return worker == null ? Duration.ZERO : worker.info().totalCpuDuration().orElse(Duration.ZERO);
+  }
+
   private void live() {
-    Death death;
+    Death death = new Death(-1, "the worker's pipe could not be served");
     try {
       death = serve(launch());
-    } catch (IOException e) {
-      death = new Death(-1, "the worker process could not start: " + e.getMessage());
+    } catch (IOException | OutOfMemoryError e) {
+      // The error says that no thread could start, as at the user's limit of processes.
+      death = failedStart(e);
+    } finally {
+      start.kill();
+      tell(death);
     }
-    Death told = death;
+  }
+
+  private static Death failedStart(Throwable cause) {
+    return new Death(-1, "the worker process could not start: " + cause.getMessage());
+  }
+
+  private void tell(Death death) {
     try {
-      peerThread.execute(() -> died.accept(told));
+      peerThread.execute(() -> died.accept(death));
     } catch (RejectedExecutionException peerHasStopped) {
       // Nobody is left to tell.
     }
@@ -110,6 +134,7 @@ final class WorkerPipe {
   }
 
   private Death serve(Process worker) {
+    process = worker;
     Thread writer =
         Thread.ofPlatform()
             .name("worker-writer")
@@ -119,8 +144,7 @@ final class WorkerPipe {
       FromWorker message = FromWorker.parseFrom(Frames.read(in));
       int version = message.getPipeVersion();
       if (version < OLDEST_PIPE || version > Frames.PIPE_VERSION) {
-        writer.interrupt();
-        worker.destroyForcibly().onExit().join();
+        awaitExit(worker.destroyForcibly(), KILLING);
         return new Death(
             -1,
             "the worker speaks version %d of the pipe, which this release does not"
@@ -143,9 +167,21 @@ final class WorkerPipe {
     } catch (IOException | InterruptedException | RejectedExecutionException over) {
       writer.interrupt();
       // A process that is exiting gets a moment to give its own status.
-      worker.onExit().completeOnTimeout(worker, 1, TimeUnit.SECONDS).join();
-      int status = worker.destroyForcibly().onExit().join().exitValue();
+      awaitExit(worker, Duration.ofSeconds(1));
+      awaitExit(worker.destroyForcibly(), KILLING);
+      int status = worker.isAlive() ? -1 : worker.exitValue();
       return new Death(status, explain(status));
+    } finally {
+      writer.interrupt();
+    }
+  }
+
+  /** {@link Process#onExit} would need a new thread. */
+  private static void awaitExit(Process worker, Duration limit) {
+    try {
+      worker.waitFor(limit);
+    } catch (InterruptedException killed) {
+      awaitExit(worker, limit);
     }
   }
 

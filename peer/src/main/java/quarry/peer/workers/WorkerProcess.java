@@ -62,6 +62,7 @@ final class WorkerProcess {
   /** By code and inputs, not by job. The one used longest ago is first. */
   private final LinkedHashMap<Program, Long> programs = new LinkedHashMap<>();
 
+  private final WorkerPulse pulse = new WorkerPulse();
   private long lastId;
   private boolean started;
   private volatile double busyCores;
@@ -166,6 +167,13 @@ final class WorkerProcess {
     return steps;
   }
 
+  /** A worker that is frozen is killed, and its steps are then run again as after any death. */
+  void tick() {
+    if (!isIdle() && pulse.tick(pipe.cpuTime())) {
+      kill();
+    }
+  }
+
   void kill() {
     pipe.kill();
   }
@@ -208,6 +216,7 @@ final class WorkerProcess {
   }
 
   private void receive(FromWorker message) {
+    pulse.heard(message);
     if (message.hasConfinement()) {
       started = true;
       listener.started(message.getConfinement());

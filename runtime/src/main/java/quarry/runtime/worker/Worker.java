@@ -70,8 +70,13 @@ public final class Worker {
       warm.await();
     }
     worker.peer.send(
-        FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
-    CpuGauge.report(cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
+        FromWorker.newBuilder()
+            .setConfinement(confinement)
+            .setPipeVersion(Frames.PIPE_VERSION)
+            .setBeats(true));
+    CpuGauge.report(
+        () -> !worker.runs.isEmpty(),
+        cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
   }
