@@ -13,7 +13,7 @@ import quarry.wire.Part;
 import quarry.wire.Payload;
 
 /** The cache as transfers see it. A payload is served from its first part on. */
-record CachedParts(Cache cache, PayloadDisk disk) implements PartStore {
+record CachedParts(Cache cache, PayloadDisk disk, WriteWatch writes) implements PartStore {
   @Override
   public boolean has(Part part) {
     Entry entry = cache.find(part.getWhole());
@@ -38,9 +38,8 @@ record CachedParts(Cache cache, PayloadDisk disk) implements PartStore {
       throw new IllegalStateException("a part came that nobody fetches");
     }
     Entry.Arrival arrival = entry.arrival;
-    disk.write(
-        part,
-        bytes,
+    writes.watch(
+        ended -> disk.write(part, bytes, ended),
         written -> {
           if (written == Written.STORED && arrival.equals(entry.arrival)) {
             arrival.parts.set(part.getNumber() + 1);

@@ -51,7 +51,7 @@ public final class PayloadStore implements Payloads {
     this.members = members;
     cache = new Cache(env, this::stopFetching, lost -> pins.forEach(table -> table.lost(lost)));
     needs = new Needs(env, members, cache);
-    parts = new CachedParts(cache, env.payloadDisk());
+    parts = new CachedParts(cache, env.payloadDisk(), new WriteWatch(env.clock()));
     transfers =
         new Transfers(
             env, members, parts, message -> Message.newBuilder().setPayloads(message).build());

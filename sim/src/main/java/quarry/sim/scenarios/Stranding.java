@@ -68,6 +68,8 @@ final class Stranding {
     long others =
         grid.hosts().stream()
             .filter(host -> host.machine().isUp() && host.isHonest() && !seated.contains(host))
+            // One that cannot store the job's code can run none of it.
+            .filter(host -> host.machine().disk().payloads().takesWrites())
             .count();
     long least = Math.max(2, collusion + 1) - others;
     List<Host> left =

@@ -136,6 +136,10 @@ public final class SimPayloads implements PayloadDisk {
     this.hung = hung;
   }
 
+  public boolean takesWrites() {
+    return !full && !hung;
+  }
+
   void setExtraSyncUs(long extraSyncUs) {
     this.extraSyncUs = extraSyncUs;
   }

@@ -2,6 +2,9 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.sim.grid.Fleet;
@@ -9,6 +12,7 @@ import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.Machine;
 
 /** Three members work, and a job needs four votes. Its batches stay open on every worker. */
 class StrandedChecksTest {
@@ -28,5 +32,28 @@ class StrandedChecksTest {
 
     grid.hosts().forEach(it -> it.peer().work().setSlots(1));
     assertThat(grid.finish(900_000)).isTrue();
+  }
+
+  @Test
+  void aCheckerWhoseDiskHangsGivesItsBatchesUp() {
+    Grid grid = new Grid(1, Fleet.uniform(20)).start();
+    grid.hosts().subList(2, 20).forEach(it -> it.peer().work().setSlots(0));
+    Machine hung = grid.hosts().getFirst().machine();
+    hung.disk().payloads().setHung(true);
+    List<Long> claimsMs = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (from.equals(hung) && message.getWork().getCheck().getStillWanted()) {
+            claimsMs.add(grid.world().nowMs());
+          }
+          return true;
+        });
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 8, 200), 1);
+    grid.world().runFor(300_000);
+    assertThat(claimsMs.getLast() - claimsMs.getFirst()).isLessThan(60_000);
+
+    hung.disk().payloads().setHung(false);
+    assertThat(grid.finish(300_000)).isTrue();
   }
 }
