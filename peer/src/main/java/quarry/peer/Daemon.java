@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,12 @@ public final class Daemon implements LocalPeer, AutoCloseable {
   /** Time for the last messages to leave. */
   private static final long LINGER_MS = 100;
 
+  /** A bug that comes back after each start must leave the peer time to serve. */
+  private static final long BETWEEN_RESTARTS_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** When this process last restarted each folder's peer for a bug. */
+  private static final Map<Path, Long> RESTARTED_NANOS = new ConcurrentHashMap<>();
+
   private final Profile profile;
   private final Metrics metrics;
   private final Loop loop;
@@ -61,6 +69,7 @@ public final class Daemon implements LocalPeer, AutoCloseable {
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
   private Volunteer.Offer offer;
   private double workerCores;
+  private volatile boolean restarts;
 
   private final WarningLog warnings = new WarningLog();
 
@@ -128,6 +137,8 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     Daemon daemon;
     try {
       daemon = new Daemon(profile, options, metrics, parts);
+      metrics.event("peer_started", profile.identity() + " listens on " + daemon.address());
+      Thread.ofPlatform().name("quarry-volunteer").start(daemon::run);
     } catch (IOException | RuntimeException | Error e) {
       closeAll(parts, metrics);
       Optional<String> full = Drive.shortage(folder);
@@ -136,8 +147,6 @@ public final class Daemon implements LocalPeer, AutoCloseable {
       }
       throw e;
     }
-    metrics.event("peer_started", profile.identity() + " listens on " + daemon.address());
-    Thread.ofPlatform().name("quarry-volunteer").start(daemon::run);
     return daemon;
   }
 
@@ -185,12 +194,12 @@ public final class Daemon implements LocalPeer, AutoCloseable {
 
   /**
    * Blocks until the peer has stopped, and makes SIGTERM and Ctrl-C stop it gracefully. Returns
-   * whether it stopped only to open its database afresh, and should be started again.
+   * whether it stopped only to begin afresh from its disk, and should be started again.
    */
   public boolean runUntilStopped() {
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeInTime));
     stopped.join();
-    return stopWanted.getCount() > 0 && disk.needsReopening();
+    return stopWanted.getCount() > 0 && restarts;
   }
 
   /** Hands over loans and jobs, and stops. */
@@ -209,10 +218,12 @@ public final class Daemon implements LocalPeer, AutoCloseable {
   private void run() {
     try {
       do {
-        loop.guard(this::tick);
-        if (disk.needsReopening()) {
+        metrics.guard(this::tick);
+        Optional<String> cause = causeToRestart();
+        if (cause.isPresent()) {
           // It can hand nothing over, and to the others this is a crash.
-          metrics.event("peer_stopped", "its database has to be opened again");
+          metrics.event("peer_stopped", cause.get());
+          restarts = true;
           return;
         }
       } while (!awaits(stopWanted, 1));
@@ -233,6 +244,28 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     }
   }
 
+  private Optional<String> causeToRestart() {
+    Long lastNanos = RESTARTED_NANOS.get(profile.folder());
+    boolean isDue = lastNanos == null || System.nanoTime() - lastNanos > BETWEEN_RESTARTS_NANOS;
+    if (disk.needsReopening() && canStartThreads()) {
+      return Optional.of("its database has to be opened again");
+    } else if (loop.isBroken() && isDue && canStartThreads()) {
+      RESTARTED_NANOS.put(profile.folder(), System.nanoTime());
+      return Optional.of("an error has left an event half handled");
+    }
+    return Optional.empty();
+  }
+
+  /** Stopping and starting both need new ones. */
+  private static boolean canStartThreads() {
+    try {
+      Thread.ofPlatform().daemon().start(() -> {});
+      return true;
+    } catch (OutOfMemoryError noThread) {
+      return false;
+    }
+  }
+
   private static boolean awaits(CountDownLatch event, long seconds) {
     try {
       return event.await(seconds, TimeUnit.SECONDS);
@@ -242,6 +275,8 @@ public final class Daemon implements LocalPeer, AutoCloseable {
   }
 
   private void tick() {
+    disk.tick();
+    payloadDisk.tick();
     volunteer.confined(workers.confinement());
     volunteer.brokenDown(workers.breakdown());
     workerCores = workers.busyCores();
@@ -257,7 +292,6 @@ public final class Daemon implements LocalPeer, AutoCloseable {
       loop.execute(() -> hosted.apply(next));
     }
     payloadDisk.setQuotaBytes(disk.spareBytes());
-    payloadDisk.tick();
     metrics.gauge("peer_slots", next.slots());
     warnings.note(status.getWarningsList(), warning -> metrics.event("peer_warnings", warning));
     try {

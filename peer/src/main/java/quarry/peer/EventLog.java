@@ -30,9 +30,9 @@ public final class EventLog implements Consumer<Metrics.Event>, AutoCloseable {
   private final AtomicLong linesLost = new AtomicLong();
   private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
-          0,
           1,
-          30,
+          1,
+          0,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(MAX_WAITING_LINES),
           Thread.ofPlatform().daemon().name("quarry-log").factory(),
@@ -42,6 +42,8 @@ public final class EventLog implements Consumer<Metrics.Event>, AutoCloseable {
 
   EventLog(Path folder) {
     file = folder.resolve(FILE_NAME);
+    // The event may also be that no thread can start.
+    writer.prestartCoreThread();
   }
 
   @Override

@@ -5,12 +5,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import quarry.core.kernel.Monitor;
+import quarry.peer.net.Bugs;
 
 /** A peer's counters, gauges and recent events. Any thread may read or write them. */
 public final class Metrics implements Monitor {
@@ -55,6 +57,11 @@ public final class Metrics implements Monitor {
     }
     log.accept(event);
     count(name, 1);
+  }
+
+  @Override
+  public void guard(Runnable share) {
+    Optional<Throwable> _ = Bugs.caught(this, share);
   }
 
   public long counter(String name) {

@@ -164,7 +164,7 @@ public final class PeerCommand implements Callable<Integer> {
       boolean again = run(folder, options, false);
       failedStarts = 0;
       return again;
-    } catch (IOException | UncheckedIOException | UnreadableDisk e) {
+    } catch (IOException | UncheckedIOException | UnreadableDisk | OutOfMemoryError e) {
       if (++failedStarts == MAX_FAILED_STARTS) {
         throw e;
       }
@@ -195,7 +195,7 @@ public final class PeerCommand implements Callable<Integer> {
       }
       boolean reopens = daemon.runUntilStopped();
       if (reopens) {
-        output.note("It cannot use its database, so it starts again and checks it.");
+        output.note("It starts again and checks its database; peer.log says why.");
       }
       return reopens || updater.hasStoppedPeer();
     }

@@ -77,13 +77,19 @@ public final class DiskWait {
       throw new IOException("cannot use " + file + ", since the disk hangs");
     }
     CompletableFuture<T> result = new CompletableFuture<>();
-    THREADS.execute(() -> {
-      try {
-        result.complete(ScopedValue.where(LIMITED, true).call(call::make));
-      } catch (IOException | RuntimeException | Error e) {
-        result.completeExceptionally(e);
-      }
-    });
+    Runnable task =
+        () -> {
+          try {
+            result.complete(ScopedValue.where(LIMITED, true).call(call::make));
+          } catch (IOException | RuntimeException | Error e) {
+            result.completeExceptionally(e);
+          }
+        };
+    try {
+      THREADS.execute(task);
+    } catch (OutOfMemoryError noThread) {
+      throw new IOException("cannot use " + file + ", since no thread can be started", noThread);
+    }
     try {
       return result.get(limit.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {

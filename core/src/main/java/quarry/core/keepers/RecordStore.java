@@ -217,10 +217,20 @@ final class RecordStore {
     commit(entry, noteChanges(entry), done);
   }
 
-  /** A newcomer that could not vote must not sign for a seat. */
+  /** A newcomer that could not vote must not sign for a seat, and no receipt is lost unawares. */
   private void commit(Entry entry, List<Disk.Change> changes, Consumer<Boolean> done) {
     if (entry.accepting && !entry.keepsBlobs) {
-      disk.rehearse(changes, done);
+      disk.rehearse(
+          changes,
+          rehearsed -> {
+            if (rehearsed) {
+              disk.pledge(List.of(), done);
+            } else {
+              done.accept(false);
+            }
+          });
+    } else if (entry.accepting || (entry.rank == 1 && entry.keepsBlobs)) {
+      disk.pledge(changes, done);
     } else {
       disk.write(changes, done);
     }

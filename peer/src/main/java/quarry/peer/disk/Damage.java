@@ -48,6 +48,11 @@ final class Damage {
     return failure instanceof SQLiteException e && SIGNS.contains(e.getResultCode());
   }
 
+  /** A plain error too: the SQL is fixed, so the schema is not what was written. */
+  static boolean mayExplain(SQLException failure) {
+    return isSuspected(failure) || failure.getErrorCode() == SQLiteErrorCode.SQLITE_ERROR.code;
+  }
+
   /**
    * What is proven to be wrong with the file, or nothing once the examination passes. Throws if the
    * disk has let it prove neither. This process must have no other connection to the file.
@@ -60,8 +65,7 @@ final class Damage {
         examination.run();
         return Optional.empty();
       } catch (SQLException e) {
-        // A plain error too: the SQL is fixed, so the schema is not what was written.
-        if (!isSuspected(e) && e.getErrorCode() != SQLiteErrorCode.SQLITE_ERROR.code) {
+        if (!mayExplain(e)) {
           throw e;
         }
         readEveryPage(file);

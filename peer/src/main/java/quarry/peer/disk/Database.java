@@ -29,7 +29,8 @@ final class Database implements AutoCloseable {
   private static final int SCHEMA_VERSION = 4;
   private static final int LAST_LIKELY_VERSION = 31;
   private static final int SPARE_PAGES = 1024;
-  private static final String SELECT_ROWS = "SELECT name, key, value, checksum FROM entries";
+  private static final String SELECT_ROWS = "SELECT * FROM entries";
+  private static final int CHECKSUM_COLUMN = 4;
 
   private static final int TRIES = 3;
 
@@ -37,12 +38,30 @@ final class Database implements AutoCloseable {
     T run() throws SQLException;
   }
 
+  /** How a file is opened. Only {@code WRITING} changes it, or its log. */
+  enum Access {
+    WRITING(""),
+    READING("?mode=ro"),
+    WITHOUT_LOG("?mode=ro&immutable=1");
+
+    private final String options;
+
+    Access(String options) {
+      this.options = options;
+    }
+  }
+
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
   Database(Path file) throws SQLException {
+    this(file, Access.WRITING);
+  }
+
+  Database(Path file, Access access) throws SQLException {
     // As a URI, so that a "?" in a folder's name is not read as an option.
-    connection = JDBC.createConnection(JDBC.PREFIX + file.toUri(), new Properties());
+    connection =
+        JDBC.createConnection(JDBC.PREFIX + file.toUri() + access.options, new Properties());
     try {
       execute("PRAGMA cache_size = -512");
     } catch (SQLException e) {
@@ -55,7 +74,7 @@ final class Database implements AutoCloseable {
     return Path.of(file + "-wal");
   }
 
-  /** Makes the schema or brings it up to date, and sets this connection up to write. */
+  /** Makes the schema of a new file, and sets this connection up to write. */
   void prepareToWrite() throws SQLException {
     long version = number("PRAGMA user_version");
     if (version < 0 || version > LAST_LIKELY_VERSION) {
@@ -71,16 +90,7 @@ final class Database implements AutoCloseable {
       execute(
           "CREATE TABLE IF NOT EXISTS entries"
               + " (name TEXT NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (name, key))");
-    }
-    if (version < SCHEMA_VERSION) {
-      execute("BEGIN IMMEDIATE");
-      if (version < 2) {
-        // Null in the rows of version 1.
-        execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
-      }
-      // Later versions have the same columns, with rows that earlier releases would misread.
-      execute("PRAGMA user_version = " + SCHEMA_VERSION);
-      execute("COMMIT");
+      upgrade(List.of());
     }
     execute("PRAGMA synchronous = FULL");
     // On macOS a plain fsync stops at the drive's cache.
@@ -88,8 +98,31 @@ final class Database implements AutoCloseable {
     execute("PRAGMA journal_size_limit = " + SPARE_PAGES * PAGE_BYTES);
   }
 
+  /** Raises the version in one transaction with the changes, so a failure leaves the old format. */
+  void upgrade(List<Disk.Change> changes) throws SQLException {
+    long version = number("PRAGMA user_version");
+    if (version == SCHEMA_VERSION && changes.isEmpty()) {
+      return;
+    }
+    execute("BEGIN IMMEDIATE");
+    if (version < 2) {
+      // Null in the rows of version 1.
+      execute("ALTER TABLE entries ADD COLUMN checksum INTEGER");
+    }
+    for (Disk.Change change : changes) {
+      apply(change);
+    }
+    // Later versions have the same columns, with rows that earlier releases would misread.
+    execute("PRAGMA user_version = " + SCHEMA_VERSION);
+    execute("COMMIT");
+  }
+
   /** Reads the whole file, and throws if any of it is damaged. */
   void check() throws SQLException {
+    long version = number("PRAGMA user_version");
+    // This fails if a name in the schema is damaged.
+    execute(
+        "SELECT name, key, value" + (version < 2 ? "" : ", checksum") + " FROM entries LIMIT 0");
     try (Statement statement = connection.createStatement()) {
       try (ResultSet verdict = statement.executeQuery("PRAGMA integrity_check(1)")) {
         if (verdict.next() && !verdict.getString(1).equals("ok")) {
@@ -97,6 +130,9 @@ final class Database implements AutoCloseable {
         }
       }
       try (ResultSet rows = statement.executeQuery(SELECT_ROWS)) {
+        if (hasChecksums(rows) != (version >= 2)) {
+          throw Damage.found("its columns are not those of version " + version);
+        }
         while (rows.next()) {
           ByteString _ = valueOf(rows);
         }
@@ -123,11 +159,16 @@ final class Database implements AutoCloseable {
       throw Damage.found("a row is cut short");
     }
     ByteString value = UnsafeByteOperations.unsafeWrap(bytes);
-    if (row.getObject(4) != null
-        && row.getLong(4) != checksum(table, ByteString.copyFrom(key), value)) {
+    if (hasChecksums(row)
+        && row.getObject(CHECKSUM_COLUMN) != null
+        && row.getLong(CHECKSUM_COLUMN) != checksum(table, ByteString.copyFrom(key), value)) {
       throw Damage.found("a row's checksum is wrong");
     }
     return value;
+  }
+
+  private static boolean hasChecksums(ResultSet rows) throws SQLException {
+    return rows.getMetaData().getColumnCount() >= CHECKSUM_COLUMN;
   }
 
   /** SQLite notices only damage to its own structure. */

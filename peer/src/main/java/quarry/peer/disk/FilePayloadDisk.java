@@ -15,13 +15,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +47,11 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
 
   private static final long MAX_REREAD_TICKS = 32;
 
+  private static final long ROLL_CALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A long list of files is read more rarely, so that it takes a thousandth of the time. */
+  private static final long REST_PER_ROLL_CALL = 1000;
+
   /** A payload that is being fetched. */
   private static final class Draft {
     final Path file;
@@ -64,25 +69,38 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   private final PayloadFiles files;
   private final Executor loop;
   private final Monitor monitor;
-  private final ExecutorService small = threads("quarry-payloads-small", 1);
-  private final ExecutorService large = threads("quarry-payloads", 3);
-  private final ExecutorService chores = threads("quarry-payloads-chores", 1);
-  private final ExecutorService checks = threads("quarry-payloads-check", 1);
-  private final ExecutorService syncs = threads("quarry-payloads-sync", 1);
-  private final ExecutorService trials = threads("quarry-payloads-trial", 1);
-  private final ExecutorService urgentSyncs = threads("quarry-payloads-keep", 4);
+  private final ExecutorService small;
+  private final ExecutorService large;
+  private final ExecutorService chores;
+  private final ExecutorService checks;
+  private final ExecutorService syncs;
+  private final ExecutorService trials;
+  private final ExecutorService urgentSyncs;
 
   private final AtomicBoolean rereading = new AtomicBoolean();
   private long unreadableTicks;
+  private final AtomicBoolean callingRoll = new AtomicBoolean();
+  private volatile long nextRollCallNanos = System.nanoTime();
 
   // For the peer's thread.
   private final Map<Payload, Draft> drafts = new HashMap<>();
   private @Nullable Listener listener;
 
   public FilePayloadDisk(PayloadFiles files, Executor loop, Monitor monitor) {
+    this(files, loop, monitor, DiskThreads.start("quarry-payloads-chores", 1, monitor));
+  }
+
+  FilePayloadDisk(PayloadFiles files, Executor loop, Monitor monitor, ExecutorService chores) {
+    this.chores = chores;
     this.files = files;
     this.loop = loop;
     this.monitor = monitor;
+    small = DiskThreads.start("quarry-payloads-small", 1, monitor);
+    large = DiskThreads.start("quarry-payloads", 3, monitor);
+    checks = DiskThreads.start("quarry-payloads-check", 1, monitor);
+    syncs = DiskThreads.start("quarry-payloads-sync", 1, monitor);
+    trials = DiskThreads.start("quarry-payloads-trial", 1, monitor);
+    urgentSyncs = DiskThreads.start("quarry-payloads-keep", 4, monitor);
   }
 
   /** What the volunteer's limit leaves for payloads. For any thread. */
@@ -95,7 +113,8 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   /**
-   * Once a second, from one thread. It tries the files that could not be read, ever more rarely.
+   * Once a second, from one thread. It looks for files that have been deleted, and tries those that
+   * could not be read, ever more rarely.
    */
   public void tick() {
     unreadableTicks = files.hasUnreadable() ? unreadableTicks + 1 : 0;
@@ -104,9 +123,24 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
             && (Long.bitCount(unreadableTicks) == 1 || unreadableTicks % MAX_REREAD_TICKS == 0);
     if (isDue && rereading.compareAndSet(false, true)) {
       checks.execute(() -> {
-        files.rereadUnreadable();
+        monitor.guard(files::rereadUnreadable);
         rereading.set(false);
       });
+    }
+    if (System.nanoTime() - nextRollCallNanos >= 0 && callingRoll.compareAndSet(false, true)) {
+      chore(chores, this::callRoll);
+    }
+  }
+
+  private void callRoll() throws IOException {
+    long beganNanos = System.nanoTime();
+    try {
+      files.findDeleted().forEach(this::check);
+    } finally {
+      long restNanos = REST_PER_ROLL_CALL * (System.nanoTime() - beganNanos);
+      nextRollCallNanos =
+          System.nanoTime() + Math.clamp(restNanos, ROLL_CALL_NANOS, 20 * ROLL_CALL_NANOS);
+      callingRoll.set(false);
     }
   }
 
@@ -125,6 +159,9 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
             tell(cache -> {
               if (!files.has(lost)) {
                 cache.lost(lost);
+              } else {
+                // The cache takes the new copy for the one that it had synced.
+                sync(lost);
               }
             }),
         this::awaitRoomFor);
@@ -153,6 +190,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     run(
         part.getSize(),
         () -> read(part, draft, bytes.nioBuffer()),
+        false,
         found -> {
           ByteString copy = found ? ByteString.copyFrom(bytes.nioBuffer()) : null;
           bytes.release();
@@ -174,6 +212,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     run(
         bytes.size(),
         () -> store(part, copy.nioBuffer(), draft),
+        Written.FULL,
         written -> {
           copy.release();
           if (draft.whole
@@ -187,7 +226,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
 
   @Override
   public void put(Payload payload, ByteString bytes, Consumer<Written> done) {
-    run(bytes.size(), () -> put(payload, bytes), done);
+    run(bytes.size(), () -> put(payload, bytes), Written.FULL, done);
   }
 
   private Written put(Payload payload, ByteString bytes) {
@@ -210,18 +249,12 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
 
   @Override
   public void syncNow(List<Payload> payloads, Consumer<Boolean> done) {
-    urgentSyncs.execute(() -> {
-      boolean synced = syncs(payloads);
-      loop.execute(() -> done.accept(synced));
-    });
+    run(urgentSyncs, () -> syncs(payloads), false, done);
   }
 
   @Override
   public void rehearse(Consumer<Boolean> done) {
-    trials.execute(() -> {
-      boolean worked = takesAFile();
-      loop.execute(() -> done.accept(worked));
-    });
+    run(trials, this::takesAFile, false, done);
   }
 
   private boolean takesAFile() {
@@ -237,7 +270,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   @Override
   public void check(List<Payload> payloads, Runnable done) {
     checks.execute(() -> {
-      payloads.forEach(this::check);
+      payloads.forEach(payload -> monitor.guard(() -> check(payload)));
       loop.execute(done);
     });
   }
@@ -284,7 +317,7 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   public void delete(Payload payload) {
     Path file = files.remove(payload);
     if (file != null) {
-      chore(chores, () -> Files.deleteIfExists(files.vacate(file)));
+      chore(chores, () -> files.deleteRemoved(payload, file));
     }
   }
 
@@ -343,12 +376,17 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
     return Written.STORED;
   }
 
-  private <T> void run(int bytes, Supplier<T> work, Consumer<T> done) {
-    (bytes <= Network.BULK_BYTES ? small : large)
-        .execute(() -> {
-          T result = work.get();
-          loop.execute(() -> done.accept(result));
-        });
+  private <T> void run(int bytes, Supplier<T> work, T failure, Consumer<T> done) {
+    run(bytes <= Network.BULK_BYTES ? small : large, work, failure, done);
+  }
+
+  /** Calls back whatever the work throws, since those who wait have no timer. */
+  private <T> void run(Executor threads, Supplier<T> work, T failure, Consumer<T> done) {
+    threads.execute(() -> {
+      AtomicReference<T> result = new AtomicReference<>(failure);
+      monitor.guard(() -> result.set(work.get()));
+      loop.execute(() -> done.accept(Objects.requireNonNull(result.get())));
+    });
   }
 
   private interface Chore {
@@ -372,19 +410,5 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
         news.accept(listener);
       }
     });
-  }
-
-  /** An idle peer has none of them. */
-  private static ExecutorService threads(String name, int count) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            count,
-            count,
-            30,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(name).factory());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 }

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -326,7 +329,9 @@ public final class PayloadFiles {
     for (Payload payload : payloads) {
       open(payload).close();
       sync(payload);
-      if (!has(payload)) {
+      Stored synced = stored.get(payload);
+      // It may have been evicted meanwhile, and have come again as a draft.
+      if (synced == null || !isLasting(payload, synced.file)) {
         throw new NoSuchFileException(lastingName(payload));
       }
     }
@@ -424,7 +429,7 @@ public final class PayloadFiles {
    * Frees the name of a file that is to be deleted, and says where it now is. Windows may keep a
    * deleted file's name while a worker has it open, and a new copy could then not be synced.
    */
-  Path vacate(Path file) {
+  private Path vacate(Path file) {
     Path draft = newDraft();
     return file.toFile().renameTo(draft.toFile()) ? draft : file;
   }
@@ -438,7 +443,7 @@ public final class PayloadFiles {
     return first;
   }
 
-  /** Forgets the payload, and gives its file for the caller to delete. Never waits. */
+  /** Forgets the payload, and gives its file for {@link #deleteRemoved}. Never waits. */
   @Nullable Path remove(Payload payload) {
     Stored found = stored.remove(payload);
     if (found == null) {
@@ -448,10 +453,45 @@ public final class PayloadFiles {
     return found.file;
   }
 
+  /** Deletes the file of a copy that no longer counts, unless a newer copy has taken its name. */
+  void deleteRemoved(Payload payload, Path file) throws IOException {
+    Path vacated;
+    synchronized (this) {
+      Stored current = stored.get(payload);
+      if ((current != null && current.file.equals(file)) || file.equals(unreadable.get(payload))) {
+        return;
+      }
+      vacated = vacate(file);
+      if (vacated.equals(file)) {
+        Files.deleteIfExists(file);
+        return;
+      }
+    }
+    // Deleting may be slow, and no other copy can get this name.
+    Files.deleteIfExists(vacated);
+  }
+
+  /** The payloads that the folder does not list. One may only just have been renamed. */
+  List<Payload> findDeleted() throws IOException {
+    Map<Path, Payload> expected = new HashMap<>();
+    stored.forEach((payload, copy) -> expected.put(copy.file, payload));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      files.forEach(expected::remove);
+    } catch (NoSuchFileException gone) {
+      Files.createDirectory(folder);
+    } catch (DirectoryIteratorException e) {
+      throw new IOException(e);
+    }
+    return List.copyOf(expected.values());
+  }
+
   private NoSuchFileException lose(Payload payload, Stored found) {
     if (withdraw(payload, found)) {
-      // One that stays is found wrong again after the next start.
-      boolean _ = vacate(found.file).toFile().delete();
+      try {
+        deleteRemoved(payload, found.file);
+      } catch (IOException e) {
+        // One that stays is found wrong again after the next start.
+      }
       onLost.accept(payload);
     }
     return new NoSuchFileException(lastingName(payload), null, "it was damaged");

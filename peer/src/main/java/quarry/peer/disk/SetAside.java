@@ -32,6 +32,11 @@ public final class SetAside {
     return aside;
   }
 
+  /** A log that belongs to a database which has been overwritten. */
+  static void log(Path file) throws IOException {
+    Files.move(Database.logOf(file), Database.logOf(name(file, firstFreeNumber(file))));
+  }
+
   /** Has a log follow its database, after a crash too. SQLite would delete one that it finds. */
   static void strayLog(Path file) throws IOException {
     Path log = Database.logOf(file);

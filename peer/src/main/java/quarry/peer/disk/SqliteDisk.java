@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -50,7 +51,8 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private static final Duration BETWEEN_OPENINGS = Duration.ofMillis(500);
   private static final long HUNG_READ_S = 15;
 
-  private record Opened(Database writer, Database reader, Stamps stamps, long usedBytes) {}
+  private record Opened(
+      Database writer, Database reader, Stamps stamps, OpenFiles files, long usedBytes) {}
 
   private enum Kind {
     PLAIN,
@@ -68,8 +70,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private final Executor loop;
   private final Monitor monitor;
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("quarry-disk").factory());
+  private final OpenFiles openFiles;
+  private final ExecutorService thread;
+  private final AtomicBoolean isLooking = new AtomicBoolean();
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
   private volatile boolean needsReopening;
@@ -99,7 +102,11 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     if (stamps.isRestored()) {
       monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
     }
+    openFiles = opened.files();
     stamp(Kind.PLEDGE);
+    tidy(true);
+    openFiles.noteWrite();
+    thread = DiskThreads.start("quarry-disk", 1, monitor);
   }
 
   /** How many rows a table has, in a folder whose peer is not running. */
@@ -142,6 +149,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private void checkOrSetAside(Path file) throws SQLException, IOException {
     SetAside.strayLog(file);
+    LeftoverLog.separate(folder);
     Optional<String> damage =
         Damage.prove(
             file,
@@ -165,7 +173,8 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       Stamps found = new Stamps(folder, writing);
       BlobMigration.run(writing, folder);
       long bytes = writing.usedBytes();
-      return new Opened(writing, new Database(file), found, bytes);
+      OpenFiles files = new OpenFiles(file);
+      return new Opened(writing, new Database(file), found, files, bytes);
     } catch (IOException | UncheckedIOException | SQLException e) {
       writing.close();
       throw e;
@@ -173,11 +182,28 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   }
 
   /**
-   * Whether the file may be damaged, or its handles have gone stale. No write succeeds then, and
-   * the peer must start again, since a failed read leaves an event half handled.
+   * Whether the file may be damaged, is gone or replaced, or its handles have gone stale. No write
+   * succeeds then, and the peer must start again, since a failed read leaves an event half handled.
    */
   public boolean needsReopening() {
     return needsReopening;
+  }
+
+  /** Once a second, since others count on the copies of a peer that writes nothing. */
+  public void tick() {
+    if (isLooking.compareAndSet(false, true)) {
+      thread.execute(() -> {
+        isLooking.set(false);
+        noticeLoss();
+      });
+    }
+  }
+
+  private void noticeLoss() {
+    if (!needsReopening && openFiles.areLost()) {
+      needsReopening = true;
+      monitor.event("disk_writes_failed", FILE_NAME + " was deleted or replaced while in use");
+    }
   }
 
   /** Writes that would take the data beyond this fail. Deleting always works. */
@@ -292,9 +318,26 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     if (group.isEmpty()) {
       return;
     }
+    Queue<Write> unanswered = new ArrayDeque<>(group);
+    try {
+      noticeLoss();
+      commit(unanswered, changes);
+    } finally {
+      openFiles.noteWrite();
+      if (!unanswered.isEmpty()) {
+        // An error may have left a transaction open.
+        needsReopening = true;
+        unanswered.forEach(write -> answer(write, false));
+      }
+    }
+  }
+
+  /** Takes each write from the group as it answers it. */
+  private void commit(Queue<Write> group, List<Change> changes) {
     boolean together = problemWith(changes) == null;
     boolean stamped = false;
-    for (Write write : group) {
+    while (!group.isEmpty()) {
+      Write write = group.element();
       // One write that does not fit must not fail the rest, least of all a deletion.
       String problem = together ? null : problemWith(write.changes());
       if (problem == null && write.kind() != Kind.PLAIN && !stamped) {
@@ -307,13 +350,18 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       if (problem != null) {
         monitor.event("disk_writes_failed", problem);
       }
-      boolean written = problem == null;
-      loop.execute(() -> {
-        queuedBytes -= write.bytes();
-        write.done().accept(written);
-      });
+      answer(group.remove(), problem == null);
     }
-    tidy(together);
+    if (!needsReopening) {
+      tidy(together);
+    }
+  }
+
+  private void answer(Write write, boolean written) {
+    loop.execute(() -> {
+      queuedBytes -= write.bytes();
+      write.done().accept(written);
+    });
   }
 
   /** Replaces the stamp, or says why it could not. The last one then holds, and no pledge does. */

@@ -71,6 +71,30 @@ public final class Stamps {
     }
   }
 
+  /** Whether the database is a backup, in a folder that still has a later run's stamp. */
+  static boolean isUnpackedOverLater(Path profile, Database database)
+      throws IOException, SQLException {
+    Stamps stamps = new Stamps(profile, database);
+    ByteString row = database.get(TABLE, ByteString.EMPTY);
+    if (row == null || row.size() < Long.BYTES) {
+      // A release that made no stamps wrote it, or its first stamp is still in the log.
+      return false;
+    }
+    Path own = stamps.file(row.asReadOnlyByteBuffer().getLong());
+    List<Path> all = stamps.files();
+    return stamps.restored && all.contains(own) && all.size() > 1;
+  }
+
+  /** Has the folder's database count as restored, whichever stamp it names. */
+  static void outdateAll(Path profile) throws IOException {
+    try (Stream<Path> files = Files.list(profile.resolve(FOLDER_NAME))) {
+      for (Path stamp : files.filter(Stamps::isOwn).toList()) {
+        Files.delete(stamp);
+        PrivateFiles.syncName(stamp);
+      }
+    }
+  }
+
   /** Whether this opening found it restored, copied or replaced. */
   boolean isRestored() {
     return restored;

@@ -5,8 +5,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -14,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Monitor;
-import quarry.peer.disk.UnreadableDisk;
 
 /** The one thread on which the sockets and the protocols run, so no message changes threads. */
 public final class Loop implements Clock, Executor, AutoCloseable {
@@ -24,6 +21,7 @@ public final class Loop implements Clock, Executor, AutoCloseable {
   private final EventLoop thread = group.next();
   private final long startNanos = System.nanoTime();
   private final Monitor monitor;
+  private volatile boolean isBroken;
 
   public Loop(Monitor monitor) {
     this.monitor = monitor;
@@ -41,7 +39,7 @@ public final class Loop implements Clock, Executor, AutoCloseable {
 
   @Override
   public Timer after(long delayMs, Runnable action) {
-    Future<?> timer = thread.schedule(() -> guard(action), delayMs, TimeUnit.MILLISECONDS);
+    Future<?> timer = thread.schedule(() -> runOwn(action), delayMs, TimeUnit.MILLISECONDS);
     return () -> timer.cancel(false);
   }
 
@@ -70,7 +68,7 @@ public final class Loop implements Clock, Executor, AutoCloseable {
   @Override
   public void execute(Runnable action) {
     try {
-      thread.execute(() -> guard(action));
+      thread.execute(() -> runOwn(action));
     } catch (RejectedExecutionException stopped) {
       monitor.count("peer_actions_after_stop", 1);
     }
@@ -83,16 +81,21 @@ public final class Loop implements Clock, Executor, AutoCloseable {
         : thread.submit(function::get).syncUninterruptibly().getNow();
   }
 
-  /** A bug in one handler must neither stop the peer nor pass unseen. */
+  /** For what comes from the network, whose sender must not be able to restart this peer. */
   public void guard(Runnable action) {
-    try {
-      action.run();
-    } catch (UnreadableDisk e) {
-      monitor.event("disk_reads_failed", String.valueOf(e.getMessage()));
-    } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError bug) {
-      StringWriter trace = new StringWriter();
-      bug.printStackTrace(new PrintWriter(trace));
-      monitor.event("peer_bugs", trace.toString());
+    if (Bugs.caught(monitor, action).orElse(null) instanceof OutOfMemoryError) {
+      isBroken = true;
+    }
+  }
+
+  /** Whether a timer or a callback has been left half done, so that something may wait for ever. */
+  public boolean isBroken() {
+    return isBroken;
+  }
+
+  private void runOwn(Runnable action) {
+    if (Bugs.caught(monitor, action).isPresent()) {
+      isBroken = true;
     }
   }
 

@@ -118,7 +118,11 @@ final class Sockets {
     if (NetUtil.isValidIpV4Address(address.host())) {
       resolve.run();
     } else {
-      Thread.ofPlatform().daemon().name("quarry-resolver").start(resolve);
+      try {
+        Thread.ofPlatform().daemon().name("quarry-resolver").start(resolve);
+      } catch (OutOfMemoryError noThread) {
+        loop.execute(() -> failed.accept(new IOException("no thread can be started", noThread)));
+      }
     }
   }
 

@@ -1,12 +1,16 @@
 package quarry.peer.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.core.blobs.BlobStore;
 import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Disk.Change;
+import quarry.model.Hash;
 import quarry.peer.Metrics;
 import quarry.wire.KeptBlobs;
 import quarry.wire.Pinned;
@@ -40,6 +45,35 @@ class BlobMigrationTest {
       assertMoved(disk, folder, second, code);
     }
     assertThat(Files.size(folder.resolve(SqliteDisk.FILE_NAME))).isLessThan(5 << 20);
+  }
+
+  @Test
+  void aMoveThatFailsAtItsLastChunkLeavesTheOldFormatWhole() throws Exception {
+    Chunks.Split input = blob("input", 20 << 20);
+    ByteString job = ByteString.copyFromUtf8("job");
+    String last;
+    try (SqliteDisk disk = open()) {
+      keepAsOf3(disk, job, input);
+      last = Hash.from(disk.keys("chunks_1").getLast()).hex();
+    }
+    String url = "jdbc:sqlite:" + folder.resolve(SqliteDisk.FILE_NAME).toUri();
+    try (Connection old = DriverManager.getConnection(url);
+        Statement sql = old.createStatement()) {
+      sql.execute("PRAGMA user_version = 3");
+    }
+    Path blocked = folder.resolve(PayloadFiles.FOLDER_NAME).resolve(last + "-1048576.unsplit");
+    Files.createDirectories(blocked);
+    assertThatThrownBy(this::open).hasMessageContaining("left as it is");
+    try (Connection old = DriverManager.getConnection(url);
+        Statement sql = old.createStatement()) {
+      assertThat(sql.executeQuery("PRAGMA user_version").getInt(1)).isEqualTo(3);
+      assertThat(sql.executeQuery("SELECT count(*) FROM entries WHERE name = 'chunks_1'").getInt(1))
+          .isEqualTo(20);
+    }
+    Files.delete(blocked);
+    try (SqliteDisk disk = open()) {
+      assertMoved(disk, folder, job, input);
+    }
   }
 
   private SqliteDisk open() throws IOException {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,7 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.kernel.Disk.Change;
 import quarry.peer.Metrics;
 import quarry.peer.net.Loop;
@@ -218,5 +223,37 @@ class SqliteDiskTest {
         Statement statement = connection.createStatement()) {
       statement.execute(text);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"peer.db, true", "peer.db-wal, true", "peer.db, false", "peer.db-wal, false"})
+  @DisabledOnOs(OS.WINDOWS)
+  void noWriteIsConfirmedOnceAFileIsDeletedOrEmptied(String name, boolean deletes)
+      throws IOException {
+    assertThat(write(new Change("t", key(1), key(1))).join()).isTrue();
+    disk.close();
+    disk = new SqliteDisk(folder, 20 << 20, loop, metrics);
+    if (deletes) {
+      Files.delete(folder.resolve(name));
+    } else {
+      Files.write(folder.resolve(name), new byte[0]);
+    }
+    assertThat(write(new Change("t", key(2), key(2))).join()).isFalse();
+    assertThat(disk.needsReopening()).isTrue();
+  }
+
+  @Test
+  void aWriteThatThrowsIsAnswered() throws IOException {
+    disk.close();
+    Metrics failing =
+        new Metrics(event -> {
+          if (event.name().equals("disk_writes_failed")) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+        });
+    disk = new SqliteDisk(folder, 1, loop, failing);
+    assertThat(write(new Change("t", key(1), MEGABYTE)))
+        .succeedsWithin(Duration.ofSeconds(10))
+        .isEqualTo(false);
   }
 }

@@ -236,4 +236,43 @@ class StampsTest {
       return files.toList();
     }
   }
+
+  @ParameterizedTest(name = "the log fits the backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void aBackupThatIsUnpackedOverACrashedFolderOpensAndIsNoticed(boolean fits) throws IOException {
+    run(data);
+    awaitATick();
+    copyOver(data, backup);
+    Path file = data.resolve(SqliteDisk.FILE_NAME);
+    byte[] log = {};
+    for (int run = fits ? 1 : 0; run < 2; run++) {
+      try (SqliteDisk disk = open(data)) {
+        for (int i = 0; i < (run == 0 ? 40 : 1); i++) {
+          CompletableFuture<Boolean> done = new CompletableFuture<>();
+          ByteString key = ByteString.copyFromUtf8((run + "-" + i).repeat(100));
+          disk.write(List.of(new Change("later", key, key)), done::complete);
+          assertThat(done.join()).isTrue();
+        }
+        log = Files.readAllBytes(Database.logOf(file));
+      }
+    }
+    Files.write(Database.logOf(file), log);
+    copyOver(backup, data);
+    try (SqliteDisk disk = open(data)) {
+      assertThat(disk.keys("t")).hasSize(1);
+      assertThat(disk.keys("later")).hasSize(fits ? 1 : 0);
+      assertThat(disk.lineage()).isNotZero();
+    }
+    assertThat(metrics.counter("disk_damaged")).isZero();
+  }
+
+  private static void copyOver(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = to.resolve(from.relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.write(copy, Files.readAllBytes(file));
+      }
+    }
+  }
 }
