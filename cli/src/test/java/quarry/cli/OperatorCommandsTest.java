@@ -92,6 +92,27 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aRightThatARenewalCannotEndAtOnceIsShownUntilItDoes() throws Exception {
+    Path cooperative = dir.resolve("cooperative");
+    Cooperative.open(cooperative).invite("ann", "far", true, Instant.parse("2200-01-01T12:00:00Z"));
+    Path roster = Files.writeString(dir.resolve("lesser.csv"), "name,researcher\nann,no\n");
+    assertThat(operator("renew", "--from", roster, "--over", "1s").expect(Exit.OK).err())
+        .contains("These lose a right: ann", "quarry revoke");
+    assertThat(operator("members").out()).contains("volunteer; still researcher until 2200-01-0");
+    operator("shares", "ann", 1).expect(Exit.OK);
+  }
+
+  @Test
+  void aMistypedKeyIsNotRevokedAndARevokedMemberGetsNoShares() throws Exception {
+    assertThat(operator("revoke", "ab".repeat(32)).expect(Exit.USAGE).err())
+        .contains("nobody was revoked", "--force");
+    Cooperative.open(dir.resolve("cooperative"))
+        .invite("bob", "far", true, Instant.now().plusSeconds(3600));
+    operator("revoke", "bob").expect(Exit.OK);
+    operator("shares", "bob", 2).expect(Exit.USAGE);
+  }
+
+  @Test
   void usageShowsAJobsWorkAndSaysThatItIsOnlyReported() throws Exception {
     member("submit", example("Queens"), "--collusion=0", "10").expect(Exit.OK);
     await(() -> member("usage", "--json").json().at("/cpu_s_by_researcher").has("researcher"));

@@ -15,6 +15,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.members.Rosters;
+import quarry.core.operator.OperatorRequests;
 import quarry.core.operator.Publications;
 import quarry.core.operator.UsageSurvey;
 import quarry.core.payloads.PayloadStore;
@@ -37,6 +38,7 @@ public final class Peer {
   private final Stealing stealing;
   private final Keepers keepers;
   private final Publications publications;
+  private final OperatorRequests operatorRequests;
   private final UsageSurvey usage;
 
   /** The machine is about to shut down or to sleep. */
@@ -60,6 +62,7 @@ public final class Peer {
         new Keepers(joined, membership.members(), blobs, payloads, work.roots(), keeperLimits);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
+    operatorRequests = new OperatorRequests(joined, membership.bulletins(), publications);
     usage = new UsageSurvey(joined, membership.members());
   }
 
@@ -113,6 +116,10 @@ public final class Peer {
       reply.accept(ClientReply.newBuilder().setLies(lies).build());
     } else if (request.hasPublish() && env.trust().admits(client)) {
       publications.serve(request.getPublish(), reply);
+    } else if (request.hasListRivals() && env.trust().admits(client)) {
+      operatorRequests.listRivals(reply);
+    } else if (request.hasGetRenewals() && env.trust().admits(client)) {
+      operatorRequests.getRenewals(request.getGetRenewals(), reply);
     } else if (request.hasGetUsage() && env.trust().admits(client)) {
       usage.take(figures -> reply.accept(ClientReply.newBuilder().setUsage(figures).build()));
     } else if (request.hasGlance() && env.trust().admits(client)) {

@@ -1,191 +1,166 @@
 package quarry.cli.coop;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
-import quarry.cli.coop.ArrearsPoll.Keeper;
+import quarry.core.identity.Charters;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
-import quarry.peer.net.ClientConnection;
+import quarry.peer.net.ClientConnection.HeldCharters;
 import quarry.wire.Charter;
-import quarry.wire.ClientReply;
-import quarry.wire.ClientReply.Arrears;
-import quarry.wire.ClientRequest;
-import quarry.wire.PeerListing;
 
-/** Changes the grid's charter. The operator's folder may be a copy that has missed some changes. */
-record Amendments(Cooperative cooperative, GridOptions grid, Output output) {
+/**
+ * The one path by which the operator changes the grid: lock the folder, learn what the grid has,
+ * decide, sign and publish. The folder may be an old copy, and other commands may run beside this
+ * one, so a command sees the folder only within its {@link Change}.
+ */
+record Amendments(Path folder, GridOptions grid, Output output) {
   static final String TOLD = "A peer has the new charter, and gossip spreads it.";
   static final String UNTOLD = "the charter is changed, but run `quarry peers` to tell the grid";
 
-  private static final int PEERS_ASKED = 64;
-  private static final int ASKED_AT_ONCE = 64;
-  private static final Duration ANSWER_TIME = Duration.ofSeconds(5);
-  private static final Duration CONFIRMING = Duration.ofSeconds(15);
+  /** Any two machines may be cut off, or lose their disks. */
+  private static final int WITNESSES = 3;
 
-  /** Signs a change in the operator's folder. */
+  /** Each waits up to two seconds for the peers' disks. */
+  private static final int CONFIRMATIONS = 10;
+
+  /** Decides on a change from the folder, which is up to date, and signs it there. */
   interface Change {
-    Charter make() throws IOException;
+    void make(Cooperative cooperative) throws IOException;
   }
 
-  private interface Question<P, T> {
-    T ask(P peer) throws IOException;
-  }
-
-  /** Returns once a peer has a charter with the change, and with all that came before it. */
+  /** Returns once a peer's disk has a charter with the change, and with all that came before it. */
   Charter publish(Change change, String ifNoAnswer) throws IOException {
-    Charter.Body grids = grid.profile(output).charter().getBody();
-    if (!grids.getRootKey().equals(cooperative.charter().getBody().getRootKey())) {
+    return Cooperative.inTurn(
+        folder,
+        cooperative -> {
+          Map<Contact, HeldCharters> peers = learn(cooperative);
+          change.make(cooperative);
+          return tell(cooperative.charter(), List.copyOf(peers.keySet()), ifNoAnswer);
+        });
+  }
+
+  /**
+   * The same for a change that ends the published renewals, which are therefore learnt before it
+   * and published after it. What such a change has missed is lost, so it needs more witnesses.
+   *
+   * @param over the time in which peers take new renewals. Null if the change makes none
+   * @param force go on without what cannot be learnt
+   */
+  Charter publishWithRenewals(
+      Change change, @Nullable Duration over, boolean force, String ifNoAnswer) throws IOException {
+    return Cooperative.inTurn(
+        folder,
+        cooperative -> {
+          Map<Contact, HeldCharters> held = learn(cooperative);
+          if (!force) {
+            requireWitnesses(held.values());
+          }
+          List<Contact> peers = List.copyOf(held.keySet());
+          PublishedRenewals renewals = new PublishedRenewals(cooperative, grid, output);
+          boolean mayExist = renewals.learn(peers, force);
+          change.make(cooperative);
+          Charter charter = tell(cooperative.charter(), peers, ifNoAnswer);
+          if (over != null || mayExist) {
+            try {
+              renewals.publish(requireNonNullElse(over, PublishedRenewals.USUAL_SPREAD));
+            } catch (Problem untaken) {
+              throw new Problem(untaken.status(), ifNoAnswer + ": " + untaken.getMessage());
+            }
+          }
+          return charter;
+        });
+  }
+
+  private Map<Contact, HeldCharters> learn(Cooperative cooperative) throws IOException {
+    Charter.Body own = cooperative.charter().getBody();
+    Charter profiles = grid.profile(output).charter();
+    if (!profiles.getBody().getRootKey().equals(own.getRootKey())) {
       throw Problem.usage(
           "nothing was changed: your profile belongs to \"%s\", which is another cooperative"
-              .formatted(grids.getName()));
+              .formatted(profiles.getBody().getName()));
     }
-    List<Charter> before = chartersOfTheGrid("nothing was changed");
-    for (Charter theirs : before) {
-      catchUp(theirs);
+    Map<Contact, HeldCharters> held = poll().chartersAt(poll().known());
+    if (held.isEmpty()) {
+      throw new Problem(
+          Exit.NO_ANSWER, "nothing was changed: no peer answers; see `quarry doctor`");
     }
-    catchUp(grid.profile(output).charter());
-    Charter changed = change.make();
-    grid.profile(output).adopt(changed);
-    try (GridClient client = grid.connect(output)) {
-      // Whichever side has the newer charter hands it over before the first answer.
-      client.peers();
-    } catch (GridException.NoAnswer e) {
-      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": " + e.getMessage());
-    }
-    if (chartersOfTheGrid(ifNoAnswer).stream().noneMatch(it -> Cooperative.covers(it, changed))) {
-      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": no peer has taken the new charter");
-    }
-    return changed;
-  }
-
-  private void catchUp(Charter theirs) throws IOException {
+    List<Charter> charters = new ArrayList<>();
+    held.values().forEach(it -> charters.addAll(it.charters()));
+    // Once the grid has a rotation, a charter of the key before may be a thief's.
+    int rotations = charters.stream().mapToInt(Amendments::rotationsOf).max().orElseThrow();
+    charters.add(profiles);
+    charters.removeIf(it -> rotationsOf(it) < rotations);
     // Peers would ignore what a copy of the folder from before a rotation signs.
-    if (cooperative.charter().getBody().getSuccessionsCount()
-        < theirs.getBody().getSuccessionsCount()) {
+    if (charters.stream().anyMatch(it -> rotationsOf(it) > own.getSuccessionsCount())) {
       throw Problem.usage(
           "this folder's root key is retired; use the folder in which `quarry rotate` ran."
               + " If you did not run it, someone else holds the root key");
     }
-    cooperative.catchUp(theirs);
+    cooperative.catchUp(charters);
+    return held;
   }
 
-  ArrearsPoll arrears() {
-    return new ArrearsPoll(this::keepers, this::arrearsOf);
+  private static int rotationsOf(Charter charter) {
+    return charter.getBody().getSuccessionsCount();
   }
 
-  /**
-   * Whether those online peers keep saying that a job or result cannot do without them. After other
-   * holders restart, a peer says so until they have confirmed their copies, which takes seconds.
-   */
-  boolean anyIsNeeded(Predicate<PeerListing> meant) throws IOException {
-    List<Keeper> peers = online().stream().filter(meant).map(ArrearsPoll::keeperOf).toList();
-    // A peer that falls silent has not taken its word back.
-    Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
-    Instant until = Instant.now().plus(CONFIRMING);
-    while (said.values().stream().anyMatch(it -> it.getSole() != 0)) {
-      if (Instant.now().isAfter(until)) {
-        return true;
-      }
-      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-      said.putAll(arrearsOf(peers));
+  private void requireWitnesses(Collection<HeldCharters> answers) throws IOException {
+    long answering = answers.stream().map(it -> it.peer().peer()).distinct().count();
+    int silent = poll().known().size() - answers.size();
+    if (answering < Math.min(WITNESSES, silent)) {
+      throw new Problem(
+          Exit.NO_ANSWER,
+          "nothing was changed: only %d of %d known peers answer, and they may have missed a revocation or a renewal, which this would undo. Try again later, or add --force if the others are gone"
+              .formatted(answering, answering + silent));
     }
-    return false;
   }
 
-  private List<Keeper> keepers() throws IOException {
-    return ArrearsPoll.keepersAmong(grid.gateways(output), online());
+  private Charter tell(Charter changed, List<Contact> peers, String ifNoAnswer) throws IOException {
+    Profile profile = grid.profile(output);
+    profile.adopt(changed);
+    // Whichever side has the newer charter hands it over before the first answer.
+    List<Contact> told =
+        List.copyOf(GridPoll.ask(peers, it -> GridPoll.arrearsAt(profile, it)).keySet());
+    for (int i = 0; i < CONFIRMATIONS && !told.isEmpty(); i++) {
+      Map<Contact, HeldCharters> held = poll().chartersAt(told);
+      held.values()
+          .removeIf(peer ->
+              peer.charters().stream()
+                  .noneMatch(it -> Charters.covers(it.getBody(), changed.getBody())));
+      if (held.values().stream().anyMatch(HeldCharters::areOnDisk)) {
+        rememberPeers(profile, List.copyOf(held.keySet()));
+        return changed;
+      }
+      told = List.copyOf(held.keySet());
+    }
+    throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": no peer has saved the new charter");
   }
 
-  private List<PeerListing> online() throws IOException {
-    try (GridClient client = grid.connect(output)) {
-      return client.peers();
+  /** So that the next command asks more than the first contacts. */
+  private static void rememberPeers(Profile profile, List<Contact> gateways) throws IOException {
+    try (GridClient client = new GridClient(profile, gateways)) {
+      client.peers();
     } catch (GridException.NoAnswer e) {
-      throw new Problem(Exit.NO_ANSWER, "nothing was changed: " + e.getMessage());
+      // The change is made all the same.
     }
   }
 
-  /** Those that cannot be dialled from here are asked through a gateway. */
-  private Map<Keeper, Arrears> arrearsOf(List<Keeper> peers) throws IOException {
-    Profile profile = grid.profile(output);
-    Map<Keeper, Arrears> answers =
-        ask(
-            peers.stream().filter(it -> it.contact() != null).toList(),
-            it -> arrearsAt(profile, requireNonNull(it.contact())));
-    List<Keeper> hidden =
-        peers.stream().filter(it -> it.listed() != null && !answers.containsKey(it)).toList();
-    if (!hidden.isEmpty()) {
-      try (GridClient client = grid.connect(output)) {
-        answers.putAll(ask(hidden, it -> client.arrears(requireNonNull(it.listed()))));
-      }
-    }
-    return answers;
-  }
-
-  /** The peer gets this profile's charter before it answers. */
-  private static Arrears arrearsAt(Profile profile, Contact peer) throws IOException {
-    var request =
-        ClientRequest.newBuilder().setGetArrears(ClientRequest.GetArrears.getDefaultInstance());
-    try (ClientConnection connection = ClientConnection.open(profile, peer, ANSWER_TIME)) {
-      ClientReply reply = connection.call(request.build(), ANSWER_TIME);
-      if (!reply.hasArrears()) {
-        throw new IOException("the peer did not tell its arrears");
-      }
-      return reply.getArrears();
-    }
-  }
-
-  /** From many peers, since one may lag or lie. */
-  private List<Charter> chartersOfTheGrid(String ifNoAnswer) throws IOException {
-    Profile profile = grid.profile(output);
-    List<Charter> charters =
-        ask(
-                grid.gateways(output).stream().limit(PEERS_ASKED).toList(),
-                peer -> ClientConnection.chartersAt(profile, peer, ANSWER_TIME))
-            .values()
-            .stream()
-            .flatMap(List::stream)
-            .distinct()
-            .toList();
-    if (charters.isEmpty()) {
-      throw new Problem(Exit.NO_ANSWER, ifNoAnswer + ": no peer answers; see `quarry doctor`");
-    }
-    return charters;
-  }
-
-  private static <P, T> Map<P, T> ask(List<P> peers, Question<P, T> question) {
-    Map<P, T> answers = new LinkedHashMap<>();
-    peers.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                ASKED_AT_ONCE, peer -> answer(question, peer).map(it -> Map.entry(peer, it))))
-        .flatMap(Optional::stream)
-        .forEach(it -> answers.put(it.getKey(), it.getValue()));
-    return answers;
-  }
-
-  private static <P, T> Optional<T> answer(Question<P, T> question, P peer) {
-    try {
-      return Optional.of(question.ask(peer));
-    } catch (IOException silent) {
-      return Optional.empty();
-    }
+  private GridPoll poll() {
+    return new GridPoll(grid, output);
   }
 }

@@ -71,12 +71,14 @@ final class Enrolment {
       MemberCertificate.Body member = members.get(name);
       Terms earlier = member == null ? null : Terms.of(member);
       Terms terms = entry.terms().orElse(options).applyTo(name, earlier);
-      if (member == null || earlier == null) {
-        invited.add(name);
-      } else if (cooperative.isRevoked(member.getOwnerKey())) {
+      if (member == null
+          ? cooperative.wasEverRevoked(name)
+          : cooperative.isRevoked(member.getOwnerKey())) {
         // A roster that nobody has brought up to date must not let a cheat back in.
         revoked.add(name);
         continue;
+      } else if (earlier == null) {
+        invited.add(name);
       } else if (renewAll
           || earlier.expires().isBefore(Instant.now())
           || !terms.until(earlier.expires()).equals(earlier)) {

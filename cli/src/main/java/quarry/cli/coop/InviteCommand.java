@@ -21,6 +21,7 @@ import quarry.cli.Problem;
 import quarry.core.identity.Identity;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.MemberNames;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.Terms;
 
@@ -31,6 +32,7 @@ import quarry.peer.keys.Terms;
 public final class InviteCommand implements Callable<Integer> {
   private static final String RIGHTS_STAY =
       "The earlier invitation keeps its rights until it expires. To end them now, `quarry revoke` the member and invite again.";
+  static final String LOSING_RIGHTS = "These lose a right: %s. " + RIGHTS_STAY;
 
   @Parameters(
       arity = "0..1",
@@ -101,7 +103,10 @@ public final class InviteCommand implements Callable<Integer> {
     if (machines != null) {
       Problem.requireRange("--machines", machines, Identity.USUAL_MACHINES, Identity.MAX_MACHINES);
     }
-    Cooperative cooperative = Cooperative.open(folder.dir);
+    return Cooperative.inTurn(folder.dir, this::invite);
+  }
+
+  private int invite(Cooperative cooperative) throws IOException {
     GivenTerms given = new GivenTerms(campus, researcher, alwaysOn, valid, machines);
     if (name != null) {
       inviteOne(cooperative, name.strip(), given);
@@ -116,6 +121,11 @@ public final class InviteCommand implements Callable<Integer> {
 
   private void inviteOne(Cooperative cooperative, String member, GivenTerms given)
       throws IOException {
+    if (target == null && fileName(member).startsWith(".")) {
+      throw Problem.usage(
+          "\"%s\" makes no file's name; give one with --output"
+              .formatted(MemberNames.plain(member, "name")));
+    }
     Path file = target != null ? target : Path.of(fileName(member));
     if (Presence.exists(file)) {
       throw Problem.usage(file + " exists; delete it, or name another file with --output");
@@ -145,7 +155,7 @@ public final class InviteCommand implements Callable<Integer> {
     noteAny(
         "These are revoked, and were left out: %s. `quarry invite NAME` lets one back in.",
         done.revoked());
-    noteAny("These lose a right: %s. " + RIGHTS_STAY, done.losingRights());
+    noteAny(LOSING_RIGHTS, done.losingRights());
     Map<String, Object> answer = new LinkedHashMap<>();
     answer.put("folder", into.toString());
     answer.put("invited", done.invited());

@@ -15,7 +15,6 @@ import quarry.cli.Problem;
 import quarry.cli.Units;
 import quarry.core.facts.Conviction;
 import quarry.peer.client.GridClient;
-import quarry.peer.keys.Cooperative;
 import quarry.wire.Charter;
 
 /** {@code quarry lift}. */
@@ -34,12 +33,11 @@ public final class LiftCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Cooperative cooperative = Cooperative.open(folder.dir);
     List<Conviction> lies = find();
     Charter charter =
-        new Amendments(cooperative, grid, output)
+        new Amendments(folder.dir, grid, output)
             .publish(
-                () -> cooperative.lift(lies.stream().map(Conviction::id).toList()),
+                cooperative -> cooperative.lift(lies.stream().map(Conviction::id).toList()),
                 "the lift is signed, but run this again");
     String name = lies.getFirst().liar().ownerName();
     output.answer(

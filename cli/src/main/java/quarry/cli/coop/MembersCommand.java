@@ -57,19 +57,25 @@ public final class MembersCommand implements Callable<Integer> {
         .getBody()
         .getSharesList()
         .forEach(it -> shares.put(it.getOwnerKey(), it.getCount()));
+    Map<String, List<MemberCertificate.Body>> outstanding =
+        cooperative.outstanding().stream()
+            .collect(Collectors.groupingBy(MemberCertificate.Body::getName));
     members.sort(Comparator.comparingLong(MemberCertificate.Body::getExpiresMs));
     Table table = new Table().row("MEMBER", "CAMPUS", "ROLE", "EXPIRES");
     List<Map<String, Object>> rows = new ArrayList<>();
     for (MemberCertificate.Body member : members) {
       boolean revoked = cooperative.isRevoked(member.getOwnerKey());
       int itsShares = shares.getOrDefault(member.getOwnerKey(), 1);
+      List<MemberCertificate.Body> earlier = outstanding.getOrDefault(member.getName(), List.of());
       table.row(
           member.getName(),
           member.getCampus(),
-          (member.getMaySubmit() ? "researcher" : "volunteer")
-              + (member.getAlwaysOn() ? ", always on" : "")
-              + (itsShares > 1 ? ", " + itsShares + " shares" : "")
-              + (member.getMachines() > 0 ? ", " + member.getMachines() + " machines" : ""),
+          roleOf(member, itsShares)
+              + earlier.stream()
+                  .map(it ->
+                      "; still %s until %s".formatted(roleOf(it, 1), Units.date(it.getExpiresMs())))
+                  .distinct()
+                  .collect(Collectors.joining()),
           revoked ? "revoked" : Units.date(member.getExpiresMs()));
       Map<String, Object> row = new LinkedHashMap<>();
       row.put("name", member.getName());
@@ -80,9 +86,20 @@ public final class MembersCommand implements Callable<Integer> {
       row.put("machines", Math.max(Identity.USUAL_MACHINES, member.getMachines()));
       row.put("expires_ms", member.getExpiresMs());
       row.put("revoked", revoked);
+      earlier.stream()
+          .mapToLong(MemberCertificate.Body::getExpiresMs)
+          .max()
+          .ifPresent(it -> row.put("earlier_rights_until_ms", it));
       rows.add(row);
     }
     output.answer(Map.of("members", rows), table + "\n" + Units.count(members.size(), "member"));
     return Exit.OK;
+  }
+
+  private static String roleOf(MemberCertificate.Body member, int shares) {
+    return (member.getMaySubmit() ? "researcher" : "volunteer")
+        + (member.getAlwaysOn() ? ", always on" : "")
+        + (shares > 1 ? ", " + shares + " shares" : "")
+        + (member.getMachines() > 0 ? ", " + member.getMachines() + " machines" : "");
   }
 }

@@ -16,6 +16,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.SigningKey;
 import quarry.core.operator.Topic;
+import quarry.model.Hash;
 import quarry.peer.keys.Contact;
 import quarry.peer.net.ClientConnection;
 import quarry.wire.ClientReply;
@@ -30,7 +31,8 @@ record Publisher(GridOptions grid, Output output) {
   private static final Duration DIAL_TIME = Duration.ofSeconds(5);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(50);
 
-  void publish(Topic topic, SigningKey key, Publication.Body.Builder body, List<Chunks.Split> files)
+  /** Returns the edition's ID, once a peer has it on disk. */
+  Hash publish(Topic topic, SigningKey key, Publication.Body.Builder body, List<Chunks.Split> files)
       throws IOException {
     Map<ByteString, ByteString> chunks = new HashMap<>();
     for (Chunks.Split file : files) {
@@ -65,6 +67,7 @@ record Publisher(GridOptions grid, Output output) {
     if (!isTaken) {
       throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.getLast());
     }
+    return topic.digest(publication.getBody());
   }
 
   private void upload(Contact peer, Publication publication, Map<ByteString, ByteString> chunks)

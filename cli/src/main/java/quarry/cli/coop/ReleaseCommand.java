@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,11 +23,11 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.blobs.Chunks;
+import quarry.core.identity.Charters;
 import quarry.core.identity.SigningKey;
 import quarry.core.kernel.Protocols;
 import quarry.core.operator.Topic;
 import quarry.model.Hash;
-import quarry.peer.client.GridClient;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
@@ -42,6 +43,7 @@ import quarry.wire.Publication;
 public final class ReleaseCommand {
   private static final Pattern ARCHIVE =
       Pattern.compile("quarry-([0-9.]+)-(portable|[a-z]+-[a-z0-9_]+)\\.(tar\\.gz|zip)");
+  private static final Pattern RUNTIME = Pattern.compile("(.+)-(\\d{1,9})\\.(\\d{1,9})");
   private static final int MAX_ARCHIVE_BYTES = 256 << 20;
 
   /** Where the operator keeps the release key. */
@@ -61,17 +63,15 @@ public final class ReleaseCommand {
       @Mixin GridOptions grid,
       @Mixin Output output)
       throws IOException {
-    if (Presence.exists(key.file)) {
-      throw Problem.usage(key.file + " exists; delete it, or name another file with --key");
-    }
-    Cooperative cooperative = Cooperative.open(folder.dir);
-    new Amendments(cooperative, grid, output)
-        .publish(
-            () -> {
-              Hash named = ReleaseKey.create(key.file).publicKey();
-              return cooperative.amend(it -> it.setReleaseKey(named.bytes()));
-            },
-            Amendments.UNTOLD);
+    Amendments.Change change =
+        cooperative -> {
+          if (Presence.exists(key.file)) {
+            throw Problem.usage(key.file + " exists; delete it, or name another file with --key");
+          }
+          Hash named = ReleaseKey.create(key.file).publicKey();
+          cooperative.amend(it -> Charters.nameReleaseKey(it, named, System.currentTimeMillis()));
+        };
+    new Amendments(folder.dir, grid, output).publish(change, Amendments.UNTOLD);
     output.answer(
         Map.of("file", key.file.toString()),
         "Wrote %s. Keep it safe: whoever has it can run any program on members' machines.\n%s"
@@ -147,35 +147,39 @@ public final class ReleaseCommand {
       @Mixin GridOptions grid,
       @Mixin Output output)
       throws IOException {
-    Cooperative cooperative = Cooperative.open(folder.dir);
+    new Amendments(folder.dir, grid, output)
+        .publish(
+            it -> signRetirement(it, what, force, new GridPoll(grid, output)), Amendments.UNTOLD);
+    output.answer(Map.of("retired", what), "Retired " + what + ". " + Amendments.TOLD);
+  }
+
+  private static void signRetirement(
+      Cooperative cooperative, String what, boolean force, GridPoll poll) throws IOException {
     boolean isProtocol = what.matches("\\d{1,6}");
     int oldest = isProtocol ? Integer.parseInt(what) + 1 : 0;
     if (oldest > Protocols.OF_THIS_RELEASE.newest()) {
       throw Problem.usage("this command speaks no later protocol; use a newer release's");
     }
-    List<PeerListing> peers;
-    try (GridClient client = grid.connect(output)) {
-      peers = client.peers();
-    }
+    List<PeerListing> peers = poll.online();
     if (!isProtocol
         && !force
         && peers.stream().noneMatch(it -> it.getRuntimesList().contains(what))) {
       throw Problem.usage(
           "no peer online has a runtime named " + what + "; --force retires it all the same");
     }
-    String family = what.replaceFirst("-.*", "-");
+    List<String> retired = cooperative.charter().getBody().getRetiredRuntimesList();
     long behind =
         peers.stream()
             .filter(it ->
                 isProtocol
                     ? it.getProtocol() < oldest
                     : it.getRuntimesList().stream()
-                        .noneMatch(name -> name.startsWith(family) && !name.equals(what)))
+                        .noneMatch(name -> isLater(name, what) && !retired.contains(name)))
             .count();
     if (10 * behind > peers.size() && (isProtocol || !force)) {
       throw new Problem(
           Exit.BUSY,
-          "nothing was changed: %,d of the %,d peers online have nothing in its place"
+          "nothing was changed: %,d of the %,d peers online have nothing newer"
               .formatted(behind, peers.size()));
     } else if (what.equals(JobPackage.RUNTIME) && !force) {
       throw Problem.usage("this command's own jobs need " + what + "; use a newer release's");
@@ -184,8 +188,20 @@ public final class ReleaseCommand {
         isProtocol
             ? it -> it.setOldestProtocol(Math.max(oldest, it.getOldestProtocol()))
             : it -> it.addRetiredRuntimes(what);
-    new Amendments(cooperative, grid, output)
-        .publish(() -> cooperative.amend(change), Amendments.UNTOLD);
-    output.answer(Map.of("retired", what), "Retired " + what + ". " + Amendments.TOLD);
+    cooperative.amend(change);
+  }
+
+  /** Whether both are of one language, and the first has the greater version. */
+  static boolean isLater(String runtime, String than) {
+    Matcher one = RUNTIME.matcher(runtime);
+    Matcher other = RUNTIME.matcher(than);
+    return one.matches()
+        && other.matches()
+        && one.group(1).equals(other.group(1))
+        && Arrays.compare(versionIn(one), versionIn(other)) > 0;
+  }
+
+  private static int[] versionIn(Matcher runtime) {
+    return new int[] {Integer.parseInt(runtime.group(2)), Integer.parseInt(runtime.group(3))};
   }
 }

@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,22 +19,13 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Units;
-import quarry.core.blobs.Chunks;
-import quarry.core.identity.OwnerId;
-import quarry.core.operator.Edition;
-import quarry.core.operator.Topic;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Terms;
 import quarry.wire.MemberCertificate;
-import quarry.wire.Publication;
-import quarry.wire.RenewalShard;
 
 /** {@code quarry renew}. */
 @Command(description = "Renew memberships through the grid, with nothing for the members to do.")
 public final class RenewCommand implements Callable<Integer> {
-  private static final int MEMBERS_PER_SHARD = 128;
-  private static final int MAX_SHARDS = 256;
-
   @Parameters(paramLabel = "NAME", description = "The members.")
   private List<String> names = new ArrayList<>();
 
@@ -55,7 +45,14 @@ public final class RenewCommand implements Callable<Integer> {
       names = "--over",
       paramLabel = "TIME",
       description = "Peers restart in turn during this time (default: 24h).")
-  private Duration over = Duration.ofDays(1);
+  private Duration over = PublishedRenewals.USUAL_SPREAD;
+
+  // Gains a way on when most known peers, or the published renewals, are gone for good
+  // (journal/one-path-for-the-operator.md). Off, because what was not learnt is undone.
+  @Option(
+      names = "--force",
+      description = "Go on even if few peers answer, or the grid's renewals cannot be read.")
+  private boolean force;
 
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
@@ -66,15 +63,14 @@ public final class RenewCommand implements Callable<Integer> {
     if (names.isEmpty() && roster == null && !all) {
       throw Problem.usage("give members' names, --from ROSTER.csv or --all");
     }
-    Cooperative cooperative = Cooperative.open(folder.dir);
-    List<Terms> renewed = chosen(cooperative);
-    // The peers must know the root key that signs, which may be new.
-    new Amendments(cooperative, grid, output).publish(cooperative::charter, "nobody was renewed");
-    cooperative.invite(renewed);
-    var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
-    new Publisher(grid, output)
-        .publish(
-            Topic.RENEWALS, cooperative.rootKey(), body, shards(cooperative.certificatesInForce()));
+    List<Terms> renewed = new ArrayList<>();
+    Amendments.Change change =
+        cooperative -> {
+          renewed.addAll(chosen(cooperative));
+          cooperative.invite(renewed);
+        };
+    new Amendments(folder.dir, grid, output)
+        .publishWithRenewals(change, over, force, "the renewal is signed, but run this again");
     output.answer(
         Map.of("renewed", renewed.stream().map(Terms::name).toList()),
         "Renewed %s. Their machines get that from the grid, even if they wake after their old dates."
@@ -95,12 +91,16 @@ public final class RenewCommand implements Callable<Integer> {
       table.entries().forEach(it -> wanted.put(it.name(), it.terms().orElse(options)));
     }
     List<Terms> renewed = new ArrayList<>();
+    List<String> losingRights = new ArrayList<>();
     for (MemberCertificate.Body member : cooperative.members()) {
       GivenTerms given = wanted.remove(member.getName());
       if (given != null && cooperative.isRevoked(member.getOwnerKey())) {
         output.note(member.getName() + " is revoked, and was left out.");
       } else if (given != null) {
         Terms terms = given.applyTo(member.getName(), Terms.of(member));
+        if (terms.withdrawsFrom(Terms.of(member))) {
+          losingRights.add(member.getName());
+        }
         // A machine takes only a certificate that lasts longer than its own.
         Instant least = Instant.ofEpochMilli(member.getExpiresMs() + 1);
         renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
@@ -110,19 +110,9 @@ public final class RenewCommand implements Callable<Integer> {
       throw Problem.usage(
           "nobody was renewed, as these were never invited: " + String.join("; ", wanted.keySet()));
     }
-    return renewed;
-  }
-
-  /** Everyone's, since this replaces an earlier renewal that some may have slept through. */
-  private static List<Chunks.Split> shards(List<MemberCertificate> members) {
-    int count = Math.clamp(Math.ceilDiv(members.size(), MEMBERS_PER_SHARD), 1, MAX_SHARDS);
-    List<RenewalShard.Builder> shards =
-        Stream.generate(RenewalShard::newBuilder).limit(count).toList();
-    for (MemberCertificate member : members) {
-      shards
-          .get(Edition.shardOf(OwnerId.from(member.getBody().getOwnerKey()), count))
-          .addMembers(member);
+    if (!losingRights.isEmpty()) {
+      output.note(InviteCommand.LOSING_RIGHTS.formatted(String.join("; ", losingRights)));
     }
-    return shards.stream().map(it -> Chunks.split("", it.build().toByteString())).toList();
+    return renewed;
   }
 }

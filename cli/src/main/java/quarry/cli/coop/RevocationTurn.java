@@ -35,7 +35,11 @@ record RevocationTurn(Path folder, Grid grid, InstantSource clock, Consumer<Stri
     boolean isSettled() throws IOException;
   }
 
-  Charter take(Amendments.Change revocation) throws IOException, InterruptedException {
+  interface Revocation {
+    Charter make() throws IOException;
+  }
+
+  Charter take(Revocation revocation) throws IOException, InterruptedException {
     // A lock on a file keeps out only other processes.
     synchronized (RevocationTurn.class) {
       try (FileChannel turn =

@@ -3,10 +3,8 @@ package quarry.cli.coop;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -15,12 +13,11 @@ import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.core.identity.Identity;
 import quarry.model.Hash;
 import quarry.peer.keys.Cooperative;
-import quarry.peer.keys.Profile;
 import quarry.wire.Charter;
 import quarry.wire.MemberCertificate;
-import quarry.wire.PeerListing;
 
 /** {@code quarry revoke}. */
 @Command(description = "Revoke a member or one machine, and tell the grid through your profile.")
@@ -30,7 +27,10 @@ public final class RevokeCommand implements Callable<Integer> {
       description = "A member's name, or a machine's key from `quarry peers --json`.")
   private String who;
 
-  @Option(names = "--force", description = "Revoke even if jobs or results are lost by it.")
+  @Option(
+      names = "--force",
+      description =
+          "Revoke even if jobs or results are lost by it, or no known machine has the key.")
   private boolean force;
 
   @Mixin private CooperativeOption folder;
@@ -39,30 +39,14 @@ public final class RevokeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Cooperative cooperative = Cooperative.open(folder.dir);
-    Profile profile = grid.profile(output);
+    // Before the turn, which would leave its lock in a folder that holds no cooperative.
+    Cooperative _ = Cooperative.open(folder.dir);
     String name = who.strip();
-    if (name.equals(profile.identity().ownerName())
-        || name.equalsIgnoreCase(profile.identity().peer().key().hex())) {
-      throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
-    }
-    Amendments amendments = new Amendments(cooperative, grid, output);
-    Amendments.Change change =
-        () -> {
-          if (!force && amendments.anyIsNeeded(machinesOf(name, cooperative))) {
-            throw new Problem(
-                Exit.BUSY,
-                "nobody was revoked: "
-                    + name
-                    + " says that it has the last copy of a result, or that a job would have too few"
-                    + " keepers without it. Bring members with room online and try again, or add --force");
-          }
-          return Hash.isHex(name)
-              ? cooperative.revoke(Hash.fromHex(name))
-              : cooperative.revoke(name);
-        };
+    GridPoll poll = new GridPoll(grid, output);
+    Amendments amendments = new Amendments(folder.dir, grid, output);
+    Amendments.Change change = cooperative -> revoke(name, cooperative, poll);
     Charter charter =
-        new RevocationTurn(folder.dir, amendments.arrears(), InstantSource.system(), output::note)
+        new RevocationTurn(folder.dir, poll.arrears(), InstantSource.system(), output::note)
             .take(() -> amendments.publish(change, "the revocation is signed, but run this again"));
     output.answer(
         Map.of("revoked", name, "charter", charter.getBody().getSerial()),
@@ -70,16 +54,36 @@ public final class RevokeCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private static Predicate<PeerListing> machinesOf(String who, Cooperative cooperative) {
-    if (!Hash.isHex(who)) {
-      return peer -> peer.getOwnerName().equals(who);
-    }
-    ByteString key = Hash.fromHex(who).bytes();
-    List<String> owners =
+  private void revoke(String name, Cooperative cooperative, GridPoll poll) throws IOException {
+    ByteString key = Hash.isHex(name) ? Hash.fromHex(name).bytes() : ByteString.EMPTY;
+    String owner =
         cooperative.members().stream()
             .filter(member -> member.getOwnerKey().equals(key))
             .map(MemberCertificate.Body::getName)
-            .toList();
-    return peer -> peer.getPeerKey().equals(key) || owners.contains(peer.getOwnerName());
+            .findFirst()
+            .orElse(name);
+    Identity self = grid.profile(output).identity();
+    if (owner.equals(self.ownerName()) || key.equals(self.peer().bytes())) {
+      throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
+    }
+    boolean isOfAMachine = !key.isEmpty() && owner.equals(name) && !cooperative.isRevoked(key);
+    if (!force && isOfAMachine && !poll.knowsMachine(key)) {
+      throw Problem.usage(
+          "nobody was revoked: no member, and no peer that is online or remembered, has that key. Check it, and add --force if its machine is off or runs no peer");
+    }
+    if (!force
+        && poll.anyIsNeeded(it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner))) {
+      throw new Problem(
+          Exit.BUSY,
+          "nobody was revoked: "
+              + name
+              + " says that it has the last copy of a result, or that a job would have too few"
+              + " keepers without it. Bring members with room online and try again, or add --force");
+    }
+    if (key.isEmpty()) {
+      cooperative.revoke(name);
+    } else {
+      cooperative.revoke(Hash.from(key));
+    }
   }
 }

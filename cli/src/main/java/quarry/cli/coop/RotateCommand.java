@@ -2,29 +2,43 @@ package quarry.cli.coop;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
+import quarry.cli.Problem;
 import quarry.peer.keys.Cooperative;
 import quarry.wire.Charter;
 
 /** {@code quarry rotate}. */
 @Command(description = "Replace the root key, and tell the grid through your profile.")
 public final class RotateCommand implements Callable<Integer> {
+  // Gains a way on when most known peers, or the published renewals, are gone for good
+  // (journal/one-path-for-the-operator.md). Off, because what was not learnt is undone.
+  @Option(
+      names = "--force",
+      description =
+          "Go on even if few peers answer, or the grid has members or renewals that this folder lacks.")
+  private boolean force;
+
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException {
-    Cooperative cooperative = Cooperative.open(folder.dir);
     Charter charter =
-        new Amendments(cooperative, grid, output)
-            .publish(
-                cooperative::rotate, "the key is rotated, but run `quarry peers` to tell the grid");
+        new Amendments(folder.dir, grid, output)
+            .publishWithRenewals(
+                this::rotate,
+                null,
+                force,
+                "the key is rotated, but run `quarry renew NAME`, for any member, to tell the grid");
     Charter.Body body = charter.getBody();
     output.answer(
         Map.of("rotations", body.getSuccessionsCount(), "charter", body.getSerial()),
@@ -36,5 +50,21 @@ public final class RotateCommand implements Callable<Integer> {
         """
             .formatted(Amendments.TOLD, folder.dir));
     return Exit.OK;
+  }
+
+  /** Only the members on record keep their keys. */
+  private void rotate(Cooperative cooperative) throws IOException {
+    if (!force) {
+      Set<String> unknown = new TreeSet<>();
+      new GridPoll(grid, output).online().forEach(it -> unknown.add(it.getOwnerName()));
+      unknown.add(grid.profile(output).identity().ownerName());
+      cooperative.members().forEach(it -> unknown.remove(it.getName()));
+      if (!unknown.isEmpty()) {
+        throw Problem.usage(
+            "nothing was changed: this folder does not know these members, who could never be renewed: %s. If it is an old copy, first invite again everyone whom you have invited since. If you never invited them, the root key is stolen: add --force"
+                .formatted(String.join("; ", unknown)));
+      }
+    }
+    cooperative.rotate();
   }
 }

@@ -15,7 +15,6 @@ import quarry.cli.Problem;
 import quarry.cli.Units;
 import quarry.peer.keys.Cooperative;
 import quarry.wire.Charter;
-import quarry.wire.MemberCertificate;
 
 /** {@code quarry shares}. */
 @Command(description = "Set how many shares of a busy grid a researcher gets.")
@@ -38,20 +37,24 @@ public final class SharesCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Problem.requireRange("N", count, 1, MAX_SHARES);
-    Cooperative cooperative = Cooperative.open(folder.dir);
-    ByteString key =
-        cooperative
-            .member(name)
-            .filter(MemberCertificate.Body::getMaySubmit)
-            .orElseThrow(() ->
-                Problem.usage("no researcher is named \"" + name + "\"; see `quarry members`"))
-            .getOwnerKey();
-    new Amendments(cooperative, grid, output)
-        .publish(() -> cooperative.amend(it -> set(it, key)), Amendments.UNTOLD);
+    new Amendments(folder.dir, grid, output).publish(this::sign, Amendments.UNTOLD);
     output.answer(
         Map.of("name", name, "shares", count),
         "%s has %s. %s".formatted(name, Units.count(count, "share"), Amendments.TOLD));
     return Exit.OK;
+  }
+
+  private void sign(Cooperative cooperative) throws IOException {
+    // Anyone may go back to the usual share.
+    ByteString key =
+        cooperative
+            .member(name)
+            .filter(
+                it -> count == 1 || (it.getMaySubmit() && !cooperative.isRevoked(it.getOwnerKey())))
+            .orElseThrow(() ->
+                Problem.usage("no researcher is named \"" + name + "\"; see `quarry members`"))
+            .getOwnerKey();
+    cooperative.amend(it -> set(it, key));
   }
 
   private void set(Charter.Body.Builder charter, ByteString key) {

@@ -50,7 +50,7 @@ class RevocationTurnTest {
   @Test
   void oneThatWasRefusedHoldsUpNoOther() throws Exception {
     var turn = new RevocationTurn(folder, () -> false, () -> now, notes::add);
-    Amendments.Change refused =
+    RevocationTurn.Revocation refused =
         () -> {
           throw new Problem(Exit.BUSY, "nobody was revoked");
         };

@@ -1,14 +1,11 @@
 package quarry.peer.keys;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.function.Predicate.not;
+import static java.util.Objects.requireNonNull;
 import static quarry.peer.keys.MemberNames.plain;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,9 +16,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.core.identity.Certificates;
+import quarry.core.identity.Charters;
 import quarry.core.identity.SigningKey;
 import quarry.core.identity.Successions;
+import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.Charter;
@@ -35,22 +35,38 @@ import quarry.wire.MemberCertificate;
  */
 public final class Cooperative {
   private static final String FILE_NAME = "cooperative.key";
+
+  /** After the last rotation, a member takes about 900 bytes. */
   private static final MessageFile<CooperativeFile> FILE =
-      new MessageFile<>("cooperative", CooperativeFile.parser());
+      new MessageFile<>("cooperative", CooperativeFile.parser(), 512 << 20);
+
   private static final String LOCK_NAME = "cooperative.lock";
+
+  /** What a command does with the folder, while no other can change it. */
+  public interface Work<T> {
+    T run(Cooperative cooperative) throws IOException;
+  }
 
   private interface Change {
     CooperativeFile.Builder make() throws IOException;
   }
 
+  private final Path folder;
   private final Path file;
   private Ed25519Key root;
   private CooperativeFile state;
+  private Set<ByteString> revoked;
 
   private Cooperative(Path folder, CooperativeFile state) {
+    this.folder = folder;
     this.file = folder.resolve(FILE_NAME);
-    this.root = new Ed25519Key(state.getRootSeed());
-    this.state = state;
+    setState(state);
+  }
+
+  private void setState(CooperativeFile next) {
+    state = next;
+    root = new Ed25519Key(next.getRootSeed());
+    revoked = Set.copyOf(next.getCharter().getBody().getRevokedList());
   }
 
   /** Makes a new cooperative, whose default charter {@code settings} may change. */
@@ -60,23 +76,40 @@ public final class Cooperative {
     Charter.Body.Builder body = Certificates.newCharter(root.publicKey(), plain(name, "name"));
     settings.accept(body);
     PrivateFiles.createFolder(folder);
-    if (Presence.exists(folder.resolve(FILE_NAME), folder)) {
-      throw new IOException(folder + " already holds a cooperative");
-    }
-    FILE.write(
-        folder.resolve(FILE_NAME),
-        CooperativeFile.newBuilder()
-            .setRootSeed(root.seed())
-            .setCharter(Certificates.charter(root, body.build()))
-            .build());
-    return open(folder);
+    return FileTurn.take(
+        folder,
+        LOCK_NAME,
+        () -> {
+          if (Presence.exists(folder.resolve(FILE_NAME), folder)) {
+            throw new IOException(folder + " already holds a cooperative");
+          }
+          FILE.write(
+              folder.resolve(FILE_NAME),
+              CooperativeFile.newBuilder()
+                  .setRootSeed(root.seed())
+                  .setCharter(Certificates.charter(root, body.build()))
+                  .build());
+          return open(folder);
+        });
   }
 
+  /** To decide on a change from what is read, use {@link #inTurn}. */
   public static Cooperative open(Path folder) throws IOException {
+    return new Cooperative(folder, FILE.read(fileIn(folder)));
+  }
+
+  /** Waits for other commands, and only then reads the folder. */
+  public static <T> T inTurn(Path folder, Work<T> work) throws IOException {
+    Path file = fileIn(folder);
+    return FileTurn.take(
+        folder, LOCK_NAME, () -> work.run(new Cooperative(folder, FILE.read(file))));
+  }
+
+  private static Path fileIn(Path folder) throws IOException {
     if (!Presence.exists(folder.resolve(FILE_NAME))) {
       throw new IOException(folder + " holds no cooperative; `quarry init` makes one");
     }
-    return new Cooperative(folder, FILE.read(folder.resolve(FILE_NAME)));
+    return folder.resolve(FILE_NAME);
   }
 
   public Charter charter() {
@@ -90,11 +123,11 @@ public final class Cooperative {
 
   /** The latest certificates of those who are neither revoked nor expired. */
   public List<MemberCertificate> certificatesInForce() {
-    return state.getMembersList().stream()
-        .filter(it ->
-            !isRevoked(it.getBody().getOwnerKey())
-                && it.getBody().getExpiresMs() > System.currentTimeMillis())
-        .toList();
+    return state.getMembersList().stream().filter(it -> isInForce(it.getBody())).toList();
+  }
+
+  private boolean isInForce(MemberCertificate.Body member) {
+    return !isRevoked(member.getOwnerKey()) && member.getExpiresMs() > System.currentTimeMillis();
   }
 
   public SigningKey rootKey() {
@@ -133,21 +166,75 @@ public final class Cooperative {
     List<InvitationFile.Builder> invitations = new ArrayList<>();
     change(() -> {
       MemberNames names = names();
-      Map<String, MemberCertificate> members = new LinkedHashMap<>();
-      state.getMembersList().forEach(old -> members.put(old.getBody().getName(), old));
+      List<MemberCertificate> signed = new ArrayList<>();
       for (Terms terms : people) {
         names.add(terms.name());
         Ed25519Key key = currentKeyOf(terms.name());
         MemberCertificate member = certify(terms, key);
-        members.put(terms.name(), member);
+        signed.add(member);
         invitations.add(InvitationFile.newBuilder().setOwnerSeed(key.seed()).setMember(member));
       }
-      return state.toBuilder().clearMembers().addAllMembers(members.values());
+      return withMembers(signed);
     });
     return invitations.stream()
         .map(it -> it.setCharter(charter()).addAllContacts(state.getContactsList()).build())
         .map(Invitation::new)
         .toList();
+  }
+
+  private CooperativeFile.Builder withMembers(List<MemberCertificate> latest) {
+    Map<String, MemberCertificate> members = membersByName();
+    List<MemberCertificate.Body> outstanding = new ArrayList<>(state.getOutstandingList());
+    for (MemberCertificate member : latest) {
+      MemberCertificate replaced = members.put(member.getBody().getName(), member);
+      if (replaced != null) {
+        outstanding.add(replaced.getBody());
+      }
+    }
+    outstanding.removeIf(it ->
+        !isInForce(it)
+            || !Terms.of(requireNonNull(members.get(it.getName())).getBody())
+                .withdrawsFrom(Terms.of(it)));
+    return state.toBuilder()
+        .clearMembers()
+        .addAllMembers(members.values())
+        .clearOutstanding()
+        .addAllOutstanding(outstanding);
+  }
+
+  private Map<String, MemberCertificate> membersByName() {
+    Map<String, MemberCertificate> members = new LinkedHashMap<>();
+    state.getMembersList().forEach(it -> members.put(it.getBody().getName(), it));
+    return members;
+  }
+
+  /** Replaced certificates that still give a right which the member's latest lacks. */
+  public List<MemberCertificate.Body> outstanding() {
+    return state.getOutstandingList().stream().filter(this::isInForce).toList();
+  }
+
+  public boolean knowsRenewals(Hash edition) {
+    return state.getRenewalsId().equals(edition.bytes());
+  }
+
+  /** Takes in the published certificates that a member's machine would prefer to the recorded. */
+  public void learnRenewals(Hash edition, List<MemberCertificate> published) throws IOException {
+    change(() -> {
+      Map<String, MemberCertificate> members = membersByName();
+      List<MemberCertificate> later = new ArrayList<>();
+      for (MemberCertificate theirs : published) {
+        MemberCertificate own = members.get(theirs.getBody().getName());
+        if (own == null || supersedes(theirs.getBody(), own.getBody())) {
+          later.add(theirs);
+        }
+      }
+      return withMembers(later).setRenewalsId(edition.bytes());
+    });
+  }
+
+  private boolean supersedes(MemberCertificate.Body one, MemberCertificate.Body other) {
+    return !isRevoked(one.getOwnerKey())
+        && (isRevoked(other.getOwnerKey()) || one.getExpiresMs() > other.getExpiresMs());
   }
 
   private MemberCertificate certify(Terms terms, Ed25519Key key) throws IOException {
@@ -178,7 +265,7 @@ public final class Cooperative {
   /** Revokes a member, with all their machines. */
   public Charter revoke(String name) throws IOException {
     if (member(name).isEmpty()) {
-      throw new IOException("nobody named \"" + name + "\" was invited from " + file.getParent());
+      throw new IOException("nobody named \"" + name + "\" was invited from " + folder);
     }
     // A copy of this folder may have given out a later key than is on record, under any root key.
     String member = name.strip();
@@ -213,47 +300,23 @@ public final class Cooperative {
     return charter();
   }
 
-  /** Takes in the changes of a verified charter, which a copy may have signed. */
-  public void catchUp(Charter theirs) throws IOException {
+  /**
+   * Takes in the changes of verified charters, which copies may have signed. They must come all at
+   * once: what is signed for one could pass for newer than the next.
+   */
+  public void catchUp(List<Charter> theirs) throws IOException {
     change(() -> {
       Charter.Body own = charter().getBody();
-      Charter.Body other = theirs.getBody();
-      if (own.equals(other) || (own.getSerial() > other.getSerial() && covers(charter(), theirs))) {
-        return state.toBuilder();
+      List<Charter.Body> all = new ArrayList<>(List.of(own));
+      for (Charter other : theirs) {
+        if (!Successions.agree(own, other.getBody())
+            || own.getSuccessionsCount() < other.getBody().getSuccessionsCount()) {
+          throw new IOException("the grid's charter has another root key than " + file);
+        }
+        all.add(other.getBody());
       }
-      if (!Successions.agree(own, other)
-          || own.getSuccessionsCount() < other.getSuccessionsCount()) {
-        throw new IOException("the grid's charter has another root key than " + file);
-      }
-      Charter.Body newer = other.getSerial() > own.getSerial() ? other : own;
-      return signed(
-          own.toBuilder()
-              .setSerial(Math.max(own.getSerial(), other.getSerial()) + 1)
-              .addAllRevoked(without(other.getRevokedList(), own.getRevokedList()))
-              .addAllLifted(without(other.getLiftedList(), own.getLiftedList()))
-              .addAllRetiredRuntimes(
-                  without(other.getRetiredRuntimesList(), own.getRetiredRuntimesList()))
-              .setOldestProtocol(Math.max(own.getOldestProtocol(), other.getOldestProtocol()))
-              .setReleaseKey(newer.getReleaseKey())
-              .clearShares()
-              .addAllShares(newer.getSharesList())
-              .setAdditions(newer.getAdditions()));
+      return signed(Charters.merge(all).toBuilder());
     });
-  }
-
-  /** Whether one charter is at least as new as the other, and has all its changes. */
-  public static boolean covers(Charter one, Charter other) {
-    return one.getBody().getSerial() >= other.getBody().getSerial()
-        && one.getBody().getOldestProtocol() >= other.getBody().getOldestProtocol()
-        && one.getBody()
-            .getRetiredRuntimesList()
-            .containsAll(other.getBody().getRetiredRuntimesList())
-        && without(other.getBody().getRevokedList(), one.getBody().getRevokedList()).isEmpty()
-        && without(other.getBody().getLiftedList(), one.getBody().getLiftedList()).isEmpty();
-  }
-
-  private static <T> List<T> without(List<T> all, List<T> known) {
-    return all.stream().filter(not(Set.copyOf(known)::contains)).toList();
   }
 
   private CooperativeFile.Builder signed(Charter.Body.Builder body) {
@@ -296,36 +359,51 @@ public final class Cooperative {
   /** The member's first key under this root that is not revoked. */
   private Ed25519Key derivedKey(ByteString rootSeed, String name) {
     for (int generation = 0; ; generation++) {
-      Hasher seed = Hasher.of("member seed 1").add(rootSeed).add(name.getBytes(UTF_8));
-      Ed25519Key key = new Ed25519Key(seed.add(generation).hash().bytes());
+      Ed25519Key key = keyOf(rootSeed, name, generation);
       if (!isRevoked(key.publicKey().bytes())) {
         return key;
       }
     }
   }
 
+  /**
+   * Whether any key of that name was revoked, even if only another copy of the folder gave it out.
+   */
+  public boolean wasEverRevoked(String name) {
+    return !revoked.isEmpty()
+        && Stream.concat(Stream.of(root.seed()), state.getEarlierRootSeedsList().stream())
+            .anyMatch(seed -> isRevoked(keyOf(seed, name, 0).publicKey().bytes()));
+  }
+
+  private static Ed25519Key keyOf(ByteString rootSeed, String name, int generation) {
+    Hasher seed = Hasher.of("member seed 1").add(rootSeed).add(name.getBytes(UTF_8));
+    return new Ed25519Key(seed.add(generation).hash().bytes());
+  }
+
   public boolean isRevoked(ByteString key) {
-    return charter().getBody().getRevokedList().contains(key);
+    return revoked.contains(key);
   }
 
   /** Commands take turns, and each starts from what the one before it wrote. */
   private void change(Change change) throws IOException {
-    // A lock on a file keeps out only other processes.
-    synchronized (Cooperative.class) {
-      try (FileChannel turn = FileChannel.open(file.resolveSibling(LOCK_NAME), CREATE, WRITE);
-          var _ = turn.lock()) {
-        CooperativeFile latest = FILE.read(file);
-        if (!latest.getRootSeed().equals(root.seed())) {
-          throw new IOException("another command has just changed the root key in " + file);
-        }
-        state = latest;
-        CooperativeFile changed = change.make().build();
-        if (!changed.equals(latest)) {
-          FILE.write(file, changed);
-        }
-        state = changed;
-        root = new Ed25519Key(state.getRootSeed());
-      }
+    setState(FileTurn.take(folder, LOCK_NAME, () -> write(change)));
+  }
+
+  private CooperativeFile write(Change change) throws IOException {
+    CooperativeFile latest = FILE.read(file);
+    if (!latest.getRootSeed().equals(root.seed())) {
+      throw new IOException("another command has just changed the root key in " + file);
     }
+    setState(latest);
+    CooperativeFile changed = change.make().build();
+    int room = Math.max(Bulletins.MAX_NEWS_BYTES, latest.getCharter().getSerializedSize());
+    if (changed.getCharter().getSerializedSize() > room) {
+      throw new IOException(
+          "nothing was changed: peers take no charter over 1 MiB, which is about 30,000 revoked keys and lifted proofs");
+    }
+    if (!changed.equals(latest)) {
+      FILE.write(file, changed);
+    }
+    return changed;
   }
 }

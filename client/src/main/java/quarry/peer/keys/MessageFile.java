@@ -1,5 +1,7 @@
 package quarry.peer.keys;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -17,23 +19,40 @@ import java.util.zip.CRC32;
 
 /**
  * A kind of file that survives e-mail: "quarry KIND VERSION", then a message and CRC in base 64.
+ *
+ * @param maxBytes no larger file is read, and so none is written
  */
-public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser) {
+public record MessageFile<T extends MessageLite>(String kind, Parser<T> parser, int maxBytes) {
   private static final String VERSION = "1";
   private static final String DAMAGED = "is damaged or cut short; get a fresh copy, as plain text";
   private static final Pattern NOT_BASE_64 = Pattern.compile("[^A-Za-z0-9+/]+");
 
+  public MessageFile(String kind, Parser<T> parser) {
+    this(kind, parser, PrivateFiles.MAX_BYTES);
+  }
+
   public void write(Path file, T message) throws IOException {
     byte[] body = message.toByteArray();
     ByteBuffer bytes = ByteBuffer.allocate(body.length + Integer.BYTES).put(body).putInt(crc(body));
-    String text = Base64.getMimeEncoder(72, new byte[] {'\n'}).encodeToString(bytes.array());
-    PrivateFiles.write(file, "quarry " + kind + " " + VERSION + "\n" + text + "\n");
+    byte[] head = ("quarry " + kind + " " + VERSION + "\n").getBytes(UTF_8);
+    byte[] text = Base64.getMimeEncoder(72, new byte[] {'\n'}).encode(bytes.array());
+    if (head.length + text.length >= maxBytes) {
+      throw new IOException(
+          "%s is unchanged, as it would be larger than %d MB".formatted(file, maxBytes >> 20));
+    }
+    PrivateFiles.write(
+        file,
+        out -> {
+          out.write(head);
+          out.write(text);
+          out.write('\n');
+        });
     PrivateFiles.syncName(file);
   }
 
   /** Finds the message among greetings, quotation marks and whatever else a mail program adds. */
   public T read(Path file) throws IOException {
-    return parse(PrivateFiles.read(file), file.toString());
+    return parse(PrivateFiles.read(file, maxBytes), file.toString());
   }
 
   /** {@code source} names the text in a refusal. */

@@ -21,7 +21,7 @@ public final class PrivateFiles {
   /** Of a file that is being written, or whose writer died. */
   public static final String DRAFT_PREFIX = ".draft";
 
-  private static final int MAX_BYTES = 64 << 20;
+  static final int MAX_BYTES = 64 << 20;
   private static final long LONGEST_PAUSE_MS = 256;
 
   private PrivateFiles() {}
@@ -97,6 +97,10 @@ public final class PrivateFiles {
    * which does no harm in a comment or a greeting.
    */
   public static String read(Path file) throws IOException {
+    return read(file, MAX_BYTES);
+  }
+
+  static String read(Path file, int maxBytes) throws IOException {
     if (!Presence.exists(file)) {
       throw new IOException("there is no file " + file);
     }
@@ -109,10 +113,11 @@ public final class PrivateFiles {
     // A pipe may wait for a person.
     byte[] bytes =
         kind.isRegularFile()
-            ? DiskWait.get(DiskWait.PATIENT, file, () -> readBytes(file, MAX_BYTES + 1))
-            : readPipe(file);
-    if (bytes.length > MAX_BYTES) {
-      throw new Unintelligible(file + " is larger than 64 MB, so Quarry did not write it");
+            ? DiskWait.get(DiskWait.PATIENT, file, () -> readBytes(file, maxBytes + 1))
+            : readPipe(file, maxBytes + 1);
+    if (bytes.length > maxBytes) {
+      throw new Unintelligible(
+          "%s is larger than %d MB, so Quarry did not write it".formatted(file, maxBytes >> 20));
     }
     return decode(bytes, file.toString());
   }
@@ -137,9 +142,9 @@ public final class PrivateFiles {
     }
   }
 
-  private static byte[] readPipe(Path file) throws IOException {
+  private static byte[] readPipe(Path file, int maxBytes) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      return in.readNBytes(MAX_BYTES + 1);
+      return in.readNBytes(maxBytes);
     }
   }
 }

@@ -104,11 +104,11 @@ public final class ClientConnection implements AutoCloseable {
     }
   }
 
-  /**
-   * The charter that the peer has, and then its rivals, all verified. Neither side adopts the
-   * other's.
-   */
-  public static List<Charter> chartersAt(Profile profile, Contact contact, Duration timeout)
+  /** The charter that a peer has, and then its rivals, all verified. */
+  public record HeldCharters(Identity peer, List<Charter> charters, boolean areOnDisk) {}
+
+  /** Neither side adopts the other's. */
+  public static HeldCharters chartersAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
     try (Socket tcp = connect(contact.address().resolveAll(), timeout)) {
       ClientConnection connection =
@@ -118,9 +118,10 @@ public final class ClientConnection implements AutoCloseable {
           ClientRequest.newBuilder().setListRivals(ClientRequest.ListRivals.getDefaultInstance());
       connection.write(
           Frame.newBuilder().setCall(Frame.Call.newBuilder().setId(1).setRequest(request)).build());
-      charters.addAll(connection.read().getAnswer().getReply().getRivals().getChartersList());
+      ClientReply.Rivals rivals = connection.read().getAnswer().getReply().getRivals();
+      charters.addAll(rivals.getChartersList());
       charters.forEach(profile.trust().signatures()::verify);
-      return charters;
+      return new HeldCharters(connection.server, charters, !rivals.getUnsaved());
     } catch (Malformed e) {
       throw new IOException("the peer sent no sound charter: " + e.getMessage(), e);
     }

@@ -1,5 +1,6 @@
 package quarry.core.identity;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
@@ -42,7 +44,7 @@ public final class Trust {
    * Adopts the charter if it is newer, and says whether it was. Throws on a forgery, and on a chain
    * of root keys that parts from the known one, as a retired key could sign. Copies of the
    * operator's folder can sign rival charters, so all that the present root key has revoked stays
-   * revoked.
+   * revoked, and a release key that it has replaced stays replaced.
    */
   public boolean update(Charter offered) {
     Charter.Body body = signatures.verify(offered);
@@ -61,21 +63,37 @@ public final class Trust {
           .forEach(it -> shares.put(Hash.from(it.getOwnerKey()).a(), Math.max(1, it.getCount())));
       rivals.removeIf(it -> !isRival(it.getBody()));
     }
-    if (hasPresentKey(body)
-        && revoked.addAll(body.getRevokedList().stream().map(Hash::from).toList())
-        && !isNewer) {
-      rivals.add(offered);
+    if (hasPresentKey(body)) {
+      boolean revokes = revoked.addAll(body.getRevokedList().stream().map(Hash::from).toList());
+      if (!isNewer && (revokes || hasLaterReleaseKey(body, withLatestReleaseKey()))) {
+        rivals.add(offered);
+      }
     }
     return isNewer;
   }
 
-  /** Whether that verified charter has a revocation in force which the newest one lacks. */
-  public boolean isRival(Charter.Body other) {
-    return hasPresentKey(other)
-        && !Set.copyOf(charter.getBody().getRevokedList()).containsAll(other.getRevokedList());
+  /** Peers update themselves to what this key publishes. Empty if none may. */
+  public ByteString releaseKey() {
+    return withLatestReleaseKey().getReleaseKey();
   }
 
-  /** The charters that have the revocations in force which the newest one lacks. */
+  private Charter.Body withLatestReleaseKey() {
+    return Charters.withLatestReleaseKey(
+        Stream.concat(Stream.of(charter), rivals.stream()).map(Charter::getBody).toList());
+  }
+
+  private static boolean hasLaterReleaseKey(Charter.Body one, Charter.Body other) {
+    return Charters.releaseKeyMs(one) > Charters.releaseKeyMs(other);
+  }
+
+  /** Whether that verified charter has a revocation or a later release key than the newest. */
+  public boolean isRival(Charter.Body other) {
+    return hasPresentKey(other)
+        && (hasLaterReleaseKey(other, charter.getBody())
+            || !Set.copyOf(charter.getBody().getRevokedList()).containsAll(other.getRevokedList()));
+  }
+
+  /** The charters that have what is in force, and which the newest one lacks. */
   public List<Charter> rivals() {
     return List.copyOf(rivals);
   }

@@ -108,12 +108,11 @@ final class Gateway {
         case GET_INPUT -> inputs.serve(request.getGetInput(), call);
         case GET_CHUNK -> getChunk(request.getGetChunk(), call);
         case GET_ARREARS -> revocationReport.serve(request.getGetArrears(), call);
-        case LIST_RIVALS -> listRivals(call);
         case HAND_BACK -> {
           returnedEnds.take(request.getHandBack());
           call.answer(ClientReply.newBuilder());
         }
-        case LIST_LIES, GLANCE, PUBLISH, GET_USAGE, KIND_NOT_SET ->
+        case LIST_LIES, LIST_RIVALS, GLANCE, PUBLISH, GET_USAGE, GET_RENEWALS, KIND_NOT_SET ->
             throw new Malformed("this peer does not know that kind of request");
       }
     } catch (Malformed e) {
@@ -405,12 +404,6 @@ final class Gateway {
               .setShunned(keeperContext.env().trust().shuns(member.owner(), client.person())));
     }
     call.answer(ClientReply.newBuilder().setPeers(peers));
-  }
-
-  private void listRivals(GatewayRequest call) {
-    var rivals =
-        ClientReply.Rivals.newBuilder().addAllCharters(keeperContext.env().trust().rivals());
-    call.answer(ClientReply.newBuilder().setRivals(rivals));
   }
 
   private void getChunk(ClientRequest.GetChunk request, GatewayRequest call) {

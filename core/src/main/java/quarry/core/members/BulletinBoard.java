@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
@@ -52,6 +53,10 @@ final class BulletinBoard implements Bulletins {
   private final Map<String, Reader> readers = new HashMap<>();
   private final Map<Hash, Held> held = new LinkedHashMap<>();
   private final Set<Bulletin> bulletins = new HashSet<>();
+
+  /** Those of the held ones that the disk is known to have. */
+  private final Set<Bulletin> saved = new HashSet<>();
+
   private final Map<Long, Held> byFingerprint = new HashMap<>();
   private final Lru<Long, Boolean> asked = new Lru<>(MAX_BATCH);
 
@@ -92,6 +97,19 @@ final class BulletinBoard implements Bulletins {
     }
   }
 
+  @Override
+  public void save(String topic, Consumer<Boolean> done) {
+    Map<Hash, Held> unsaved = new LinkedHashMap<>(held);
+    unsaved
+        .values()
+        .removeIf(it -> !it.bulletin.getTopic().equals(topic) || saved.contains(it.bulletin));
+    if (unsaved.isEmpty()) {
+      done.accept(true);
+    } else {
+      write(unsaved, done);
+    }
+  }
+
   /** Shows the readers what the disk holds, and deletes what they no longer accept. */
   void load() {
     for (ByteString key : env.disk().keys(TABLE)) {
@@ -99,11 +117,11 @@ final class BulletinBoard implements Bulletins {
         Hash subject =
             hold(Incoming.parse(Bulletin.parser(), requireNonNull(env.disk().get(TABLE, key))));
         if (subject == null && !held.containsKey(Hash.from(key))) {
-          save(key, null);
+          delete(key);
         }
       } catch (InvalidProtocolBufferException | Malformed e) {
         env.monitor().event("members_damaged_records", "bulletin: " + e.getMessage());
-        save(key, null);
+        delete(key);
       }
     }
   }
@@ -210,7 +228,8 @@ final class BulletinBoard implements Bulletins {
   private @Nullable Held admit(Bulletin bulletin) {
     Hash subject = hold(bulletin);
     if (subject != null) {
-      save(subject.bytes(), bulletin.toByteString());
+      // If this fails, neighbours supply the bulletin again after the next start.
+      write(Map.of(subject, requireNonNull(held.get(subject))), _ -> {});
     }
     return held.get(subject);
   }
@@ -256,6 +275,7 @@ final class BulletinBoard implements Bulletins {
     Held old = held.remove(subject);
     if (old != null) {
       bulletins.remove(old.bulletin);
+      saved.remove(old.bulletin);
       byFingerprint.remove(old.fingerprint);
       digest -= old.fingerprint;
       heldBytes -= old.bulletin.getNews().size();
@@ -264,12 +284,31 @@ final class BulletinBoard implements Bulletins {
 
   private void discard(Hash subject) {
     forget(subject);
-    save(subject.bytes(), null);
+    delete(subject.bytes());
   }
 
-  private void save(ByteString key, @Nullable ByteString value) {
-    // If this fails, neighbours supply the bulletin again after the next start.
-    env.disk().write(List.of(new Disk.Change(TABLE, key, value)), _ -> {});
+  private void delete(ByteString key) {
+    env.disk().write(List.of(new Disk.Change(TABLE, key, null)), _ -> {});
+  }
+
+  private void write(Map<Hash, Held> bySubject, Consumer<Boolean> done) {
+    List<Disk.Change> rows =
+        bySubject.entrySet().stream()
+            .map(it ->
+                new Disk.Change(TABLE, it.getKey().bytes(), it.getValue().bulletin.toByteString()))
+            .toList();
+    env.disk()
+        .write(
+            rows,
+            written -> {
+              if (written) {
+                bySubject.values().stream()
+                    .map(Held::bulletin)
+                    .filter(bulletins::contains)
+                    .forEach(saved::add);
+              }
+              done.accept(written);
+            });
   }
 
   private void offer(Held one, PeerId source) {

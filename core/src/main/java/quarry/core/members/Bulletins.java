@@ -1,6 +1,7 @@
 package quarry.core.members;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 
@@ -17,6 +18,9 @@ public interface Bulletins {
 
   /** Offers the news to this peer's reader, and spreads it if that accepts it. */
   void publish(String topic, ByteString news);
+
+  /** Says whether all that is kept of the topic is on the disk, after writing what is not. */
+  void save(String topic, Consumer<Boolean> done);
 
   /** Judges the news of one topic. */
   interface Reader {

@@ -85,6 +85,7 @@ public final class Membership {
   private long arrangeInDoubtMs = Long.MIN_VALUE;
   private Charter adopted = Charter.getDefaultInstance();
   private int revokedKeys;
+  private ByteString releaseKey = ByteString.EMPTY;
 
   public Membership(Env env, Rosters rosters) {
     this.env = env;
@@ -198,6 +199,7 @@ public final class Membership {
     listSync.start(enrolled || contacts.isEmpty());
     adopted = env.trust().charter();
     revokedKeys = env.trust().revokedKeys();
+    releaseKey = env.trust().releaseKey();
     board.hold(
         MembersMessage.Bulletin.newBuilder()
             .setTopic(CHARTER_TOPIC)
@@ -648,14 +650,17 @@ public final class Membership {
     env.trust().update(charter);
     Charter newest = env.trust().charter();
     boolean isNew = newest.getBody().getSerial() != adopted.getBody().getSerial();
-    if (isNew || revokedKeys != env.trust().revokedKeys()) {
+    if (isNew
+        || revokedKeys != env.trust().revokedKeys()
+        || !releaseKey.equals(env.trust().releaseKey())) {
       Charter former = adopted;
       adopted = newest;
+      releaseKey = env.trust().releaseKey();
       revokedKeys = env.trust().revokedKeys();
       env.monitor()
           .event(
               "members_charters",
-              (isNew ? "adopted charter " : "took the revocations of a rival charter ")
+              (isNew ? "adopted charter " : "took the changes of a rival charter ")
                   + charter.getBody().getSerial());
       list.sweep(list.roster());
       env.clock().after(0, board::reread);

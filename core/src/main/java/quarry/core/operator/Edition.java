@@ -20,9 +20,9 @@ import quarry.wire.Publication;
 /** A publication that this key has signed. */
 public record Edition(Topic topic, ByteString key, Hash id, Publication.Body body) {
   /** Null unless today's key has signed it. That may be no forgery, since charters lag. */
-  static @Nullable Edition verify(Publication publication, Trust trust) {
+  public static @Nullable Edition verify(Publication publication, Trust trust) {
     Topic topic = Topic.of(publication);
-    ByteString key = topic.keyIn(trust.charter().getBody());
+    ByteString key = topic.keyIn(trust);
     Hash id = topic.digest(publication.getBody());
     if (key.isEmpty()
         || !trust.signatures().holds(Hash.from(key), id, publication.getSignature())) {

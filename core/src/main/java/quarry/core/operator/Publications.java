@@ -26,6 +26,7 @@ import quarry.model.Malformed;
 import quarry.model.PayloadHash;
 import quarry.wire.Blob;
 import quarry.wire.ClientReply;
+import quarry.wire.GetRenewals;
 import quarry.wire.MemberCertificate;
 import quarry.wire.Payload;
 import quarry.wire.Publication;
@@ -59,6 +60,9 @@ public final class Publications {
   private final Map<Topic, Kept> current = new EnumMap<>(Topic.class);
   private final Map<Topic, Kept> uploads = new EnumMap<>(Topic.class);
 
+  /** The current renewals' encoded publication. */
+  private ByteString renewals = ByteString.EMPTY;
+
   public Publications(Env env, Members members, Bulletins bulletins, Payloads payloads) {
     this.env = env;
     this.members = members;
@@ -72,7 +76,7 @@ public final class Publications {
   public Optional<Edition> latest(Topic topic) {
     return Optional.ofNullable(current.get(topic))
         .map(it -> it.edition)
-        .filter(it -> it.key().equals(topic.keyIn(env.trust().charter().getBody())));
+        .filter(it -> it.key().equals(topic.keyIn(env.trust())));
   }
 
   /** Holds the file's chunks. Says later whether all are here, unless the hold is released. */
@@ -96,13 +100,47 @@ public final class Publications {
       env.clock().after(0, () -> done.accept(null));
       return;
     }
+    readChunk(
+        edition,
+        shard,
+        0,
+        bytes -> done.accept(bytes == null ? null : certificateIn(bytes, member)));
+  }
+
+  /** For an operator whose folder may be an old copy. Certificates are no secret among members. */
+  public void serveRenewals(GetRenewals request, Consumer<ClientReply> reply) {
+    Consumer<@Nullable ByteString> answer =
+        bytes -> {
+          if (bytes == null) {
+            refuse("nobody serves that part of the renewals", reply);
+          } else {
+            reply.accept(ClientReply.newBuilder().setChunk(bytes).build());
+          }
+        };
+    Edition edition = latest(Topic.RENEWALS).orElse(null);
+    if (edition == null || request.getChunkHash().isEmpty()) {
+      answer.accept(edition == null ? ByteString.EMPTY : renewals);
+      return;
+    }
+    for (Blob file : edition.body().getFilesList()) {
+      int chunk = file.getChunkHashesList().indexOf(request.getChunkHash());
+      if (chunk >= 0) {
+        readChunk(edition, file, chunk, answer);
+        return;
+      }
+    }
+    answer.accept(null);
+  }
+
+  private void readChunk(
+      Edition edition, Blob file, int chunk, Consumer<@Nullable ByteString> done) {
     List<Payloads.Hold> holds = new ArrayList<>(1);
-    Consumer<@Nullable ByteString> search =
+    Consumer<@Nullable ByteString> end =
         bytes -> {
           holds.forEach(Payloads.Hold::release);
-          done.accept(bytes == null ? null : certificateIn(bytes, member));
+          done.accept(bytes);
         };
-    holds.add(fetch(edition, shard, _ -> payloads.read(Chunks.payload(shard, 0), search)));
+    holds.add(fetch(edition, file, _ -> payloads.read(Chunks.payload(file, chunk), end)));
   }
 
   private static @Nullable MemberCertificate certificateIn(ByteString shard, OwnerId member) {
@@ -146,10 +184,10 @@ public final class Publications {
               .map(Payload::getHash)
               .toList();
       if (missing.isEmpty()) {
-        bulletins.publish(edition.topic().name(), upload.getPublication().toByteString());
+        commit(edition, upload.getPublication(), reply);
+      } else {
+        tellMissing(missing, reply);
       }
-      var answer = ClientReply.Missing.newBuilder().addAllChunkHashes(missing);
-      reply.accept(ClientReply.newBuilder().setMissing(answer).build());
       return;
     }
     ByteString bytes = upload.getChunks(next);
@@ -171,6 +209,36 @@ public final class Publications {
         });
   }
 
+  /** The files are synced first, since the news ends the edition before on every peer. */
+  private void commit(Edition edition, Publication publication, Consumer<ClientReply> reply) {
+    Consumer<Boolean> answer =
+        saved -> {
+          if (!saved) {
+            refuse("the peer's disk does not take it", reply);
+          } else if (is(edition, current)) {
+            tellMissing(List.of(), reply);
+          } else {
+            refuse("a later publication or key has come meanwhile", reply);
+          }
+        };
+    env.payloadDisk()
+        .syncNow(
+            edition.chunks(),
+            synced -> {
+              if (synced) {
+                bulletins.publish(edition.topic().name(), publication.toByteString());
+                bulletins.save(edition.topic().name(), answer);
+              } else {
+                answer.accept(false);
+              }
+            });
+  }
+
+  private static void tellMissing(List<ByteString> hashes, Consumer<ClientReply> reply) {
+    var missing = ClientReply.Missing.newBuilder().addAllChunkHashes(hashes);
+    reply.accept(ClientReply.newBuilder().setMissing(missing).build());
+  }
+
   private static void refuse(String reason, Consumer<ClientReply> reply) {
     reply.accept(ClientReply.newBuilder().setRefused(reason).build());
   }
@@ -190,6 +258,9 @@ public final class Publications {
     if (isLater(edition, current)) {
       Kept kept = new Kept(edition);
       replace(current, topic, kept);
+      if (topic == Topic.RENEWALS) {
+        renewals = news;
+      }
       env.monitor().event("operator_publications", topic + " " + edition.body().getVersion());
       repair(kept, FIRST_REPAIR_MS);
       if (is(edition, uploads) || isLater(edition, uploads)) {

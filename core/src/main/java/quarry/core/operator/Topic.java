@@ -3,6 +3,7 @@ package quarry.core.operator;
 import com.google.protobuf.ByteString;
 import java.util.stream.Stream;
 import quarry.core.identity.SigningKey;
+import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
@@ -37,15 +38,17 @@ public enum Topic {
         .build();
   }
 
-  Hash digest(ByteString body) {
+  /** The ID of the edition with that encoded body. */
+  public Hash digest(ByteString body) {
     return Hasher.of("publication 1 " + name()).add(body).hash();
   }
 
   /** The release key, which may be empty, or the present root key. */
-  ByteString keyIn(Charter.Body charter) {
+  ByteString keyIn(Trust trust) {
     if (this == RELEASE) {
-      return charter.getReleaseKey();
+      return trust.releaseKey();
     }
+    Charter.Body charter = trust.charter().getBody();
     return charter.getSuccessionsCount() == 0
         ? charter.getRootKey()
         : charter.getSuccessionsList().getLast().getNextKey();

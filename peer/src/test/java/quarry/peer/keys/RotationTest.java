@@ -120,7 +120,7 @@ class RotationTest {
         List.of(
             invite(lost, "member").member().getOwnerKey(),
             invite(lost, "newcomer").member().getOwnerKey());
-    oldCopy.catchUp(lost.charter());
+    oldCopy.catchUp(List.of(lost.charter()));
     oldCopy.rotate();
     invite(oldCopy, "newcomer");
     oldCopy.revoke("member");
@@ -147,7 +147,7 @@ class RotationTest {
         .hasMessageContaining("was revoked")
         .hasMessageNotContaining("quarry leave");
 
-    oldCopy.catchUp(original.charter());
+    oldCopy.catchUp(List.of(original.charter()));
     invite(oldCopy, "member").join(again);
   }
 

@@ -28,6 +28,7 @@ import quarry.sim.grid.Host;
 import quarry.sim.world.Cooperative;
 import quarry.sim.world.Machine;
 import quarry.wire.ClientReply;
+import quarry.wire.ClientRequest;
 import quarry.wire.Credential;
 import quarry.wire.Message;
 import quarry.wire.Publication;
@@ -137,6 +138,41 @@ class PublicationsTest {
     assertThat(believed()).containsExactly(0L);
     upload(release(1, next));
     assertThat(believed()).containsExactly(1L);
+  }
+
+  @Test
+  void aConfirmedPublicationOutlastsAPowerCutOfAllPeers() {
+    grid.start();
+    assertThat(upload(release(2, nameReleaseKey())).hasMissing()).isTrue();
+    grid.hosts().forEach(it -> it.machine().powerOff());
+    grid.hosts().forEach(it -> it.machine().restart());
+    grid.world().runFor(30_000);
+    assertThat(believed()).containsExactly(2L);
+    Publications publications = grid.hosts().getLast().peer().publications();
+    Edition edition = publications.latest(Topic.RELEASE).orElseThrow();
+    boolean fetched = await(done -> publications.fetch(edition, edition.body().getFiles(0), done));
+    assertThat(fetched).isTrue();
+  }
+
+  @Test
+  void aPeerConfirmsNoCharterOrPublicationThatItsDiskRefuses() {
+    grid.start();
+    seed().machine().disk().setReadOnly(true);
+    PublicationUpload stop = sign(Topic.RELEASE, 2, nameReleaseKey(), List.of());
+    assertThat(upload(stop).getRefused()).contains("disk");
+    assertThat(hasUnsavedCharters()).isTrue();
+    seed().machine().disk().setReadOnly(false);
+    assertThat(upload(stop).hasMissing()).isTrue();
+    assertThat(hasUnsavedCharters()).isFalse();
+    assertThat(seed().machine().disk().keys("bulletins_1")).hasSize(2);
+  }
+
+  private boolean hasUnsavedCharters() {
+    var request =
+        ClientRequest.newBuilder().setListRivals(ClientRequest.ListRivals.getDefaultInstance());
+    ClientReply reply =
+        await(done -> seed().peer().serve(seed().machine().identity(), request.build(), done));
+    return reply.getRivals().getUnsaved();
   }
 
   @Test

@@ -1,0 +1,144 @@
+package quarry.cli.coop;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import quarry.cli.Exit;
+import quarry.cli.GridOptions;
+import quarry.cli.Output;
+import quarry.cli.Problem;
+import quarry.cli.coop.ArrearsPoll.Keeper;
+import quarry.core.identity.PeerId;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Profile;
+import quarry.peer.net.ClientConnection;
+import quarry.peer.net.ClientConnection.HeldCharters;
+import quarry.wire.ClientReply;
+import quarry.wire.ClientReply.Arrears;
+import quarry.wire.ClientRequest;
+import quarry.wire.PeerListing;
+
+/** Asks many peers what they have, since any one may lag or lie. */
+record GridPoll(GridOptions grid, Output output) {
+  static final Duration ANSWER_TIME = Duration.ofSeconds(5);
+
+  private static final int PEERS_ASKED = 64;
+  private static final int ASKED_AT_ONCE = 64;
+  private static final Duration CONFIRMING = Duration.ofSeconds(15);
+
+  interface Question<P, T> {
+    T ask(P peer) throws IOException;
+  }
+
+  List<Contact> known() throws IOException {
+    return grid.gateways(output).stream().limit(PEERS_ASKED).toList();
+  }
+
+  Map<Contact, HeldCharters> chartersAt(List<Contact> peers) throws IOException {
+    Profile profile = grid.profile(output);
+    return ask(peers, peer -> ClientConnection.chartersAt(profile, peer, ANSWER_TIME));
+  }
+
+  boolean knowsMachine(ByteString key) throws IOException {
+    return known().stream().anyMatch(it -> PeerId.from(key).equals(it.key()))
+        || online().stream().anyMatch(it -> it.getPeerKey().equals(key));
+  }
+
+  ArrearsPoll arrears() {
+    return new ArrearsPoll(this::keepers, this::arrearsOf);
+  }
+
+  /**
+   * Whether those online peers keep saying that a job or result cannot do without them. After other
+   * holders restart, a peer says so until they have confirmed their copies, which takes seconds.
+   */
+  boolean anyIsNeeded(Predicate<PeerListing> meant) throws IOException {
+    List<Keeper> peers = online().stream().filter(meant).map(ArrearsPoll::keeperOf).toList();
+    // A peer that falls silent has not taken its word back.
+    Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
+    Instant until = Instant.now().plus(CONFIRMING);
+    while (said.values().stream().anyMatch(it -> it.getSole() != 0)) {
+      if (Instant.now().isAfter(until)) {
+        return true;
+      }
+      LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+      said.putAll(arrearsOf(peers));
+    }
+    return false;
+  }
+
+  private List<Keeper> keepers() throws IOException {
+    return ArrearsPoll.keepersAmong(grid.gateways(output), online());
+  }
+
+  List<PeerListing> online() throws IOException {
+    try (GridClient client = grid.connect(output)) {
+      return client.peers();
+    } catch (GridException.NoAnswer e) {
+      throw new Problem(Exit.NO_ANSWER, "nothing was changed: " + e.getMessage());
+    }
+  }
+
+  /** Those that cannot be dialled from here are asked through a gateway. */
+  private Map<Keeper, Arrears> arrearsOf(List<Keeper> peers) throws IOException {
+    Profile profile = grid.profile(output);
+    Map<Keeper, Arrears> answers =
+        ask(
+            peers.stream().filter(it -> it.contact() != null).toList(),
+            it -> arrearsAt(profile, requireNonNull(it.contact())));
+    List<Keeper> hidden =
+        peers.stream().filter(it -> it.listed() != null && !answers.containsKey(it)).toList();
+    if (!hidden.isEmpty()) {
+      try (GridClient client = grid.connect(output)) {
+        answers.putAll(ask(hidden, it -> client.arrears(requireNonNull(it.listed()))));
+      }
+    }
+    return answers;
+  }
+
+  /** The peer gets this profile's charter before it answers. */
+  static Arrears arrearsAt(Profile profile, Contact peer) throws IOException {
+    var request =
+        ClientRequest.newBuilder().setGetArrears(ClientRequest.GetArrears.getDefaultInstance());
+    try (ClientConnection connection = ClientConnection.open(profile, peer, ANSWER_TIME)) {
+      ClientReply reply = connection.call(request.build(), ANSWER_TIME);
+      if (!reply.hasArrears()) {
+        throw new IOException("the peer did not tell its arrears");
+      }
+      return reply.getArrears();
+    }
+  }
+
+  /** The answers of those that have one. */
+  static <P, T> Map<P, T> ask(List<P> peers, Question<P, T> question) {
+    Map<P, T> answers = new LinkedHashMap<>();
+    peers.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                ASKED_AT_ONCE, peer -> answer(question, peer).map(it -> Map.entry(peer, it))))
+        .flatMap(Optional::stream)
+        .forEach(it -> answers.put(it.getKey(), it.getValue()));
+    return answers;
+  }
+
+  static <P, T> Optional<T> answer(Question<P, T> question, P peer) {
+    try {
+      return Optional.of(question.ask(peer));
+    } catch (IOException silent) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,383 @@
+package quarry.cli;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.cli.Shell.quarry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.peer.Daemon;
+import quarry.peer.DaemonOptions;
+import quarry.peer.client.KnownPeers;
+import quarry.peer.keys.Address;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Profile;
+import quarry.peer.net.ClientConnection;
+
+/**
+ * No order of the operator's commands, restores, overlaps and lagging peers undoes a revocation, a
+ * change of the release key or a renewal.
+ */
+@Timeout(240)
+class CommandOrdersTest {
+  private static final List<Integer> PEERS = List.of(0, 1, 2);
+  private static final int STEPS = 14;
+
+  @TempDir Path dir;
+  private Path folder;
+  private Profile operator;
+  private final Map<Integer, Daemon> running = new HashMap<>();
+  private final Map<Integer, Contact> addresses = new HashMap<>();
+  private final Map<String, Profile> members = new ConcurrentHashMap<>();
+  private final List<Path> backups = new ArrayList<>();
+
+  private final List<String> history = new CopyOnWriteArrayList<>();
+  private final Set<String> revoked = ConcurrentHashMap.newKeySet();
+  private final Set<String> renewed = ConcurrentHashMap.newKeySet();
+  private final List<Path> releaseKeys = new CopyOnWriteArrayList<>();
+
+  @BeforeEach
+  void up() throws Exception {
+    folder = dir.resolve("cooperative");
+    quarry("init", "Test", "--members", 3, "--dir", folder).expect(Exit.OK);
+    operator = join("operator");
+    for (int peer : PEERS) {
+      join("peer" + peer);
+    }
+    enrol();
+    enrol();
+    heal();
+    backUp();
+  }
+
+  @AfterEach
+  void down() {
+    running.values().forEach(Daemon::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void inRandomOrders(long seed) throws Exception {
+    Random random = new Random(seed);
+    int rotations = 0;
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(10)) {
+        case 0 -> backUp();
+        case 1 -> enrol();
+        case 2 -> together(command(random, false), command(random, true));
+        case 3 -> lag(random);
+        case 4 -> {
+          if (rotations++ < 4) {
+            // As the manual says to, for members who have neither a peer nor a renewal.
+            inviteEveryone();
+            rotate();
+          }
+        }
+        default -> command(random, true).run();
+      }
+      if (random.nextInt(3) == 0) {
+        restore(backups.get(random.nextInt(backups.size())));
+      }
+    }
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void aReplacedReleaseKeyStaysOutWhenAnOldCopyOutrunsTheGridAtALaggingPeer() throws Exception {
+    replaceReleaseKey();
+    heal();
+    runOnly(List.of(1, 2));
+    replaceReleaseKey();
+    restore(backups.getFirst());
+    runOnly(List.of(0));
+    for (int count = 2; count < 5; count++) {
+      run("shares", "operator", count);
+    }
+    heal();
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void anOldCopyKeepsRenewalsAndRevocationsOfMembersWhomItNeverKnew() throws Exception {
+    enrol();
+    enrol();
+    renew("m2");
+    revoke("m3");
+    revoke("m0");
+    restore(backups.getFirst());
+    renew("m0", "m1");
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void aRotationKeepsTheRenewalsAndNeedsMoreThanALonePeer() throws Exception {
+    renew("m0");
+    restore(backups.getFirst());
+    runOnly(List.of(0));
+    assertThat(attempt("rotate").expect(Exit.NO_ANSWER).err()).contains("only 1 of 3");
+    attempt("renew", "m1").expect(Exit.NO_ANSWER);
+    heal();
+    rotate();
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void aRenewalThatBeganBeforeARevocationDecidesAfterIt() throws Exception {
+    Thread renewal = Thread.ofPlatform().unstarted(() -> renew("--all"));
+    Cooperative.inTurn(
+            folder,
+            _ -> {
+              renewal.start();
+              while (renewal.isAlive()
+                  && Stream.of(renewal.getStackTrace())
+                      .noneMatch(it -> it.getClassName().endsWith("FileTurn"))) {
+                Thread.onSpinWait();
+              }
+              revoke("m0");
+              return renewal;
+            })
+        .join();
+    assertThat(renewed).contains("m1").doesNotContain("m0");
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void anOldCopyRotatesOnlyOnceItKnowsTheMembersWhoAreOnline() throws Exception {
+    join("peer3");
+    runOnly(List.of(0, 1, 2, 3));
+    awaitAgreement();
+    restore(backups.getFirst());
+    assertThat(attempt("rotate").expect(Exit.USAGE).err()).contains("peer3");
+    join("peer3");
+    rotate();
+    assertThat(join("peer3").identity().credential().getMember().getBody().getSuccessionsCount())
+        .isOne();
+  }
+
+  private Runnable command(Random random, boolean mayReplaceKey) {
+    String member = "m" + random.nextInt(members.size());
+    int shares = 1 + random.nextInt(9);
+    return switch (random.nextInt(mayReplaceKey ? 7 : 5)) {
+      case 0 -> () -> revoke(member);
+      case 1 -> () -> renew(member);
+      case 2 -> () -> renew("--all");
+      case 3 -> () -> run("shares", "operator", shares);
+      case 4 -> this::inviteEveryone;
+      default -> this::replaceReleaseKey;
+    };
+  }
+
+  /** One peer sleeps through a command, and is then the only one that an old copy reaches. */
+  private void lag(Random random) throws Exception {
+    int sleeper = random.nextInt(PEERS.size());
+    runOnly(PEERS.stream().filter(it -> it != sleeper).toList());
+    command(random, true).run();
+    restore(backups.get(random.nextInt(backups.size())));
+    runOnly(List.of(sleeper));
+    for (int left = random.nextInt(3); left >= 0; left--) {
+      command(random, true).run();
+    }
+    heal();
+  }
+
+  private static void together(Runnable one, Runnable other) {
+    CompletableFuture<Void> first = CompletableFuture.runAsync(one, Thread.ofPlatform()::start);
+    other.run();
+    first.join();
+  }
+
+  private void assertNothingIsUndone() throws Exception {
+    for (Path key : releaseKeys) {
+      boolean isLatest = key.equals(releaseKeys.getLast());
+      await(key + " counts: " + isLatest, () -> isLatest == publishesWith(key));
+    }
+    // The folder learns what the grid has, and a roster must then let nobody back in.
+    run("shares", "operator", 1);
+    inviteEveryone();
+    assertThat(releaseKeys.stream().filter(this::publishesWith))
+        .as("%s", history)
+        .containsExactlyElementsOf(releaseKeys.reversed().stream().limit(1).toList());
+    Cooperative cooperative = Cooperative.open(folder);
+    assertThat(cooperative.certificatesInForce())
+        .as("%s", history)
+        .noneMatch(it -> revoked.contains(it.getBody().getName()));
+    for (Map.Entry<String, Profile> member : members.entrySet()) {
+      Profile profile = member.getValue();
+      boolean isOut = revoked.contains(member.getKey());
+      assertThat(cooperative.isRevoked(profile.identity().owner().bytes()))
+          .as("%s is revoked after %s", member.getKey(), history)
+          .isEqualTo(isOut);
+      if (!isOut && renewed.contains(member.getKey())) {
+        await(member.getKey() + " is renewed", () -> isRenewed(profile));
+      }
+    }
+  }
+
+  private boolean isRenewed(Profile profile) throws IOException {
+    return ClientConnection.renewalAt(profile, addresses.get(0), Duration.ofSeconds(30))
+            .getBody()
+            .getExpiresMs()
+        > profile.identity().expiresMs();
+  }
+
+  private boolean publishesWith(Path key) {
+    return quarry("release", "stop", "--key", key, "--profile", operator.folder()).status()
+        == Exit.OK;
+  }
+
+  private void revoke(String member) {
+    // A revocation would wait for the peers that the test has stopped.
+    boolean _ = folder.resolve("revocation.lock").toFile().delete();
+    if (isDone(attempt("revoke", member))) {
+      revoked.add(member);
+    }
+  }
+
+  private void renew(String... whom) {
+    Shell shell = attempt(Stream.concat(Stream.of("renew", "--json"), Stream.of(whom)).toArray());
+    if (isDone(shell)) {
+      shell.json().get("renewed").forEach(it -> renewed.add(it.asString()));
+    }
+  }
+
+  /** An old copy may not know the member, and a lone peer is too few for a renewal. */
+  private static boolean isDone(Shell shell) {
+    if (shell.status() != Exit.OK) {
+      assertThat(shell.out() + shell.err()).containsAnyOf("invited", "only 1 of 3");
+    }
+    return shell.status() == Exit.OK;
+  }
+
+  private void replaceReleaseKey() {
+    Path key = dir.resolve("release-" + releaseKeys.size());
+    run("release", "key", "--key", key);
+    releaseKeys.add(key);
+  }
+
+  private void rotate() throws IOException {
+    run("rotate");
+    backups.clear();
+    backUp();
+  }
+
+  private void inviteEveryone() {
+    quarry(
+            "invite",
+            "--from",
+            dir.resolve("roster.csv"),
+            "-o",
+            dir.resolve("files"),
+            "--dir",
+            folder)
+        .expect(Exit.OK);
+    history.add("invite --from");
+  }
+
+  private void enrol() throws IOException {
+    String name = "m" + members.size();
+    members.put(name, join(name));
+    Stream<String> names = IntStream.range(0, members.size()).mapToObj(i -> "m" + i);
+    Files.write(dir.resolve("roster.csv"), Stream.concat(Stream.of("name"), names).toList());
+  }
+
+  private Profile join(String name) throws IOException {
+    return Cooperative.open(folder)
+        .invite(name, "main", true, Instant.now().plus(Duration.ofDays(100)))
+        .join(dir.resolve(name));
+  }
+
+  private void run(Object... words) {
+    attempt(words).expect(Exit.OK);
+  }
+
+  private Shell attempt(Object... words) {
+    Stream<Object> places = Stream.of("--dir", folder, "--profile", operator.folder());
+    Shell shell = quarry(Stream.concat(Stream.of(words), places).toArray());
+    history.add(List.of(words) + ": " + shell.status());
+    return shell;
+  }
+
+  /** Of the operator's whole machine, so the profile's charter goes back too. */
+  private void backUp() throws IOException {
+    Path backup = Files.createTempDirectory(dir, "backup");
+    Files.copy(folder.resolve("cooperative.key"), backup.resolve("cooperative.key"));
+    Files.copy(operator.folder().resolve("charter"), backup.resolve("charter"));
+    backups.add(backup);
+    history.add("back up");
+  }
+
+  private void restore(Path backup) throws IOException {
+    Files.copy(
+        backup.resolve("cooperative.key"), folder.resolve("cooperative.key"), REPLACE_EXISTING);
+    Files.copy(backup.resolve("charter"), operator.folder().resolve("charter"), REPLACE_EXISTING);
+    history.add("restore " + backups.indexOf(backup));
+  }
+
+  private void runOnly(List<Integer> peers) throws IOException {
+    for (int peer : List.copyOf(running.keySet())) {
+      if (!peers.contains(peer)) {
+        running.remove(peer).close();
+      }
+    }
+    for (int peer : peers) {
+      if (!running.containsKey(peer)) {
+        Profile profile = Profile.open(dir.resolve("peer" + peer));
+        profile.setContacts(running.keySet().stream().map(addresses::get).toList());
+        Daemon daemon =
+            Daemon.start(profile.folder(), DaemonOptions.dedicated(new Address("127.0.0.1", 0), 0));
+        running.put(peer, daemon);
+        addresses.put(peer, new Contact(daemon.address(), profile.identity().peer()));
+      }
+    }
+    operator.setContacts(List.copyOf(addresses.values()));
+    Files.deleteIfExists(operator.folder().resolve(KnownPeers.FILE_NAME));
+    history.add("peers " + peers);
+  }
+
+  private void heal() throws Exception {
+    runOnly(PEERS);
+    awaitAgreement();
+  }
+
+  private void awaitAgreement() throws Exception {
+    await(
+        "the peers agree",
+        () ->
+            running.values().stream()
+                    .allMatch(
+                        it -> it.call(peer -> peer.membership().members().size()) == running.size())
+                && running.values().stream()
+                        .map(it -> it.profile().charter().getBody().getSerial())
+                        .distinct()
+                        .count()
+                    == 1);
+  }
+
+  private void await(String what, Patience.Condition condition) throws Exception {
+    assertThat(Patience.await(Duration.ofMinutes(1), condition))
+        .as("%s after %s", what, history)
+        .isTrue();
+  }
+}

@@ -1,0 +1,67 @@
+package quarry.core.operator;
+
+import java.util.function.Consumer;
+import quarry.core.kernel.Env;
+import quarry.core.members.Bulletins;
+import quarry.core.members.Membership;
+import quarry.wire.ClientReply;
+import quarry.wire.GetRenewals;
+
+/** Tells the operator's commands what the grid has. Neither a disk nor a fetch holds a reply up. */
+public final class OperatorRequests {
+  private static final long SAVE_MS = 2000;
+  private static final long FETCH_MS = 14_000;
+
+  /** Each may hold a megabyte. */
+  private static final int MAX_FETCHES = 16;
+
+  private final Env env;
+  private final Bulletins bulletins;
+  private final Publications publications;
+  private int fetches;
+
+  public OperatorRequests(Env env, Bulletins bulletins, Publications publications) {
+    this.env = env;
+    this.bulletins = bulletins;
+    this.publications = publications;
+  }
+
+  public void listRivals(Consumer<ClientReply> reply) {
+    Consumer<ClientReply> first = new First(reply);
+    bulletins.save(Membership.CHARTER_TOPIC, saved -> first.accept(rivals(saved)));
+    env.clock().after(SAVE_MS, () -> first.accept(rivals(false)));
+  }
+
+  public void getRenewals(GetRenewals request, Consumer<ClientReply> reply) {
+    if (fetches >= MAX_FETCHES && !request.getChunkHash().isEmpty()) {
+      reply.accept(ClientReply.newBuilder().setRefused("too many ask for the renewals").build());
+      return;
+    }
+    fetches++;
+    Consumer<ClientReply> first = new First(reply.andThen(_ -> fetches--));
+    publications.serveRenewals(request, first);
+    var late = ClientReply.newBuilder().setRefused("the renewals did not come in time");
+    env.clock().after(FETCH_MS, () -> first.accept(late.build()));
+  }
+
+  private ClientReply rivals(boolean saved) {
+    var rivals = ClientReply.Rivals.newBuilder().addAllCharters(env.trust().rivals());
+    return ClientReply.newBuilder().setRivals(rivals.setUnsaved(!saved)).build();
+  }
+
+  /** Passes on only the first reply. */
+  private static final class First implements Consumer<ClientReply> {
+    private Consumer<ClientReply> next;
+
+    First(Consumer<ClientReply> next) {
+      this.next = next;
+    }
+
+    @Override
+    public void accept(ClientReply reply) {
+      Consumer<ClientReply> taker = next;
+      next = _ -> {};
+      taker.accept(reply);
+    }
+  }
+}
