@@ -281,8 +281,8 @@
                     <manifestEntries>
                       <Multi-Release>true</Multi-Release>
                       <Main-Class>quarry.cli.Quarry</Main-Class>
-                      <Launcher-Agent-Class>quarry.runtime.sandbox.support.TieBreaks</Launcher-Agent-Class>
-                      <Premain-Class>quarry.runtime.sandbox.support.TieBreaks</Premain-Class>
+                      <Launcher-Agent-Class>quarry.runtime.sandbox.support.Buckets</Launcher-Agent-Class>
+                      <Premain-Class>quarry.runtime.sandbox.support.Buckets</Premain-Class>
                       <Can-Redefine-Classes>true</Can-Redefine-Classes>
                       <Implementation-Version>${project.version}</Implementation-Version>
                     </manifestEntries>

@@ -19,12 +19,43 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
 
   public ConcurrentHashMap() {}
 
-  public ConcurrentHashMap(int unusedCapacity) {}
+  public ConcurrentHashMap(int capacity) {
+ this(capacity, 1, 1); }
 
-  public ConcurrentHashMap(int unusedCapacity, float unusedLoad, int unusedThreads) {}
+  public ConcurrentHashMap(int capacity, float load, int threads) {
+    if (capacity < 0 || Float.isNaN(load) || load <= 0 || threads <= 0) {
+      throw new IllegalArgumentException();
+    }
+  }
 
   public ConcurrentHashMap(Map<? extends K, ? extends V> entries) {
-    table.putAll(Map.copyOf(entries));
+    addAll(entries);
+  }
+
+  @Override
+  public void putAll(Map<? extends K, ? extends V> entries) {
+    addAll(entries);
+  }
+
+  /** A subclass's {@code put} is not asked. */
+  private void addAll(Map<? extends K, ? extends V> entries) {
+    for (Entry<? extends K, ? extends V> entry : entries.entrySet()) {
+      table.put(Objects.requireNonNull(entry.getKey()), Objects.requireNonNull(entry.getValue()));
+    }
+  }
+
+  @Override
+  public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+    Objects.requireNonNull(function);
+    for (Entry<K, V> entry : new Snapshots<K, V, Entry<K, V>>(table, it -> it)) {
+      V next = function.apply(entry.getKey(), entry.getValue());
+      table.replace(entry.getKey(), Objects.requireNonNull(next));
+    }
+  }
+
+  @Override
+  public void clear() {
+    table.clear();
   }
 
   @Override
@@ -40,11 +71,13 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V compute(
       K key, BiFunction<? super K, ? super @Nullable V, ? extends @Nullable V> function) {
+    Objects.requireNonNull(function);
     return update(key, old -> function.apply(key, old));
   }
 
   @Override
   public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends @Nullable V> function) {
+    Objects.requireNonNull(function);
     V old = table.get(Objects.requireNonNull(key));
     return old != null ? old : update(key, _ -> function.apply(key));
   }
@@ -52,6 +85,7 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends @Nullable V> function) {
+    Objects.requireNonNull(function);
     return update(key, old -> old == null ? null : function.apply(key, old));
   }
 
@@ -59,6 +93,7 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
   public @Nullable V merge(
       K key, V value, BiFunction<? super V, ? super V, ? extends @Nullable V> function) {
     Objects.requireNonNull(value);
+    Objects.requireNonNull(function);
     return update(key, old -> old == null ? value : function.apply(old, value));
   }
 

@@ -1,5 +1,6 @@
 package quarry.jdk;
 
+import java.io.Serializable;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Collection;
@@ -11,7 +12,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** It iterates in the order of insertion. */
-public class IdentityHashMap<K, V> extends AbstractMap<K, V> {
+@SuppressWarnings("serial")
+public class IdentityHashMap<K, V> extends AbstractMap<K, V> implements Cloneable, Serializable {
   private record Key(@Nullable Object object) {
     @Override
     @SuppressWarnings("ReferenceEquality")
@@ -95,11 +97,35 @@ public class IdentityHashMap<K, V> extends AbstractMap<K, V> {
     }
   }
 
-  private final Map<Key, Entry<K, V>> table = new HashMap<>();
+  private Map<Key, Entry<K, V>> table = new HashMap<>();
 
   public IdentityHashMap() {}
 
-  public IdentityHashMap(int unusedCapacity) {}
+  public IdentityHashMap(int expectedSize) {
+    if (expectedSize < 0) {
+      throw new IllegalArgumentException("expectedMaxSize is negative: " + expectedSize);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public Object clone() {
+    try {
+      var copy = (IdentityHashMap<K, V>) super.clone();
+      copy.table = new HashMap<>();
+      for (Entry<K, V> entry : table.values()) {
+        copy.table.put(new Key(entry.getKey()), new Pair<>(entry.getKey(), entry.getValue()));
+      }
+      return copy;
+    } catch (CloneNotSupportedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Override
+  public void clear() {
+    table.clear();
+  }
 
   @Override
   public @Nullable V get(@Nullable Object key) {

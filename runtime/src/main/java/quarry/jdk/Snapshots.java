@@ -2,6 +2,7 @@ package quarry.jdk;
 
 import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -30,7 +31,14 @@ class Snapshots<K, V, E> extends AbstractSet<E> {
   @Override
   public Iterator<E> iterator() {
     Iterator<Map.Entry<K, V>> entries = new ArrayList<>(table.entrySet()).iterator();
+    BitSet lost = new BitSet();
+    int index = 0;
+    for (K key : table.keySet()) {
+      lost.set(index++, !table.containsKey(key));
+    }
     return new Iterator<>() {
+      private int passed;
+
       private Map.@Nullable Entry<K, V> latest;
 
       private Map.@Nullable Entry<K, V> coming;
@@ -39,7 +47,9 @@ class Snapshots<K, V, E> extends AbstractSet<E> {
       public boolean hasNext() {
         while (coming == null && entries.hasNext()) {
           Map.Entry<K, V> entry = entries.next();
-          coming = table.containsKey(entry.getKey()) ? entry : null;
+          // A table does not find a key that has changed, though it still has it.
+          coming = table.containsKey(entry.getKey()) || lost.get(passed) ? entry : null;
+          passed++;
         }
         return coming != null;
       }

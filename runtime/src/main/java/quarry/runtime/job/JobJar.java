@@ -238,10 +238,10 @@ final class JobJar {
     return libraries;
   }
 
-  /** The first class of each name wins, as on a class path. Every peer has the API already. */
+  /** As on a class path, the first class of each name wins, and a multi-release jar gives the newest that this JDK runs. Every peer has the API already. */
   private void addClasses(Path jar) throws RefusedJob, IOException {
-    try (ZipFile zip = new ZipFile(jar.toFile())) {
-      for (ZipEntry entry : Collections.list(zip.entries())) {
+    try (JarFile zip = new JarFile(jar.toFile(), false, ZipFile.OPEN_READ, Runtime.version())) {
+      for (ZipEntry entry : zip.versionedStream().toList()) {
         String name = entry.getName();
         if (name.endsWith(".class")
             && !name.endsWith("-info.class")

@@ -9,6 +9,7 @@ import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Conversions;
+import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.Reach;
@@ -66,6 +67,8 @@ final class Comparisons {
       } else if (method.code().get(at) instanceof InvokeInstruction call
           && COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches()
           && call.type().stringValue().contains("Ljava/")) {
+        return true;
+      } else if (HashUses.tellsObjectsApart(method, at, classes)) {
         return true;
       }
     }

@@ -16,7 +16,7 @@ import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Packaging;
 import quarry.runtime.job.PreparedJob;
 import quarry.runtime.sandbox.support.Meter;
-import quarry.runtime.sandbox.support.TieBreaks;
+import quarry.runtime.sandbox.support.Buckets;
 import quarry.wire.PackagingReply;
 
 /** This module as a peer sees it, which finds it as a service. */
@@ -50,7 +50,7 @@ public final class BuiltInRuntime implements InstalledRuntime {
 
   @Override
   public Path temporaryAgent() throws IOException {
-    return TieBreaks.temporaryJar();
+    return Buckets.temporaryJar();
   }
 
   @Override

@@ -36,6 +36,11 @@ class CorpusTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> language() {
+    return testsIn("language");
+  }
+
+  @TestFactory
   Stream<DynamicTest> leaks() {
     return testsIn("leaks");
   }

@@ -1,6 +1,8 @@
 package quarry.runtime.sandbox.classes;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_char;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
@@ -44,6 +46,27 @@ public final class Conversions {
     return b.equals(BOXES.get(a)) || a.equals(BOXES.get(b));
   }
 
+  private static ClassDesc primitiveOf(ClassDesc box) {
+    return BOXES.keySet().stream().filter(it -> boxOf(it).equals(box)).findFirst().orElseThrow();
+  }
+
+  /**
+   * Converts as the JVM's lambdas do. They take an erased type for any {@code Number}, since it may
+   * be the box of a narrower one.
+   */
+  static void adapt(CodeBuilder code, ClassDesc from, ClassDesc to) {
+    boolean toNumber = to.isPrimitive() && !to.equals(CD_boolean) && !to.equals(CD_char);
+    if (toNumber && !from.isPrimitive() && !isBox(from)) {
+      ClassDesc number = Platform.describe(Number.class);
+      code.checkcast(number).invokevirtual(number, to.displayName() + "Value", MethodTypeDesc.of(to));
+    } else if (from.isPrimitive() && isBox(to)) {
+      convert(code, from, primitiveOf(to));
+      convert(code, primitiveOf(to), to);
+    } else {
+      convert(code, from, to);
+    }
+  }
+
   /** Casts, boxes, unboxes or widens the value on top of the stack. */
   public static void convert(CodeBuilder code, ClassDesc from, ClassDesc to) {
     if (from.equals(to) || (!from.isPrimitive() && to.equals(CD_Object))) {
@@ -54,8 +77,7 @@ public final class Conversions {
     } else if (from.isPrimitive()) {
       code.invokestatic(boxOf(from), "valueOf", MethodTypeDesc.of(boxOf(from), from));
     } else if (to.isPrimitive()) {
-      ClassDesc unboxed =
-          BOXES.keySet().stream().filter(p -> boxOf(p).equals(from)).findFirst().orElse(to);
+      ClassDesc unboxed = isBox(from) ? primitiveOf(from) : to;
       code.checkcast(boxOf(unboxed))
           .invokevirtual(
               boxOf(unboxed), unboxed.displayName() + "Value", MethodTypeDesc.of(unboxed));

@@ -127,7 +127,7 @@ final class Desugar implements ClassTransform {
         callHelper(code, type, body -> findCase(body, type, arguments, byName));
       }
       case "java/lang/runtime/ObjectMethods.bootstrap" ->
-          callHelper(code, type, new RecordMethods(call)::write);
+          callHelper(code, type, new RecordMethods(host, call)::write);
       default -> code.with(element);
     }
   }
@@ -190,7 +190,7 @@ final class Desugar implements ClassTransform {
       switch (cases.get(i)) {
         case ClassDesc pattern -> code.instanceOf(pattern).ifeq(next);
         case String name when enumsByName ->
-            code.getstatic(selector, name, selector).if_acmpne(next);
+            matchConstant(code, selector, name, next);
         // A primitive type is a dynamic constant too, named by its descriptor.
         case DynamicConstantDesc<?> primitive when primitive.bootstrapArgsList().isEmpty() ->
             code.instanceOf(Conversions.boxOf(ClassDesc.ofDescriptor(primitive.constantName())))
@@ -200,8 +200,7 @@ final class Desugar implements ClassTransform {
           // ConstantBootstraps.invoke.
           var className = (DynamicConstantDesc<?>) constant.bootstrapArgsList().get(1);
           ClassDesc owner = ClassDesc.of((String) className.bootstrapArgsList().get(1));
-          code.getstatic(owner, (String) constant.bootstrapArgsList().get(2), owner)
-              .if_acmpne(next);
+          matchConstant(code, owner, (String) constant.bootstrapArgsList().get(2), next);
         }
         case Integer number -> matchNumber(code, number, next);
         case ConstantDesc text ->
@@ -213,6 +212,11 @@ final class Desugar implements ClassTransform {
       code.loadConstant(i).ireturn().labelBinding(next);
     }
     code.loadConstant(cases.size()).ireturn();
+  }
+
+  /** A value of another class must not initialise the enum. */
+  private static void matchConstant(CodeBuilder code, ClassDesc type, String name, Label next) {
+    code.instanceOf(type).ifeq(next).aload(0).getstatic(type, name, type).if_acmpne(next);
   }
 
   private static void matchNumber(CodeBuilder code, int number, Label next) {

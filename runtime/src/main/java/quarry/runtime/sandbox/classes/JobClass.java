@@ -11,6 +11,7 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -63,6 +64,15 @@ public final class JobClass {
         code = model.code().map(CodeModel::elementList).orElse(List.of());
       }
       return code;
+    }
+
+    /** Zero if it has no lines. */
+    public int firstLine() {
+      return code().stream()
+          .filter(LineNumber.class::isInstance)
+          .mapToInt(it -> ((LineNumber) it).line())
+          .findFirst()
+          .orElse(0);
     }
 
     public boolean isInitialiser() {

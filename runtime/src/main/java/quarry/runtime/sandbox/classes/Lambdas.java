@@ -96,7 +96,7 @@ public final class Lambdas {
       ClassDesc known = i < captures ? given : instantiated.parameterType(i - captures);
       Conversions.convert(
           code.loadLocal(TypeKind.from(given), code.parameterSlot(i)), given, known);
-      Conversions.convert(code, known, wanted.parameterType(i));
+      Conversions.adapt(code, known, wanted.parameterType(i));
     }
     switch (target.kind()) {
       case CONSTRUCTOR -> code.invokespecial(owner, INIT_NAME, declared);
@@ -109,8 +109,8 @@ public final class Lambdas {
       default -> throw new IllegalArgumentException("a lambda's body is not a method");
     }
     if (!erased.returnType().equals(CD_void)) {
-      Conversions.convert(code, wanted.returnType(), instantiated.returnType());
-      Conversions.convert(code, instantiated.returnType(), erased.returnType());
+      // The JVM does not cast a result to the type that the generics promise.
+      Conversions.adapt(code, wanted.returnType(), erased.returnType());
     }
     code.return_(TypeKind.from(erased.returnType()));
   }
@@ -187,7 +187,7 @@ public final class Lambdas {
         "hashCode",
         MethodTypeDesc.of(CD_int),
         ClassFile.ACC_PUBLIC,
-        code -> code.loadConstant(name.hashCode()).ireturn());
+        code -> code.aload(0).invokestatic(Platform.describe(System.class), "identityHashCode", MethodTypeDesc.of(CD_int, CD_Object)).ireturn());
     out.withMethodBody(
         "toString",
         MethodTypeDesc.of(CD_String),

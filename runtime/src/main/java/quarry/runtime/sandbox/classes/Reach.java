@@ -84,6 +84,7 @@ public final class Reach {
         present.values().forEach(this::exposeConstructors);
       }
     }
+    present.values().forEach(type -> complaints.addAll(LinkedMethods.complaintsAbout(type, this)));
     if (!complaints.isEmpty()) {
       throw new Refusal(String.join("\n", complaints.stream().limit(MAX_REPORTED).toList()));
     }

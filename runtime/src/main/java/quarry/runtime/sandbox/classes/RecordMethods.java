@@ -5,8 +5,11 @@ import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_int;
 
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
+import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
@@ -25,12 +28,21 @@ public final class RecordMethods {
 
   private final String method;
   private final ClassDesc owner;
+  private final String simpleName;
   private final List<Component> components;
 
-  RecordMethods(InvokeDynamicInstruction call) {
+  RecordMethods(ClassModel host, InvokeDynamicInstruction call) {
     List<ConstantDesc> arguments = call.bootstrapArgs();
     method = call.name().stringValue();
     owner = (ClassDesc) arguments.getFirst();
+    simpleName =
+        host.findAttribute(Attributes.innerClasses()).stream()
+            .flatMap(nested -> nested.classes().stream())
+            .filter(nested -> nested.innerClass().matches(owner))
+            .flatMap(nested -> nested.innerName().stream())
+            .map(Utf8Entry::stringValue)
+            .findFirst()
+            .orElse(owner.displayName());
     components =
         arguments.stream()
             .skip(2)
@@ -50,7 +62,7 @@ public final class RecordMethods {
   private void writeEquals(CodeBuilder code) {
     Label different = code.newLabel();
     code.aload(1).instanceOf(owner).ifeq(different);
-    for (Component component : components) {
+    for (Component component : components.reversed()) {
       ClassDesc type = component.type();
       code.aload(0).getfield(owner, component.name(), type);
       code.aload(1).checkcast(owner).getfield(owner, component.name(), type);
@@ -80,8 +92,6 @@ public final class RecordMethods {
   }
 
   private void writeText(CodeBuilder code) {
-    String name = owner.displayName();
-    String simpleName = name.substring(name.lastIndexOf('$') + 1).replaceFirst("^\\d+", "");
     Desugar.newText(code);
     Desugar.append(code.ldc(simpleName + "["), CD_String);
     String separator = "";

@@ -6,6 +6,7 @@ import java.lang.classfile.ClassElement;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.EnclosingMethodAttribute;
 import java.lang.classfile.attribute.InnerClassesAttribute;
 import java.lang.classfile.attribute.NestHostAttribute;
@@ -24,9 +25,11 @@ import java.util.TreeMap;
 import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClass;
+import quarry.runtime.sandbox.classes.LinkedMethods;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.CollectionClasses;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.Platform;
@@ -87,8 +90,22 @@ public final class ClassRewriter {
         writeMethod(method, out);
       }
     }
+    LinkedMethods.hiddenIn(type, reach.classes).stream()
+        .filter(hidden -> reach.isReached(hidden.method()))
+        .forEach(hidden -> writeCallOfDefault(hidden.method(), hidden.through(), out));
     added.write(out);
     layout.writeFlags(type, out);
+  }
+
+  private static void writeCallOfDefault(JobClass.Method method, JobClass through, ClassBuilder out) {
+    out.withMethodBody(
+        method.name,
+        method.type,
+        ClassFile.ACC_PUBLIC | ClassFile.ACC_SYNTHETIC,
+        code ->
+            CollectionClasses.loadArguments(code.aload(0), method.type)
+                .invokespecial(through.type(), method.name, method.type, true)
+                .return_(TypeKind.from(method.type.returnType())));
   }
 
   /** For the stack maps of rewritten code. */

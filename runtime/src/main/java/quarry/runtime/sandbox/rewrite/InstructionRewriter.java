@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Rule;
@@ -34,6 +35,7 @@ import quarry.runtime.sandbox.support.EnumHashes;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Identity;
+import quarry.runtime.sandbox.support.IdentityHashes;
 import quarry.runtime.sandbox.support.Platform;
 
 /** Writes each instruction of one method in its safe and repeatable form. */
@@ -41,6 +43,7 @@ final class InstructionRewriter {
   private static final int MAX_UNGUARDED_LENGTH = 16;
   private static final String IN_LIBRARY =
       ". This is a library's code: do without this part of it, or use another library";
+  private static final String IDENTITY_KEY = Platform.STAND_INS + "IdentityHashMap$Key";
   private static final ClassDesc PLAIN = Platform.describe(Identity.Plain.class);
 
   private final JobClass.Method method;
@@ -80,6 +83,13 @@ final class InstructionRewriter {
                       || why.contains(IN_LIBRARY)
                   ? why
                   : why + IN_LIBRARY);
+      case Checker.Call use when HashUses.tellsObjectsApart(method, at, reach.classes) -> {
+        var call = (InvokeInstruction) instruction;
+        code.dup();
+        writeCall(call, use);
+        boolean mayBeOwn = call.name().equalsString("hashCode");
+        SupportCalls.call(code, IdentityHashes.class, mayBeOwn ? "comparedIfIdentity" : "compared");
+      }
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use);
       case Checker.OwnField(JobClass.Field field) ->
           writeField((FieldInstruction) instruction, field, at, line);
@@ -113,8 +123,20 @@ final class InstructionRewriter {
     } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       SupportCalls.call(code, EnumHashes.class, "settle");
+    } else if (name.equals("identityHashCode") && method.owner.name.equals(IDENTITY_KEY)) {
+      SupportCalls.call(code, IdentityHashes.class, "address");
     } else {
+      boolean clones =
+          name.equals("clone")
+              && !call.owner().asSymbol().isArray()
+              && call.typeSymbol().returnType().equals(CD_Object);
+      if (clones) {
+        code.dup();
+      }
       collections.writeCall(call, use, new PlatformCall(code, call, use, firstFreeSlot)::write);
+      if (clones) {
+        SupportCalls.call(code, IdentityHashes.class, "cloned");
+      }
     }
   }
 

@@ -267,7 +267,7 @@ public final class CollectionClasses {
     return bySignature.values();
   }
 
-  private static CodeBuilder loadArguments(CodeBuilder code, MethodTypeDesc type) {
+  public static CodeBuilder loadArguments(CodeBuilder code, MethodTypeDesc type) {
     for (int i = 0; i < type.parameterCount(); i++) {
       code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
     }

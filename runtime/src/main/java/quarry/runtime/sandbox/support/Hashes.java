@@ -56,24 +56,6 @@ public final class Hashes {
         : inheritedHash(object);
   }
 
-  /** Objects that have no word for it hash by their class, or by what cannot change in them. */
-  public static int identityHashCode(@Nullable Object object) {
-    return switch (object) {
-      case null -> 0;
-      case Enum<?> constant -> constant.name().hashCode();
-      case JobInstance own -> {
-        if (own.quarry$word() == 0) {
-          own.quarry$word(nextHash());
-        }
-        yield own.quarry$word() & ~JobInstance.MAY_BE_FROZEN;
-      }
-      default ->
-          Identity.isPlainValue(object) || object instanceof Identity.Plain
-              ? object.hashCode()
-              : Texts.getName(HashTables.getClass(object)).hashCode();
-    };
-  }
-
   /** The hash code that the JDK would give, with none that depends on an address. */
   public static int inheritedHash(Object object) {
     Meter meter = Meter.current();

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox.support;
 import java.io.PrintStream;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.StepStopped.Reason;
@@ -75,6 +76,9 @@ public final class Meter {
   /** The numbers in the texts of the arrays that this task has shown. */
   @Nullable IdentityHashMap<Object, Integer> shownArrays;
 
+  /** The objects that this task has told apart by their identity hash codes. */
+  @Nullable Map<Long, Object> compared;
+
   /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
   long frozenLengthBits;
 
@@ -136,6 +140,7 @@ public final class Meter {
     inEquals = false;
     perTask = null;
     shownArrays = null;
+    compared = null;
     madeOddNan = false;
     stopped = null;
   }
@@ -152,6 +157,7 @@ public final class Meter {
 
   /** What runs next counts as another task, and runs the initialisers of {@code PerTask} fields. */
   public void forgetPerTask() {
+    compared = null;
     perTask = null;
   }
 

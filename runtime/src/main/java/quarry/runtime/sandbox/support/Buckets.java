@@ -1,0 +1,163 @@
+package quarry.runtime.sandbox.support;
+
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.instrument.ClassDefinition;
+import java.lang.instrument.Instrumentation;
+import java.lang.instrument.UnmodifiableClassException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.function.Consumer;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Java agent that keeps a job's keys out of the trees in the JDK's hash tables. Such a tree finds
+ * keys by {@code compareTo}, which need not hold still in keys that collide only in the sandbox,
+ * and addresses decide when it forms. So only a bucket of the JDK's own comparable values, such as
+ * numbers and strings, becomes one. Any other is a list. See journal/buckets.md.
+ */
+public final class Buckets {
+  private static final ClassDesc MAP = ClassDesc.of("java.util.HashMap");
+  private static final ClassDesc NODE = MAP.nested("Node");
+  private static final ClassDesc TREE = MAP.nested("TreeNode");
+
+  private Buckets() {}
+
+  /** An agent's jar for one JVM that has this class on its class path, but not in a build's jar. */
+  public static Path temporaryJar() throws IOException {
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest.getMainAttributes().putValue("Premain-Class", Buckets.class.getName());
+    manifest.getMainAttributes().putValue("Can-Redefine-Classes", "true");
+    Path jar = Files.createTempFile("quarry-agent", ".jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+    return jar.toAbsolutePath();
+  }
+
+  /** For {@code java -jar}, which unlike {@code -javaagent} takes any path. */
+  public static void agentmain(String unused, Instrumentation jvm)
+      throws IOException, ClassNotFoundException, UnmodifiableClassException {
+    premain(null, jvm);
+  }
+
+  /** {@code spentJar} is the file that {@link #temporaryJar} wrote, if it named this agent. */
+  public static void premain(@Nullable String spentJar, Instrumentation jvm)
+      throws IOException, ClassNotFoundException, UnmodifiableClassException {
+    CodeTransform sameAddress =
+        (code, element) -> {
+          if (element instanceof InvokeInstruction call
+              && call.name().equalsString("identityHashCode")) {
+            code.pop().iconst_0();
+          } else {
+            code.with(element);
+          }
+        };
+    jvm.redefineClasses(
+        changed(HashMap.class, inMethod("treeifyBin", startingWith(Buckets::stayAList))),
+        changed(
+            Class.forName("java.util.HashMap$TreeNode"),
+            inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
+                inMethod("tieBreakOrder", sameAddress)));
+    if (spentJar != null) {
+      boolean _ = new File(spentJar).delete();
+    }
+  }
+
+  /** Begins {@code treeifyBin(table, hash)}: returns if any key of the bucket is not for a tree. */
+  private static void stayAList(CodeBuilder code) {
+    int node = code.allocateLocal(TypeKind.REFERENCE);
+    Label stay = code.newLabel();
+    Label original = code.newLabel();
+    loadTableAndIndex(code, 1, 2).aaload().astore(node);
+    Label next = code.newBoundLabel();
+    code.aload(node).ifnull(original);
+    unlessForTrees(code, it -> it.aload(node).getfield(NODE, "key", CD_Object), stay);
+    code.aload(node).getfield(NODE, "next", NODE).astore(node).goto_(next);
+    code.labelBinding(stay).return_().labelBinding(original);
+  }
+
+  /**
+   * Begins {@code putTreeVal(map, table, hash, key, value)}: a new key that is not for a tree turns
+   * the bucket back into a list.
+   */
+  private static void becomeAList(CodeBuilder code) {
+    Label other = code.newLabel();
+    Label original = code.newLabel();
+    unlessForTrees(code, it -> it.aload(4), other);
+    code.goto_(original).labelBinding(other);
+    code.aload(0).iload(3).aload(4);
+    code.invokevirtual(TREE, "getTreeNode", MethodTypeDesc.of(TREE, CD_int, CD_Object));
+    Label done = code.newLabel();
+    code.dup().ifnonnull(done);
+    loadTableAndIndex(code, 2, 3).aload(1).iload(3).aload(4).aload(5);
+    loadTableAndIndex(code, 2, 3).aaload().checkcast(TREE).aload(1);
+    code.invokevirtual(TREE, "untreeify", MethodTypeDesc.of(NODE, MAP));
+    code.invokevirtual(MAP, "newNode", MethodTypeDesc.of(NODE, CD_int, CD_Object, CD_Object, NODE));
+    code.aastore().labelBinding(done).areturn().labelBinding(original);
+  }
+
+  private static CodeBuilder loadTableAndIndex(CodeBuilder code, int table, int hash) {
+    return code.aload(table).dup().arraylength().iconst_1().isub().iload(hash).iand();
+  }
+
+  private static void unlessForTrees(CodeBuilder code, Consumer<CodeBuilder> key, Label target) {
+    key.accept(code);
+    code.instanceOf(ClassDesc.of("java.lang.Comparable")).ifeq(target);
+    key.accept(code);
+    code.invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class))
+        .invokevirtual(
+            CD_Class, "getClassLoader", MethodTypeDesc.of(ClassDesc.of("java.lang.ClassLoader")))
+        .ifnonnull(target);
+  }
+
+  private static CodeTransform startingWith(Consumer<CodeBuilder> start) {
+    return new CodeTransform() {
+      @Override
+      public void atStart(CodeBuilder code) {
+        start.accept(code);
+      }
+
+      @Override
+      public void accept(CodeBuilder code, CodeElement element) {
+        code.with(element);
+      }
+    };
+  }
+
+  private static ClassTransform inMethod(String name, CodeTransform change) {
+    return ClassTransform.transformingMethodBodies(
+        method -> method.methodName().equalsString(name), change);
+  }
+
+  /** The changes take turns, since {@code andThen} would want a method that fits both filters. */
+  private static ClassDefinition changed(Class<?> type, ClassTransform... changes) throws IOException {
+    try (InputStream in =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+      ClassFile files = ClassFile.of();
+      byte[] bytes = in.readAllBytes();
+      for (ClassTransform change : changes) {
+        bytes = files.transformClass(files.parse(bytes), change);
+      }
+      return new ClassDefinition(type, bytes);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package quarry.runtime.sandbox.support;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What jobs get for {@code System.identityHashCode}. All copies of an object must have one code, and
+ * tasks know nothing of each other, so some objects collide that would not in plain Java.
+ */
+public final class IdentityHashes {
+  private static final int MAX_NESTED_RECORDS = 8;
+  private static final int MAX_COMPARED = 1 << 17;
+  private static final int PART_FUEL = 20;
+  private static final long MIX = 0x9E3779B97F4A7C15L;
+
+  private IdentityHashes() {}
+
+  /** Objects that have no word for it hash by their class, or by what cannot change in them. */
+  public static int identityHashCode(@Nullable Object object) {
+    return switch (object) {
+      case null -> 0;
+      case Enum<?> constant -> constant.name().hashCode();
+      case JobInstance own -> {
+        if (own.quarry$word() == 0) {
+          own.quarry$word(Hashes.nextHash());
+        }
+        yield own.quarry$word() & ~JobInstance.MAY_BE_FROZEN;
+      }
+      case JobRecord record -> codeOf(digestOf(record));
+      default ->
+          Identity.isPlainValue(object) || object instanceof Identity.Plain
+              ? object.hashCode()
+              : Texts.getName(HashTables.getClass(object)).hashCode();
+    };
+  }
+
+  private static int codeOf(long digest) {
+    return (int) (digest >>> 33);
+  }
+
+  private static long digestOf(JobRecord outermost) {
+    Queue<JobRecord> records = new ArrayDeque<>(List.of(outermost));
+    long digest = 0;
+    for (int i = 0; i < MAX_NESTED_RECORDS && !records.isEmpty(); i++) {
+      JobRecord record = records.remove();
+      digest = mixed(digest, record.getClass().getName().hashCode());
+      for (Object part : record.quarry$fields()) {
+        Meter.current().tick(PART_FUEL);
+        if (part instanceof JobRecord nested) {
+          records.add(nested);
+        } else {
+          digest = mixed(digest, bitsOf(part));
+        }
+      }
+    }
+    return digest;
+  }
+
+  /** The class of another object of the JDK's may change when it travels. */
+  private static long bitsOf(@Nullable Object part) {
+    return switch (part) {
+      case null -> 0;
+      case Long number -> number;
+      case Double number -> Double.doubleToLongBits(number);
+      case Enum<?> _, JobInstance _, Identity.Plain _ -> identityHashCode(part);
+      default -> Identity.isPlainValue(part) ? part.hashCode() : Costs.arrayLength(part);
+    };
+  }
+
+  private static long mixed(long digest, long bits) {
+    long product = (digest + bits + 1) * MIX;
+    return (product ^ (product >>> 32)) * MIX;
+  }
+
+  /** Only for the table inside a job's {@code IdentityHashMap}, which never shows it. */
+  public static int address(@Nullable Object object) {
+    boolean isSameByValue =
+        object instanceof Identity.Single
+            || object instanceof GuardedView
+            || (object != null && Identity.isBox(object));
+    return isSameByValue ? identityHashCode(object) : System.identityHashCode(object);
+  }
+
+  /** For rewritten code: follows the JDK's {@code clone}, which copies the hidden word too. */
+  @SuppressWarnings("ReferenceEquality")
+  public static Object cloned(Object original, Object copy) {
+    if (copy != original
+        && copy instanceof JobInstance made
+        && original instanceof JobInstance from
+        && made.quarry$word() == from.quarry$word()
+        && !Frozen.holds(made)) {
+      made.quarry$word(0);
+    }
+    return copy;
+  }
+
+  /**
+   * For rewritten code: the job is about to tell this object from others by this hash code, as when
+   * it breaks a tie. A collision would silently make two objects one.
+   */
+  public static int compared(@Nullable Object object, int code) {
+    if (object == null || object instanceof Enum || Identity.isBox(object)) {
+      return code;
+    }
+    Meter meter = Meter.current();
+    if (meter.compared == null || meter.compared.size() == MAX_COMPARED) {
+      meter.compared = new HashMap<>();
+    }
+    // Unlike records collide by chance no more often than in plain Java.
+    long key = object instanceof JobRecord record ? digestOf(record) : code;
+    Object earlier = meter.compared.putIfAbsent(key, object);
+    if (earlier != null && !Identity.same(earlier, object)) {
+      throw Guards.forbiddenHere(
+          "tries to tell apart two objects that have the same identity hash code, as arrays, equal"
+              + " records and objects from different tasks do in a job; give each a number of its"
+              + " own, and compare those");
+    }
+    return code;
+  }
+
+  /** The same after {@code hashCode}, which may as well have come from the object's contents. */
+  public static int comparedIfIdentity(@Nullable Object object, int code) {
+    boolean isIdentity =
+        object instanceof JobInstance own
+            ? code != 0 && code == (own.quarry$word() & ~JobInstance.MAY_BE_FROZEN)
+            : object instanceof Identity.Plain
+                || (object != null && object.getClass().isArray())
+                || (object instanceof JobRecord && Shape.isLambda(object.getClass()));
+    return isIdentity ? compared(object, code) : code;
+  }
+}
