@@ -20,7 +20,8 @@ public class ConcurrentHashMap<K, V> extends AbstractMap<K, V>
   public ConcurrentHashMap() {}
 
   public ConcurrentHashMap(int capacity) {
- this(capacity, 1, 1); }
+    this(capacity, 1, 1);
+  }
 
   public ConcurrentHashMap(int capacity, float load, int threads) {
     if (capacity < 0 || Float.isNaN(load) || load <= 0 || threads <= 0) {

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +237,10 @@ final class JobJar {
     return libraries;
   }
 
-  /** As on a class path, the first class of each name wins, and a multi-release jar gives the newest that this JDK runs. Every peer has the API already. */
+  /**
+   * As on a class path, the first class of each name wins, and a multi-release jar gives the newest
+   * that this JDK runs. Every peer has the API already.
+   */
   private void addClasses(Path jar) throws RefusedJob, IOException {
     try (JarFile zip = new JarFile(jar.toFile(), false, ZipFile.OPEN_READ, Runtime.version())) {
       for (ZipEntry entry : zip.versionedStream().toList()) {

@@ -15,8 +15,8 @@ import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.Packaging;
 import quarry.runtime.job.PreparedJob;
-import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.Buckets;
+import quarry.runtime.sandbox.support.Meter;
 import quarry.wire.PackagingReply;
 
 /** This module as a peer sees it, which finds it as a service. */

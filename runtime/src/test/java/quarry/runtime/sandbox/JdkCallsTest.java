@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -26,6 +27,25 @@ import quarry.runtime.sandbox.support.TableMath;
 class JdkCallsTest {
   private static final String CASES = Jobs.resource("calls.java.txt");
   private static final Map<String, byte[]> CLASSES = Jobs.compile(CASES);
+
+  /** Each is made only for a call that names it. */
+  private static final String OPERANDS =
+      """
+      var linked = new LinkedList<>(list);
+      var set = new HashSet<>(list.subList(0, 250_000));
+      var tree = new TreeSet<>(list.subList(0, 250_000));
+      var small = new HashSet<>(List.of(-1, -2));
+      var fixed = List.copyOf(list);
+      var stack = new Vector<>(list);
+      var bits = BitSet.valueOf(text.getBytes());
+      var letters = text.toCharArray();
+      var bytes = text.getBytes();
+      var moreBytes = text.getBytes();
+      var builder = new StringBuilder(text);
+      var scanner = new Scanner(text);
+      var big = BigInteger.ONE.shiftLeft(8_000_000);
+      var tiny = new BigDecimal("7e-50000");
+      """;
 
   static Stream<String> cases() {
     return Jobs.cases(CASES).stream();
@@ -56,7 +76,36 @@ class JdkCallsTest {
         "Arrays.equals(array, zeros)",
         "Arrays.mismatch(array, zeros)",
         "IntStream.range(0, 30_000_000).anyMatch(n -> n > 1)",
-        "linked.remove(0)"
+        "linked.remove(0)",
+        "small.retainAll(set)",
+        "set.removeAll(small)",
+        "Collections.disjoint(set, small)",
+        "tree.tailSet(5).stream().limit(3).count()",
+        "Stream.concat(list.stream(), list.stream()).findFirst()",
+        "list.stream().anyMatch(n -> small.stream().mapToInt(m -> m).sum() < 1)",
+        "Stream.of(1).flatMap(n -> list.stream()).limit(2).toList()",
+        "Arrays.stream(array).count()",
+        "Arrays.spliterator(array)",
+        "Arrays.equals(zeros, zeros)",
+        "Collections.nCopies(1_000_000, 0)",
+        "List.copyOf(fixed)",
+        "bits.get(8, 16)",
+        "bits.stream().findFirst()",
+        "done(() -> new BitSet().and(bits))",
+        "done(() -> text.getChars(0, 2, letters, 0))",
+        "done(() -> builder.setLength(builder.length() - 1))",
+        "done(() -> builder.ensureCapacity(1_000_000))",
+        "builder.insert(builder.length() - 1, 'c')",
+        "builder.replace(0, 1, \"c\")",
+        "text.trim()",
+        "new StringTokenizer(text, \"b\").nextToken()",
+        "new java.io.StringReader(\"ab\").read(letters)",
+        "done(() -> stack.removeElementAt(stack.size() - 1))",
+        "HexFormat.of().formatHex(bytes, 999_998, 1_000_000)",
+        "big.abs()",
+        "big.shiftRight(7_999_990)",
+        "BigInteger.TEN.mod(big)",
+        "tiny.multiply(tiny, MathContext.DECIMAL64).add(BigDecimal.ONE, MathContext.DECIMAL64)"
       })
   void aCallThatEndsEarlyPaysForLittle(String call) throws Refusal {
     assertThat(priceOf(call)).isLessThan(3_000);
@@ -71,25 +120,85 @@ class JdkCallsTest {
         "list.indexOf(999_999)",
         "list.lastIndexOf(0)",
         "Arrays.stream(array).sum()",
-        "Arrays.equals(zeros, zeros)"
+        "Arrays.equals(bytes, moreBytes)",
+        "Stream.of(1).flatMap(n -> list.stream()).reduce(BinaryOperator.maxBy(Comparator.naturalOrder()))",
+        "set.retainAll(tree)",
+        "builder.insert(0, 'c')",
+        "builder.deleteCharAt(0)",
+        "List.copyOf(linked)",
+        "big.shiftLeft(1)",
+        "tiny.add(BigDecimal.ONE)",
+        "scanner.hasNextLine()"
       })
   void aCallThatReadsAllPaysForAll(String call) throws Refusal {
     assertThat(priceOf(call)).isGreaterThan(400_000);
   }
 
+  /** Each takes well under a millisecond. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "big.multiply(BigInteger.TEN)",
+        "big.mod(BigInteger.TEN)",
+        "BigInteger.TWO.pow(8_000_000)",
+        "done(() -> Arrays.sort(array))"
+      })
+  void aCallThatMakesOnePassPaysForOne(String call) throws Refusal {
+    assertThat(priceOf(call)).isBetween(400_000L, 3 * Meter.FUEL_PER_MILLI);
+  }
+
   private static long priceOf(String call) throws Refusal {
+    String operands =
+        OPERANDS.lines().filter(line -> call.contains(line.split(" ", -1)[1])).collect(joining());
     JobCode code =
         Jobs.load(
             """
             String text = "ab".repeat(500_000);
             int[] array = IntStream.range(0, 1_000_000).toArray(), zeros = new int[array.length];
-            List<Integer> list = Arrays.stream(array).boxed().toList(), linked = new LinkedList<>(list);
+            List<Integer> list = Arrays.stream(array).boxed().toList();
+            %s
             for (int i = 0; i < name.length(); i++) { Object unused = %s; }
             return 0;
             """
-                .formatted(call),
+                .formatted(operands, call),
+            "static Object done(Runnable call) { call.run(); return null; }");
+    Jobs.Run thrice = Jobs.run(code, "...");
+    assertThat(thrice.text()).isEqualTo("0");
+    return thrice.fuel() - Jobs.run(code, "..").fuel();
+  }
+
+  @Test
+  void aPriceDoesNotWalkARangeOfATree() throws Exception {
+    String statements =
+        """
+        int[] comparisons = {0};
+        TreeSet<Integer> tree = new TreeSet<>((a, b) -> { comparisons[0]++; return a - b; });
+        IntStream.range(0, 100).forEach(tree::add);
+        return tree.tailSet(5).stream().limit(3).toList() + " " + comparisons[0];
+        """;
+    Map<String, byte[]> classes = Jobs.compile(Jobs.source(statements, ""));
+    assertThat(Jobs.run(Jobs.load(Jobs.jar(classes)), "").text())
+        .isEqualTo(Jobs.plain(classes).apply(""));
+  }
+
+  @Test
+  void aBitCountsAsAnEighthOfAByte() throws Refusal {
+    JobCode code =
+        Jobs.load(
+            "return new BitSet(600_000_000).length() + BigInteger.ONE.shiftLeft(600_000_000).signum();",
             "");
-    return Jobs.run(code, "...").fuel() - Jobs.run(code, "..").fuel();
+    assertThat(Jobs.run(code, "").text()).isEqualTo("1");
+  }
+
+  @Test
+  void aTransferStopsWhenItsFuelIsSpent() throws Refusal {
+    JobCode code =
+        Jobs.load(
+            "return new java.io.ByteArrayInputStream(new byte[8_000_000]).transferTo(new java.io.ByteArrayOutputStream());",
+            "");
+    Jobs.Run run = Jobs.run(code, "", 5_000_000);
+    assertThat(run.text()).startsWith("FUEL");
+    assertThat(run.fuel()).isLessThan(6_000_000);
   }
 
   @Test

@@ -125,7 +125,16 @@ public final class AllowList {
    * that fit, it is the one that javac would choose.
    */
   public static @Nullable Method substitute(Rule rule, String name, List<ClassDesc> operands) {
-    String target = rule.text("via");
+    return find(rule.text("via"), name, operands);
+  }
+
+  /** The static method that a {@code cost} tag names: the one that takes the most operands. */
+  public static Method price(Rule rule, List<ClassDesc> operands) {
+    Method price = find(rule.text("cost"), "", operands);
+    return price != null ? price : price(rule, operands.subList(0, operands.size() - 1));
+  }
+
+  private static @Nullable Method find(String target, String name, List<ClassDesc> operands) {
     String last = target.substring(target.lastIndexOf('.') + 1);
     boolean namesMethod = Character.isLowerCase(last.charAt(0));
     String className = namesMethod ? target.substring(0, target.lastIndexOf('.')) : target;

@@ -58,7 +58,8 @@ public final class Conversions {
     boolean toNumber = to.isPrimitive() && !to.equals(CD_boolean) && !to.equals(CD_char);
     if (toNumber && !from.isPrimitive() && !isBox(from)) {
       ClassDesc number = Platform.describe(Number.class);
-      code.checkcast(number).invokevirtual(number, to.displayName() + "Value", MethodTypeDesc.of(to));
+      code.checkcast(number)
+          .invokevirtual(number, to.displayName() + "Value", MethodTypeDesc.of(to));
     } else if (from.isPrimitive() && isBox(to)) {
       convert(code, from, primitiveOf(to));
       convert(code, primitiveOf(to), to);

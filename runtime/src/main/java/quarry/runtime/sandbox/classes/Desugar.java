@@ -189,8 +189,7 @@ final class Desugar implements ClassTransform {
       code.iload(1).loadConstant(i).if_icmpgt(next).aload(0);
       switch (cases.get(i)) {
         case ClassDesc pattern -> code.instanceOf(pattern).ifeq(next);
-        case String name when enumsByName ->
-            matchConstant(code, selector, name, next);
+        case String name when enumsByName -> matchConstant(code, selector, name, next);
         // A primitive type is a dynamic constant too, named by its descriptor.
         case DynamicConstantDesc<?> primitive when primitive.bootstrapArgsList().isEmpty() ->
             code.instanceOf(Conversions.boxOf(ClassDesc.ofDescriptor(primitive.constantName())))

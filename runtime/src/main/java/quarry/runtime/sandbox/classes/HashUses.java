@@ -15,13 +15,15 @@ public final class HashUses {
   private HashUses() {}
 
   /**
-   * Whether this instruction gives a hash code that is then ordered, boxed, or a lambda's value. One
-   * that only picks a bucket may collide. Libraries that keep such codes allow for collisions.
+   * Whether this instruction gives a hash code that is then ordered, boxed, or a lambda's value.
+   * One that only picks a bucket may collide. Libraries that keep such codes allow for collisions.
    */
   public static boolean tellsObjectsApart(JobClass.Method method, int at, JobClasses classes) {
     return method.code().get(at) instanceof InvokeInstruction call
         && call.name().stringValue().endsWith("ashCode")
-        && HASHING.matcher(call.owner().asInternalName() + "." + call.name() + call.type()).matches()
+        && HASHING
+            .matcher(call.owner().asInternalName() + "." + call.name() + call.type())
+            .matches()
         && (classes.isAuthors(method.owner.name) || method.name.equals("compareTo"))
         && !method.name.equals("hashCode")
         && method.values().operandsOf(at).size() == 1

@@ -187,7 +187,13 @@ public final class Lambdas {
         "hashCode",
         MethodTypeDesc.of(CD_int),
         ClassFile.ACC_PUBLIC,
-        code -> code.aload(0).invokestatic(Platform.describe(System.class), "identityHashCode", MethodTypeDesc.of(CD_int, CD_Object)).ireturn());
+        code ->
+            code.aload(0)
+                .invokestatic(
+                    Platform.describe(System.class),
+                    "identityHashCode",
+                    MethodTypeDesc.of(CD_int, CD_Object))
+                .ireturn());
     out.withMethodBody(
         "toString",
         MethodTypeDesc.of(CD_String),

@@ -12,8 +12,8 @@ import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Platform;
 
 /**
- * A job's subclass of {@code HashMap} or {@code HashSet} really extends the linked class. This finds
- * where the methods that it gains so would meet its own.
+ * A job's subclass of {@code HashMap} or {@code HashSet} really extends the linked class. This
+ * finds where the methods that it gains so would meet its own.
  */
 public final class LinkedMethods {
   private static final Map<Class<?>, Class<?>> LINKED =
@@ -44,14 +44,15 @@ public final class LinkedMethods {
 
   /** Why the class cannot behave as in plain Java, if it cannot. */
   static List<String> complaintsAbout(JobClass type, Reach reach) {
- JobClasses classes = reach.classes;
+    JobClasses classes = reach.classes;
     Class<?> plain = classes.ancestry(type).platformSuperclass();
     if (!LINKED.containsKey(plain)) {
       return List.of();
     }
     Stream<String> calledByTheJdk =
         clashingIn(type, classes).stream()
-            .filter(reach::isReached).filter(method -> method.name.matches("removeEldestEntry|sequenced.*"))
+            .filter(reach::isReached)
+            .filter(method -> method.name.matches("removeEldestEntry|sequenced.*"))
             .map(method -> "has the method " + method.owner.place(method, method.firstLine()));
     Stream<String> hiddenTypes =
         classes.ancestry(type).platform().stream()

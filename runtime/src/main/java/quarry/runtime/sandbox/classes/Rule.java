@@ -15,8 +15,8 @@ public record Rule(Map<String, String> tags, @Nullable String advice) {
    */
   private static final Set<String> PRICE_TAGS =
       Set.of(
-          "plain", "fuel", "this", "args", "result", "count", "digits", "search", "shift", "sort",
-          "big", "scan", "over", "lazy", "stops", "fresh", "clock");
+          "plain", "fuel", "this", "args", "result", "count", "cost", "search", "paired", "made",
+          "ahead", "ends", "big", "scan", "over", "lazy", "stops", "fresh", "clock");
 
   private static final int DEFAULT_FUEL = 10;
 

@@ -97,7 +97,8 @@ public final class ClassRewriter {
     layout.writeFlags(type, out);
   }
 
-  private static void writeCallOfDefault(JobClass.Method method, JobClass through, ClassBuilder out) {
+  private static void writeCallOfDefault(
+      JobClass.Method method, JobClass through, ClassBuilder out) {
     out.withMethodBody(
         method.name,
         method.type,

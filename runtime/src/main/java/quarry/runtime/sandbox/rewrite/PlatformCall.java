@@ -26,12 +26,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipInputStream;
@@ -43,6 +43,7 @@ import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Hashes;
 import quarry.runtime.sandbox.support.Inflaters;
+import quarry.runtime.sandbox.support.MeteredStreams;
 import quarry.runtime.sandbox.support.Numbers;
 import quarry.runtime.sandbox.support.Ordered;
 import quarry.runtime.sandbox.support.Platform;
@@ -75,7 +76,8 @@ final class PlatformCall {
           Platform.describe(StringBuilder.class),
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
-      Set.of("plain", "fuel", "via", "as", "result", "stream", "sequential", "stops", "fresh");
+      Set.of(
+          "plain", "fuel", "via", "as", "result", "stream", "sequential", "stops", "ends", "fresh");
 
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
@@ -136,6 +138,10 @@ final class PlatformCall {
       }
       reload(packs);
     }
+    if (rule.has("stops")) {
+      // Streams may end within the call, in the job's functions.
+      SupportCalls.call(code, Costs.class, "stopsEarly");
+    }
     if (substitute != null) {
       SupportCalls.call(code, substitute);
     } else {
@@ -151,15 +157,28 @@ final class PlatformCall {
     if (rule.has("rooted")) {
       SupportCalls.call(code, Surroundings.class, "useRootLocale");
     }
+    chargeAfterwards();
+    handleResult();
+  }
+
+  private void chargeAfterwards() {
     if (rule.has("scan")) {
       code.dup();
       loadBytes(rule.has("over") ? rule.number("over") : 0);
       SupportCalls.call(code, Costs.class, "of" + rule.text("scan"), type.returnType(), CD_long);
     }
-    if (rule.has("stops")) {
-      SupportCalls.call(code, Costs.class, "stopsEarly");
+    if (rule.has("made")) {
+      SupportCalls.call(code.dup().aload(slots[0]), Costs.class, "ofMade");
     }
-    handleResult();
+    if (rule.has("ahead")) {
+      SupportCalls.call(load(0), Costs.class, "ofTokenAhead");
+    }
+    if (rule.has("ends")) {
+      if (rule.has("stops")) {
+        SupportCalls.call(code, Costs.class, "stopsEarly");
+      }
+      SupportCalls.call(code, Costs.class, "streamEnded");
+    }
   }
 
   private boolean takesCauseAsDetail() {
@@ -170,6 +189,9 @@ final class PlatformCall {
   private void loadBytes(int operand) {
     if (loadLengthOfPart(operand)) {
       code.loadConstant((long) elementBytes(operands.get(operand))).lmul();
+    } else if (rule.has("paired")) {
+      load(0);
+      SupportCalls.call(load(1), Costs.class, "pairedBytes");
     } else {
       SupportCalls.call(load(operand), Costs.class, rule.has("search") ? "searchedBytes" : "bytes");
     }
@@ -226,37 +248,19 @@ final class PlatformCall {
       loadBytes(0);
       SupportCalls.call(code, Costs.class, "ofSource");
     }
-    if (rule.has("shift")) {
-      load(0);
-      SupportCalls.call(load(1), Costs.class, "ofShift");
+    if (rule.has("cost")) {
+      Method price = AllowList.price(rule, operands);
+      IntStream.range(0, price.getParameterCount()).forEach(this::load);
+      SupportCalls.call(code, price);
     }
     if (rule.has("count")) {
       load(firstArgument + rule.number("count")).i2l().loadConstant(resultElementBytes());
       SupportCalls.call(code, Costs.class, "ofCount");
     }
-    if (rule.has("digits")) {
-      SupportCalls.call(load(firstArgument + rule.number("digits")), Costs.class, "ofDigits");
-    }
-    if (rule.has("big")) {
-      for (int i = 0; i < 2; i++) {
-        if (i < operands.size() && !operands.get(i).isPrimitive()) {
-          load(i);
-        } else {
-          code.aconst_null();
-        }
-      }
-      ClassDesc number =
-          Stream.of(BIG_INTEGER, BIG_DECIMAL)
-              .filter(both ->
-                  operands.stream().limit(2).allMatch(t -> t.isPrimitive() || t.equals(both)))
-              .findFirst()
-              .orElse(CD_Object);
-      SupportCalls.call(code, Costs.class, "ofArithmetic", number, number);
-    }
-    if (rule.has("sort") && loadLengthOfPart(0)) {
-      SupportCalls.call(code, Costs.class, "ofSorting");
-    } else if (rule.has("sort")) {
-      SupportCalls.call(load(0), Costs.class, "ofSort");
+    if (rule.has("big") && loadLengthOfPart(0)) {
+      SupportCalls.call(code, Costs.class, "ofSquaring");
+    } else if (rule.has("big")) {
+      SupportCalls.call(load(0), Costs.class, "ofArithmetic");
     }
     for (int i = firstArgument; rule.has("args") && i < operands.size(); i++) {
       if (loadLengthOfPart(i)) {
@@ -295,7 +299,9 @@ final class PlatformCall {
       return false;
     }
     load(operand + 2);
-    if (use.owner() == Arrays.class || !operands.get(operand).isArray()) {
+    if (use.owner() == Arrays.class
+        || use.owner() == HexFormat.class
+        || !(operands.get(operand).isArray() || call.name().equalsString("write"))) {
       load(operand + 1).isub();
     }
     code.i2l();
@@ -367,7 +373,7 @@ final class PlatformCall {
       chargeSize(code.dup(), type.returnType());
     }
     if (rule.has("stream")) {
-      SupportCalls.call(code, Costs.class, "metered").checkcast(type.returnType());
+      SupportCalls.call(code, MeteredStreams.class, "metered").checkcast(type.returnType());
     }
     if (rule.has("sequential")) {
       SupportCalls.call(code.dup(), Ordered.class, "makeSequential");

@@ -76,7 +76,7 @@ public final class Buckets {
         changed(
             Class.forName("java.util.HashMap$TreeNode"),
             inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
-                inMethod("tieBreakOrder", sameAddress)));
+            inMethod("tieBreakOrder", sameAddress)));
     if (spentJar != null) {
       boolean _ = new File(spentJar).delete();
     }
@@ -149,7 +149,8 @@ public final class Buckets {
   }
 
   /** The changes take turns, since {@code andThen} would want a method that fits both filters. */
-  private static ClassDefinition changed(Class<?> type, ClassTransform... changes) throws IOException {
+  private static ClassDefinition changed(Class<?> type, ClassTransform... changes)
+      throws IOException {
     try (InputStream in =
         type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
       ClassFile files = ClassFile.of();

@@ -9,29 +9,22 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
-import java.util.Spliterator;
 import java.util.StringJoiner;
-import java.util.stream.BaseStream;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Charges for JDK calls whose time or memory grows with their operands. */
 public final class Costs {
   public static final int REFERENCE_BYTES = 4;
-  private static final int STREAM_ELEMENT_FUEL = 10;
 
-  private static final int EARLY_END_BYTES = 1024;
+  private static final int EARLY_END_BYTES = 300;
   private static final int COVERED_FACTOR_BYTES = 64;
-  private static final int MAX_PREPAID_ELEMENTS = 1 << 25;
 
+  private static final MethodHandle TOKEN_AHEAD = JdkFields.getter(Scanner.class, "hasNextResult");
   private static final MethodHandle LARGE_VALUE = JdkFields.getter(BigDecimal.class, "intVal");
 
   private Costs() {}
@@ -77,8 +70,8 @@ public final class Costs {
   }
 
   /** The call may raise ten to this power. */
-  public static void ofDigits(int digits) {
-    ofMultiplying(Math.abs((long) digits) / 2, 0);
+  private static void ofDigits(int digits) {
+    ofSquaring(Math.abs((long) digits) / 2);
   }
 
   /** The call reads or makes this many elements. */
@@ -102,6 +95,29 @@ public final class Costs {
     Meter.allocate(index < 0 ? bytes : index);
   }
 
+  public static void ofRead(int count, long bytes) {
+    Meter.allocate(Math.min(count, bytes));
+  }
+
+  /** The call made this, unless it gave its operand back. */
+  @SuppressWarnings("ReferenceEquality")
+  public static void ofMade(@Nullable Object result, @Nullable Object operand) {
+    Meter.allocate(result == operand ? 0 : bytes(result));
+  }
+
+  /** The scanner has looked at its next token or line, and may be asked to again. */
+  public static void ofTokenAhead(Scanner scanner) {
+    Meter.current().charge(20 * bytes(JdkFields.read(TOKEN_AHEAD, scanner)));
+  }
+
+  /**
+   * How much a call reads that walks two operands in step, and is spared that for one and the same.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public static long pairedBytes(@Nullable Object one, @Nullable Object other) {
+    return one == other ? 0 : Math.min(bytes(one), bytes(other));
+  }
+
   public static void ofFindLast(int index, long listBytes) {
     Meter.allocate(listBytes - (long) REFERENCE_BYTES * Math.max(0, index));
   }
@@ -119,44 +135,64 @@ public final class Costs {
     Meter.current().chargeLater(bytes / 2);
   }
 
-  /** The call can end the latest stream early. */
+  /** The call can end its stream early. */
   public static void stopsEarly() {
     Meter.current().forgiveAbove(EARLY_END_BYTES / 2);
   }
 
-  /**
-   * The call moves the elements of a list from this index on, or walks there from the nearer end.
-   */
-  public static void ofShift(List<?> list, int index) {
-    long after = list.size() - (long) index;
-    long moved = list instanceof LinkedList ? Math.min(index, after) : after;
-    Meter.allocate(Math.min(moved, Meter.MAX_ALLOCATION_BYTES));
+  /** The call has run a stream to its end. */
+  public static void streamEnded() {
+    Meter.current().chargeWhatWasPutOff();
   }
 
   /** The call sorts an array or a list. */
   public static void ofSort(@Nullable Object elements) {
-    ofSorting(elements instanceof List<?> list ? list.size() : arrayLength(elements));
+    ofSort(elements, 0, elements instanceof List ? Counts.of(elements) : arrayLength(elements));
   }
 
-  public static void ofSorting(long count) {
-    Meter.current().charge(10 * count * (Long.SIZE - Long.numberOfLeadingZeros(count)));
+  /**
+   * The JDK is quick with what is nearly sorted. Only numbers can be asked whether they are, so
+   * objects pay less for each comparison.
+   */
+  public static void ofSort(@Nullable Object elements, int from, int to) {
+    if (from < 0 || from > to || (to > arrayLength(elements) && !(elements instanceof List))) {
+      return;
+    }
+    int each =
+        switch (elements) {
+          case int[] a -> 10 * log(runs(from, to, i -> Integer.compare(a[i - 1], a[i])));
+          case long[] a -> 10 * log(runs(from, to, i -> Long.compare(a[i - 1], a[i])));
+          case float[] a -> 10 * log(runs(from, to, i -> Float.compare(a[i - 1], a[i])));
+          case double[] a -> 10 * log(runs(from, to, i -> Double.compare(a[i - 1], a[i])));
+          case byte[] _, char[] _, short[] _ -> 10;
+          case null, default -> 2 * log(to - from);
+        };
+    Meter.current().charge((long) each * (to - from));
   }
 
-  /** The call multiplies, divides or converts big numbers. */
-  public static void ofArithmetic(@Nullable Object a, @Nullable Object b) {
-    ofMultiplying(bytes(a), bytes(b));
+  /** About how many rising or falling runs there are. */
+  private static int runs(int from, int to, IntUnaryOperator orderAt) {
+    int rises = 0;
+    int falls = 0;
+    for (int i = from + 1; i < to; i++) {
+      int order = orderAt.applyAsInt(i);
+      rises += order >>> 31;
+      falls += -order >>> 31;
+    }
+    return 1 + Math.min(rises, falls);
   }
 
-  public static void ofArithmetic(@Nullable BigInteger a, @Nullable BigInteger b) {
-    ofMultiplying(a == null ? 0 : a.bitLength() / 8, b == null ? 0 : b.bitLength() / 8);
+  private static int log(int count) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(count);
   }
 
-  public static void ofArithmetic(@Nullable BigDecimal a, @Nullable BigDecimal b) {
-    ofMultiplying(a == null ? 0 : bytesOf(a), b == null ? 0 : bytesOf(b));
+  /** The call converts a big number or its text, or takes a root. */
+  public static void ofArithmetic(@Nullable Object number) {
+    ofSquaring(bytes(number));
   }
 
   /** Its {@code unscaledValue} would make an object for a small number. */
-  private static long bytesOf(BigDecimal number) {
+  static long bytesOf(BigDecimal number) {
     return JdkFields.read(LARGE_VALUE, number) instanceof BigInteger large
             && large.bitLength() > Long.SIZE
         ? large.bitLength() / 8
@@ -168,34 +204,13 @@ public final class Costs {
       return;
     }
     limit(bytesA + bytesB);
-    long shorter = bytesB == 0 ? bytesA : Math.min(bytesA, bytesB);
-    Meter.current().charge((bytesA + bytesB) * (1 + (long) Math.sqrt((double) shorter)));
+    Meter.current()
+        .charge((bytesA + bytesB) * (1 + (long) Math.sqrt((double) Math.min(bytesA, bytesB))));
   }
 
-  /** The call returned a stream that may be endless and need never call the job's code. */
-  public static Object metered(BaseStream<?, ?> stream) {
-    Meter meter = Meter.current();
-    return switch (stream) {
-      case IntStream ints -> {
-        Spliterator.OfInt source = ints.spliterator();
-        IntStream again = StreamSupport.intStream(source, false);
-        yield paysUpFront(source) ? again : again.peek(_ -> meter.tick(STREAM_ELEMENT_FUEL));
-      }
-      case LongStream longs -> {
-        Spliterator.OfLong source = longs.spliterator();
-        LongStream again = StreamSupport.longStream(source, false);
-        yield paysUpFront(source) ? again : again.peek(_ -> meter.tick(STREAM_ELEMENT_FUEL));
-      }
-      case DoubleStream doubles -> doubles.peek(_ -> meter.tick(STREAM_ELEMENT_FUEL));
-      default -> ((Stream<?>) stream).peek(_ -> meter.tick(STREAM_ELEMENT_FUEL));
-    };
-  }
-
-  /** A short range is spared a stage. */
-  private static boolean paysUpFront(Spliterator<?> source) {
-    boolean isShort = source.estimateSize() <= MAX_PREPAID_ELEMENTS;
-    Meter.current().chargeLater(isShort ? source.estimateSize() / 16 : 0);
-    return isShort;
+  /** The call makes a number of this size from its halves, or splits it into them. */
+  public static void ofSquaring(long bytes) {
+    ofMultiplying(bytes / 2, bytes / 2);
   }
 
   /** Stops the step if something of this size is too large, and charges nothing. */
@@ -226,8 +241,9 @@ public final class Costs {
       case double[] array -> 8L * array.length;
       case byte[] array -> array.length;
       case JobObject _, JobRecord _ -> 0;
-      case Collection<?> collection -> (long) REFERENCE_BYTES * collection.size();
-      case Map<?, ?> map -> 2L * REFERENCE_BYTES * map.size();
+      case Collection<?> collection -> (long) REFERENCE_BYTES * Counts.of(collection);
+      case Map<?, ?> map -> 2L * REFERENCE_BYTES * Counts.of(map);
+      case JobInstance _ -> 0;
       case CharSequence text -> text.length();
       case StringJoiner text -> text.length();
       case BigInteger number -> number.bitLength() / 8;

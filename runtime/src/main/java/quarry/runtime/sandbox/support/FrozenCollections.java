@@ -207,7 +207,7 @@ public final class FrozenCollections {
   }
 
   /** A range counts its size in a field of its own, so two tasks that read it could go wrong. */
-  private static boolean isRangeOfTree(@Nullable Object view) {
+  static boolean isRangeOfTree(@Nullable Object view) {
     return view != null
         && (SUB_MAP.isInstance(view)
             ? !((boolean) JdkFields.read(FROM_START, view)

@@ -7,8 +7,8 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What jobs get for {@code System.identityHashCode}. All copies of an object must have one code, and
- * tasks know nothing of each other, so some objects collide that would not in plain Java.
+ * What jobs get for {@code System.identityHashCode}. All copies of an object must have one code,
+ * and tasks know nothing of each other, so some objects collide that would not in plain Java.
  */
 public final class IdentityHashes {
   private static final int MAX_NESTED_RECORDS = 8;

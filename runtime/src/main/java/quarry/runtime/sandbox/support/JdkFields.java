@@ -111,6 +111,17 @@ public final class JdkFields {
     return getter(find(owner, name));
   }
 
+  /** Like a getter, but calls this class's method, whatever overrides it. */
+  static MethodHandle ownIntMethod(Class<?> owner, String name) {
+    try {
+      return jdksLookup()
+          .findSpecial(owner, name, methodType(int.class), owner)
+          .asType(methodType(Object.class, Object.class));
+    } catch (ReflectiveOperationException e) {
+      throw new InternalError("this JVM's " + owner.getName() + " has no method " + name, e);
+    }
+  }
+
   public static Object read(MethodHandle getter, Object object) {
     try {
       return (Object) getter.invokeExact(object);

@@ -100,6 +100,7 @@ public final class Meter {
   private long granted;
   private long allowance;
   private long laterFuel;
+  private long maxLaterFuel;
   private int depthLeft;
   private int hashesGiven;
   private boolean inEquals;
@@ -137,6 +138,7 @@ public final class Meter {
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS;
     laterFuel = 0;
+    maxLaterFuel = MAX_CHARGE_FUEL;
     inEquals = false;
     perTask = null;
     shownArrays = null;
@@ -295,16 +297,25 @@ public final class Meter {
     charge(bytes >> 1);
   }
 
-  /** Charges what the last such call put off, and puts this off. Nothing outlasts a free call. */
+  /**
+   * Puts a charge off until a stream ends. Nothing outlasts a free call, so there it is dropped.
+   */
   void chargeLater(long fuel) {
-    long due = inEquals ? fuel : laterFuel;
-    laterFuel = inEquals ? laterFuel : fuel;
-    charge(due);
+    laterFuel = inEquals ? laterFuel : Math.min(laterFuel + fuel, MAX_CHARGE_FUEL);
   }
 
-  /** Lowers the charge that was put off. */
+  /** Bounds the charge that is put off, with all that is still added to it. */
   void forgiveAbove(long fuel) {
-    laterFuel = inEquals ? laterFuel : Math.min(laterFuel, fuel);
+    maxLaterFuel = inEquals ? maxLaterFuel : fuel;
+  }
+
+  void chargeWhatWasPutOff() {
+    if (!inEquals) {
+      long due = Math.min(laterFuel, maxLaterFuel);
+      laterFuel = 0;
+      maxLaterFuel = MAX_CHARGE_FUEL;
+      charge(due);
+    }
   }
 
   /** A hash code for an object that has none of its own: the same sequence in every step. */

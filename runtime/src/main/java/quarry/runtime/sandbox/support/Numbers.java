@@ -73,17 +73,17 @@ public final class Numbers {
   }
 
   public static BigInteger pow(BigInteger base, int exponent) {
-    chargePower(base.abs().bitLength() - 1L, exponent);
+    chargePower(base.abs(), exponent);
     return base.pow(exponent);
   }
 
   public static BigDecimal pow(BigDecimal base, int exponent) {
-    chargePower(base.unscaledValue().abs().bitLength() - 1L, exponent);
+    chargePower(base.unscaledValue().abs(), exponent);
     return base.pow(exponent);
   }
 
   public static BigInteger modPow(BigInteger base, BigInteger exponent, BigInteger modulus) {
-    Costs.ofArithmetic(base, modulus);
+    NumberPrices.quotient(base, modulus);
     chargeModularPowers(exponent.bitLength(), modulus);
     return base.modPow(exponent, modulus);
   }
@@ -135,8 +135,12 @@ public final class Numbers {
     return MessageDigest.getInstance(algorithm);
   }
 
-  private static void chargePower(long baseBits, int exponent) {
-    Costs.ofMultiplying(Math.max(0, baseBits) * Math.max(0, exponent) / 8, 0);
+  /** The JDK shifts for the factors of two. */
+  private static void chargePower(BigInteger base, int exponent) {
+    if (base.signum() != 0 && exponent > 1) {
+      Meter.allocate((base.bitLength() - 1L) * exponent / 8);
+      Costs.ofSquaring((base.bitLength() - 1L - base.getLowestSetBit()) * exponent / 8);
+    }
   }
 
   private static void chargeModularPowers(long squarings, BigInteger modulus) {

@@ -3,13 +3,10 @@ package quarry.runtime.sandbox.support;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.io.Reader;
 import java.io.StreamTokenizer;
 import java.io.StringWriter;
-import java.io.Writer;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.Buffer;
@@ -269,7 +266,7 @@ public final class Texts {
       Object value = arguments[i];
       if (value instanceof Number) {
         Costs.ofSize(value);
-        Costs.ofArithmetic(value, (Object) null);
+        Costs.ofArithmetic(value);
       }
       shown[i] = value == null || Identity.isPlainValue(value) ? value : new Shown(value);
     }
@@ -317,18 +314,6 @@ public final class Texts {
 
   public static String lineSeparator() {
     return "\n";
-  }
-
-  public static long transferTo(InputStream in, OutputStream out) throws IOException {
-    long bytes = in.transferTo(out);
-    Meter.current().charge(bytes);
-    return bytes;
-  }
-
-  public static long transferTo(Reader in, Writer out) throws IOException {
-    long chars = in.transferTo(out);
-    Meter.current().charge(chars);
-    return chars;
   }
 
   public static void newLine(BufferedWriter out) throws IOException, NoSuchMethodException {
