@@ -2,8 +2,8 @@ package quarry.jdk;
 
 import java.util.AbstractSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -31,13 +31,9 @@ class Snapshots<K, V, E> extends AbstractSet<E> {
   @Override
   public Iterator<E> iterator() {
     Iterator<Map.Entry<K, V>> entries = new ArrayList<>(table.entrySet()).iterator();
-    BitSet lost = new BitSet();
-    int index = 0;
-    for (K key : table.keySet()) {
-      lost.set(index++, !table.containsKey(key));
-    }
     return new Iterator<>() {
-      private int passed;
+      // The keys that have changed, which the table still has and does not find.
+      private @Nullable List<K> lost;
 
       private Map.@Nullable Entry<K, V> latest;
 
@@ -47,11 +43,17 @@ class Snapshots<K, V, E> extends AbstractSet<E> {
       public boolean hasNext() {
         while (coming == null && entries.hasNext()) {
           Map.Entry<K, V> entry = entries.next();
-          // A table does not find a key that has changed, though it still has it.
-          coming = table.containsKey(entry.getKey()) || lost.get(passed) ? entry : null;
-          passed++;
+          coming = table.containsKey(entry.getKey()) || isLost(entry.getKey()) ? entry : null;
         }
         return coming != null;
+      }
+
+      private boolean isLost(K key) {
+        if (lost == null) {
+          lost = new ArrayList<>(table.keySet());
+          lost.removeAll(table.keySet());
+        }
+        return lost.contains(key);
       }
 
       @Override

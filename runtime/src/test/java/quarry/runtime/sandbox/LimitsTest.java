@@ -45,6 +45,7 @@ class LimitsTest {
       FUEL return IntStream.iterate(0, IntUnaryOperator.identity()).sum();
       FUEL return new Random(1).ints().max();
       FUEL return "a".repeat(60).matches("(.*a){20}b");
+      FUEL return "a".repeat(5_000).replaceAll("a", "b".repeat(50_000)).length();
       FUEL return BigInteger.valueOf(3).pow(50_000_000).signum();
       FUEL return new BigDecimal("1e200000000").add(BigDecimal.ONE).signum();
       FUEL long[] a = new long[1 << 20]; for (int i = 0; i < 1000; i++) Arrays.fill(a, i); return 0;

@@ -45,7 +45,7 @@ import quarry.runtime.sandbox.support.StepStopped;
  * that take too much fuel for their time. Arguments name the classes, if not all. See
  * journal/prices.md.
  */
-@SuppressWarnings("JdkObsolete") // Jobs may use those classes.
+@SuppressWarnings({"JdkObsolete", "UnnecessaryStringBuilder"}) // Jobs may use those classes.
 final class PriceSurvey {
   private static final int MAX_FUEL_PER_NANO = 100;
   private static final int MIN_FUEL = 3_000;
@@ -162,7 +162,7 @@ final class PriceSurvey {
     long fuel = 0;
     long end = System.nanoTime() + 2_000_000;
     for (int i = 0; i < 2 || (System.nanoTime() < end && (i < CALLS || fuel > 0)); i++) {
-      meter.begin(Long.MAX_VALUE);
+      meter.begin(40 * Meter.FUEL_PER_MILLI);
       long start = System.nanoTime();
       try {
         call.run();

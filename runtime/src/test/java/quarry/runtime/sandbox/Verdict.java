@@ -17,7 +17,8 @@ enum Verdict {
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
   /** It makes a call that is not on the allow-list. */
-  FORBIDDEN("tasks cannot read the clock|hands out a table|String.intern|extend LinkedHashMap"),
+  FORBIDDEN(
+      "tasks cannot read the clock|hands out a table|String.intern|extend LinkedHashMap|bits of a NaN"),
   /** It tells objects apart by identity hash codes, and two have the same. */
   TIE("two objects that have the same identity hash code"),
   /** An initialiser throws, which no job may catch. */

@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Platform;
 
 /**
@@ -60,6 +61,7 @@ public final class Reach {
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
   private boolean usesEnumSets;
+  private boolean makesArraysOfAddedTypes;
 
   /** The classes that code names as {@code X.class}, and whether it calls a constructor of any. */
   private final Set<String> literals = new HashSet<>();
@@ -110,6 +112,11 @@ public final class Reach {
 
   public boolean usesEnumSets() {
     return usesEnumSets;
+  }
+
+  /** Whether it makes an array of a type that the sandbox adds to lambdas or hash tables. */
+  public boolean makesArraysOfAddedTypes() {
+    return makesArraysOfAddedTypes;
   }
 
   /** Whether code may write the field of an object that is not under construction. */
@@ -270,6 +277,9 @@ public final class Reach {
       complain(method, line, why);
     } else if (use instanceof Checker.Harmless(ClassDesc type) && type != null) {
       mention(type);
+      makesArraysOfAddedTypes |=
+          instruction.opcode() == Opcode.ANEWARRAY
+              && HashTables.mayBeAdded(Platform.find(Platform.internalName(type)));
       if (instruction instanceof ConstantInstruction && type.isClassOrInterface()) {
         literals.add(Platform.internalName(type));
       }

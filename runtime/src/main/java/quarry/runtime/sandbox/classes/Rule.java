@@ -16,7 +16,7 @@ public record Rule(Map<String, String> tags, @Nullable String advice) {
   private static final Set<String> PRICE_TAGS =
       Set.of(
           "plain", "fuel", "this", "args", "result", "count", "cost", "search", "paired", "made",
-          "ahead", "ends", "big", "scan", "over", "lazy", "stops", "fresh", "clock");
+          "ahead", "ends", "big", "scan", "over", "lazy", "stops", "fresh", "bits", "clock");
 
   private static final int DEFAULT_FUEL = 10;
 

@@ -5,13 +5,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.ConstantPool;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.Platform;
@@ -41,34 +42,38 @@ final class StandIns {
 
   /** The class file with other names in its constants. The ClassFile API cannot rename. */
   static byte[] redirect(byte[] classFile) {
-    Set<Integer> onlyText = new HashSet<>();
-    Set<Integer> classNames = new HashSet<>();
-    for (PoolEntry entry : ClassFile.of().parse(classFile).constantPool()) {
-      if (entry instanceof StringEntry text) {
-        onlyText.add(text.utf8().index());
-      } else if (entry instanceof ClassEntry type) {
-        classNames.add(type.name().index());
-      }
-    }
-    onlyText.removeAll(classNames);
+    ConstantPool pool = ClassFile.of().parse(classFile).constantPool();
     ByteBuffer in = ByteBuffer.wrap(classFile).position(POOL_AT);
-    ByteBuffer out = ByteBuffer.allocate(2 * classFile.length).put(classFile, 0, POOL_AT);
-    for (int index = 1; index < in.getChar(POOL_AT - 2); index++) {
+    ByteBuffer out = ByteBuffer.allocate(3 * classFile.length).put(classFile, 0, POOL_AT);
+    // A string may share its entry with a name, so it gets an unchanged copy at the pool's end.
+    Map<Integer, Integer> copyIndexes = new LinkedHashMap<>();
+    Map<Integer, byte[]> originals = new HashMap<>();
+    for (int index = 1; index < pool.size(); index++) {
       byte tag = in.get();
       byte[] entry = new byte[tag == PoolEntry.TAG_UTF8 ? in.getChar() : sizeOf(tag)];
       in.get(entry);
       out.put(tag);
       if (tag == PoolEntry.TAG_UTF8) {
-        entry =
-            onlyText.contains(index)
-                ? entry
-                : redirect(new String(entry, ISO_8859_1)).getBytes(ISO_8859_1);
+        originals.put(index, entry);
+        entry = redirect(new String(entry, ISO_8859_1)).getBytes(ISO_8859_1);
         out.putChar((char) entry.length);
+      } else if (pool.entryByIndex(index) instanceof StringEntry text
+          && !text.equalsString(redirect(text.stringValue()))) {
+        copyIndexes.putIfAbsent(text.utf8().index(), pool.size() + copyIndexes.size());
+        ByteBuffer.wrap(entry)
+            .putChar((char) (int) copyIndexes.getOrDefault(text.utf8().index(), 0));
       } else if (entry.length == Long.BYTES) {
         index++;
       }
       out.put(entry);
     }
+    copyIndexes.keySet().stream()
+        .map(originals::get)
+        .forEach(text -> out.put((byte) PoolEntry.TAG_UTF8).putChar((char) text.length).put(text));
+    if (pool.size() + copyIndexes.size() > Character.MAX_VALUE) {
+      throw new IllegalArgumentException("a class has too many constants");
+    }
+    out.putChar(POOL_AT - 2, (char) (pool.size() + copyIndexes.size()));
     return Arrays.copyOf(out.put(in).array(), out.position());
   }
 

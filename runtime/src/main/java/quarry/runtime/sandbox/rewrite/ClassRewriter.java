@@ -19,9 +19,14 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClass;
@@ -56,19 +61,49 @@ public final class ClassRewriter {
   /** The class files of the job and of its holders, by {@link Class#getName() name}. */
   public Map<String, byte[]> rewriteAll() {
     Map<String, byte[]> classFiles = new TreeMap<>();
+    var sentinels = new Sentinels(reach);
     for (JobClass type : reach.present()) {
-      classFiles.put(type.displayName(), files.build(type.type(), out -> write(type, out)));
+      classFiles.put(type.displayName(), rewrite(type));
       Holder holder = layout.holderOf(type);
       if (holder != null) {
         classFiles.put(
             type.displayName() + PerTaskFields.HOLDER_SUFFIX,
-            files.build(holder.type, holder::write));
+            files.build(holder.type, out -> holder.write(sentinels, out)));
       }
     }
     return classFiles;
   }
 
-  private void write(JobClass type, ClassBuilder out) {
+  private byte[] rewrite(JobClass type) {
+    Set<JobClass.Method> tooLong = new HashSet<>();
+    while (true) {
+      try {
+        return files.build(type.type(), out -> write(type, tooLong, out));
+      } catch (IllegalArgumentException e) {
+        JobClass.Method method =
+            tooLongIn(type, String.valueOf(e.getMessage())).orElseThrow(() -> e);
+        if (!tooLong.add(method)) {
+          throw new IllegalArgumentException(
+              type.place(method, method.firstLine())
+                  + " passes the JVM's 64 KiB for a method once the sandbox adds its checks: split it,"
+                  + " or ship a table with --input",
+              e);
+        }
+      }
+    }
+  }
+
+  /** The ClassFile API names the method only in its message. */
+  private static Optional<JobClass.Method> tooLongIn(JobClass type, String message) {
+    return type.methods.values().stream()
+        .filter(it ->
+            message.startsWith("Code length")
+                && message.endsWith(" " + it.name + it.type.displayDescriptor()))
+        .max(Comparator.comparingInt(it -> it.code().size()));
+  }
+
+  private void write(JobClass type, Set<JobClass.Method> tooLong, ClassBuilder out) {
+    var outlines = new Outlines(type);
     var added = new AddedMembers(type, reach.classes);
     List<ClassDesc> interfaces = new ArrayList<>(added.interfaces());
     type.interfaceNames.forEach(name -> interfaces.add(ClassDesc.ofInternalName(name)));
@@ -87,12 +122,13 @@ public final class ClassRewriter {
       if (reach.isReached(method) && added.makesTheOnlyOne(method)) {
         added.writeTheOnlyOne(method, out);
       } else if (reach.isReached(method)) {
-        writeMethod(method, out);
+        writeMethod(method, tooLong.contains(method) ? outlines : null, out);
       }
     }
     LinkedMethods.hiddenIn(type, reach.classes).stream()
         .filter(hidden -> reach.isReached(hidden.method()))
         .forEach(hidden -> writeCallOfDefault(hidden.method(), hidden.through(), out));
+    outlines.write(out);
     added.write(out);
     layout.writeFlags(type, out);
   }
@@ -153,7 +189,7 @@ public final class ClassRewriter {
     }
   }
 
-  private void writeMethod(JobClass.Method method, ClassBuilder out) {
+  private void writeMethod(JobClass.Method method, @Nullable Outlines outlines, ClassBuilder out) {
     int flags =
         method == method.owner.perTaskInitialiser()
             ? ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC
@@ -171,7 +207,7 @@ public final class ClassRewriter {
           method.model.findAttribute(Attributes.methodParameters()).ifPresent(builder::with);
           method.model.findAttribute(Attributes.signature()).ifPresent(builder::with);
           if (!method.is(AccessFlag.ABSTRACT)) {
-            builder.withCode(code -> writeCode(method, code));
+            builder.withCode(code -> writeCode(method, outlines, code));
           }
         });
     FuelPlan twin = method.code().isEmpty() ? null : planner.of(method).twin();
@@ -180,16 +216,17 @@ public final class ClassRewriter {
           method.name + AddedNames.RESERVED,
           method.type,
           (flags & ClassFile.ACC_STATIC) | ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
-          code -> new MethodRewriter(method, reach, twin, statics, layout, code).write());
+          code -> new MethodRewriter(method, reach, twin, statics, layout, outlines, code).write());
     }
   }
 
-  private void writeCode(JobClass.Method method, CodeBuilder code) {
+  private void writeCode(JobClass.Method method, @Nullable Outlines outlines, CodeBuilder code) {
     if (method.code().isEmpty()) {
       code.ldc(method.owner.place(method, 0) + " is native: write it in Java");
       SupportCalls.call(code, Guards.class, "forbidden").athrow();
     } else {
-      new MethodRewriter(method, reach, planner.of(method), statics, layout, code).write();
+      new MethodRewriter(method, reach, planner.of(method), statics, layout, outlines, code)
+          .write();
     }
   }
 }

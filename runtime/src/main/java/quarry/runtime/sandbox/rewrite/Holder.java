@@ -14,12 +14,15 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.support.AddedNames;
 import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.PerTaskState;
+import quarry.runtime.sandbox.support.RemadeConstants;
 
 /**
  * The generated class that has one class's {@code PerTask} static fields as instance fields. A task
@@ -58,13 +61,13 @@ final class Holder {
     return code.new_(type).dup().invokespecial(type, INIT_NAME, MTD_void);
   }
 
-  void write(ClassBuilder out) {
+  void write(Sentinels sentinels, ClassBuilder out) {
     out.withVersion(ClassFile.JAVA_25_VERSION, 0)
         .withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL | ClassFile.ACC_SYNTHETIC);
     fields.forEach(field -> out.withField(nameOf(field), field.type(), ClassFile.ACC_PUBLIC));
     out.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, this::writeConstructor);
     out.withMethodBody("current", MethodTypeDesc.of(type, CD_boolean), STATIC, this::writeCurrent);
-    out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, this::writeMake);
+    out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, code -> writeMake(sentinels, code));
   }
 
   private void writeConstructor(CodeBuilder code) {
@@ -89,13 +92,34 @@ final class Holder {
     code.labelBinding(absent).invokestatic(type, "make", MethodTypeDesc.of(type)).areturn();
   }
 
-  private void writeMake(CodeBuilder code) {
+  private void writeMake(Sentinels sentinels, CodeBuilder code) {
     loadBlank(code).dup().loadConstant(index).ldc(owner.displayName()).loadConstant(fields.size());
     SupportCalls.call(code, PerTaskState.class, "begins").astore(0);
     if (owner.perTaskInitialiser() != null) {
       code.invokestatic(
           owner.type(), AddedNames.PER_TASK_INITIALISER, MTD_void, owner.is(AccessFlag.INTERFACE));
     }
+    if (Sentinels.isMarkedByTheJob(owner)) {
+      noteConstants(sentinels, code);
+    }
     SupportCalls.call(code, Initialisers.class, "holderEnds").aload(0).areturn();
+  }
+
+  private void noteConstants(Sentinels sentinels, CodeBuilder code) {
+    String classes =
+        sentinels.classesFor(owner).stream()
+            .map(it -> ";" + it + ";")
+            .collect(Collectors.joining());
+    JobClass.Method initialiser = Objects.requireNonNull(owner.perTaskInitialiser());
+    for (JobClass.Field field : fields) {
+      if (!field.type().isPrimitive() && (sentinels.include(field) || !classes.isEmpty())) {
+        code.aload(0).getfield(type, nameOf(field), field.type());
+        code.loadConstant(sentinels.include(field) ? 1 : 0).ldc(classes).ldc(field.id());
+        SupportCalls.call(
+            code.ldc(owner.place(initialiser, initialiser.firstLine())),
+            RemadeConstants.class,
+            "note");
+      }
+    }
   }
 }

@@ -1,6 +1,8 @@
 package quarry.runtime.sandbox.rewrite;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -22,15 +24,18 @@ import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Rule;
+import quarry.runtime.sandbox.support.CollectionClasses;
 import quarry.runtime.sandbox.support.EnumHashes;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
@@ -50,6 +55,7 @@ final class InstructionRewriter {
   private final Reach reach;
   private final StaticTypes statics;
   private final StateBarriers barriers;
+  private final @Nullable Outlines outlines;
   private final CollectionSites collections;
   private final CodeBuilder code;
   private final int firstFreeSlot;
@@ -62,12 +68,14 @@ final class InstructionRewriter {
       Reach reach,
       StaticTypes statics,
       StateBarriers barriers,
+      @Nullable Outlines outlines,
       CodeBuilder code,
       int firstFreeSlot) {
     this.method = method;
     this.reach = reach;
     this.statics = statics;
     this.barriers = barriers;
+    this.outlines = outlines;
     collections = new CollectionSites(method, reach, code);
     this.code = code;
     this.firstFreeSlot = firstFreeSlot;
@@ -133,10 +141,39 @@ final class InstructionRewriter {
       if (clones) {
         code.dup();
       }
-      collections.writeCall(call, use, new PlatformCall(code, call, use, firstFreeSlot)::write);
+      collections.writeCall(call, use, owner -> writePlatformCall(call, use, owner));
       if (clones) {
         SupportCalls.call(code, IdentityHashes.class, "cloned");
       }
+    }
+  }
+
+  private void writePlatformCall(InvokeInstruction call, Checker.Call use, ClassDesc owner) {
+    boolean constructs =
+        call.name().equalsString(INIT_NAME)
+            && !call.owner().name().equalsString(method.owner.superName);
+    if (outlines == null
+        || use.rule().hasFixedPrice()
+        || (call.opcode() == Opcode.INVOKESPECIAL && !constructs)) {
+      new PlatformCall(code, call, use, firstFreeSlot).write(owner);
+      return;
+    }
+    MethodTypeDesc given = call.typeSymbol();
+    MethodTypeDesc type =
+        constructs
+            ? given.changeReturnType(owner)
+            : call.opcode() == Opcode.INVOKESTATIC ? given : given.insertParameterTypes(0, owner);
+    outlines.call(
+        code,
+        call.opcode() + owner.descriptorString() + call.name(),
+        type,
+        body -> {
+          CollectionClasses.loadArguments(constructs ? body.new_(owner).dup() : body, type);
+          new PlatformCall(body, call, use, 0).write(owner);
+        });
+    if (constructs) {
+      // No method can be given the object that was begun here, so it is dropped.
+      code.dup_x2().pop().pop2();
     }
   }
 
@@ -246,11 +283,29 @@ final class InstructionRewriter {
   }
 
   private void storeElement(ArrayStoreInstruction store, int at) {
-    if (needsGuard(store, at)) {
-      guard(code.storeLocal(store.typeKind(), firstFreeSlot).dup2().pop(), store);
-      code.loadLocal(store.typeKind(), firstFreeSlot);
+    TypeKind kind = store.typeKind();
+    if (kind == TypeKind.REFERENCE && reach.makesArraysOfAddedTypes()) {
+      code.astore(firstFreeSlot).dup2().pop().aload(firstFreeSlot);
+      SupportCalls.call(code, HashTables.class, "storing").aload(firstFreeSlot);
     }
-    code.with(store);
+    if (!needsGuard(store, at)) {
+      code.with(store);
+    } else if (outlines == null || kind == TypeKind.BYTE) {
+      storeGuarded(code, store, firstFreeSlot);
+    } else {
+      ClassDesc element = kind.upperBound();
+      MethodTypeDesc type = MethodTypeDesc.of(CD_void, element.arrayType(), CD_int, element);
+      outlines.call(
+          code,
+          "store",
+          type,
+          body -> storeGuarded(CollectionClasses.loadArguments(body, type), store, 0));
+    }
+  }
+
+  private static void storeGuarded(CodeBuilder code, ArrayStoreInstruction store, int freeSlot) {
+    guard(code.storeLocal(store.typeKind(), freeSlot).dup2().pop(), store);
+    code.loadLocal(store.typeKind(), freeSlot).with(store);
   }
 
   private boolean needsGuard(ArrayStoreInstruction store, int at) {

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.AddedNames;
@@ -53,6 +54,7 @@ final class MethodRewriter {
       FuelPlan plan,
       StaticTypes statics,
       StaticLayout layout,
+      @Nullable Outlines outlines,
       CodeBuilder code) {
     this.method = method;
     this.reach = reach;
@@ -72,7 +74,8 @@ final class MethodRewriter {
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
     int freeSlot = usedSlot + 2 + Tab.SLOTS;
     barriers = new StateBarriers(method, reach, layout, code, freeSlot);
-    instructions = new InstructionRewriter(method, reach, statics, barriers, code, freeSlot);
+    instructions =
+        new InstructionRewriter(method, reach, statics, barriers, outlines, code, freeSlot);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
     frames =
         !plan.countsDepth()

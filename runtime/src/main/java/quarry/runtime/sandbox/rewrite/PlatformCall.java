@@ -77,7 +77,17 @@ final class PlatformCall {
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
       Set.of(
-          "plain", "fuel", "via", "as", "result", "stream", "sequential", "stops", "ends", "fresh");
+          "plain",
+          "fuel",
+          "via",
+          "as",
+          "result",
+          "stream",
+          "sequential",
+          "stops",
+          "ends",
+          "bits",
+          "fresh");
 
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
@@ -366,6 +376,9 @@ final class PlatformCall {
   }
 
   private void handleResult() {
+    if (rule.has("bits")) {
+      SupportCalls.call(code, Numbers.class, "read", type.returnType());
+    }
     if (type.returnType().isPrimitive()) {
       return;
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedCollection;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +105,19 @@ public final class HashTables {
   }
 
   public static boolean isInstance(Class<?> type, @Nullable Object object) {
-    return type.isInstance(object)
-        && isAssignableFrom(type, Objects.requireNonNull(object).getClass());
+    return object != null
+        && isAssignableFrom(type, object.getClass())
+        && !(SequencedCollection.class.isAssignableFrom(type)
+            && JdkViews.inside(GuardedViews.unwrap(object)) instanceof OfKeys);
+  }
+
+  /**
+   * For rewritten code: precedes a store, which the JVM checks against the sandbox's supertypes.
+   */
+  public static void storing(Object[] array, @Nullable Object element) {
+    if (element != null && !isInstance(array.getClass().getComponentType(), element)) {
+      throw new ArrayStoreException(Texts.getName(getClass(element)));
+    }
   }
 
   /** False for the supertypes that only the sandbox has given a class. */

@@ -22,7 +22,7 @@ public final class MeteredStreams {
   private static final int ELEMENT_FUEL = 10;
   private static final int MAX_PREPAID_ELEMENTS = 1 << 25;
 
-  private abstract static class Metered<T, S extends Spliterator<T>> {
+  private abstract static class Metered<T, S extends Spliterator<T>> implements Spliterator<T> {
     final S source;
     private final UnaryOperator<S> metered;
 
@@ -31,27 +31,30 @@ public final class MeteredStreams {
       this.metered = metered;
     }
 
+    @Override
     @SuppressWarnings("unchecked") // Each kind splits into its own.
     public @Nullable S trySplit() {
       S part = (S) source.trySplit();
       return part == null ? null : metered.apply(part);
     }
 
+    @Override
     public long estimateSize() {
       return source.estimateSize();
     }
 
+    @Override
     public int characteristics() {
       return source.characteristics();
     }
 
+    @Override
     public Comparator<? super T> getComparator() {
       return source.getComparator();
     }
   }
 
-  private static final class References<T> extends Metered<T, Spliterator<T>>
-      implements Spliterator<T> {
+  private static final class References<T> extends Metered<T, Spliterator<T>> {
     References(Spliterator<T> source) {
       super(source, References::new);
     }

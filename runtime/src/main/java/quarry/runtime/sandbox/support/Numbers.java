@@ -52,6 +52,21 @@ public final class Numbers {
     return value;
   }
 
+  /** Follows a read from bytes. Files are full of NaNs with a sign, which means nothing. */
+  public static double read(double value) {
+    if (Double.isNaN(value)) {
+      var _ = longBitsToDouble(Double.doubleToRawLongBits(value) & Long.MAX_VALUE);
+    }
+    return value;
+  }
+
+  public static float read(float value) {
+    if (Float.isNaN(value)) {
+      var _ = intBitsToFloat(Float.floatToRawIntBits(value) & Integer.MAX_VALUE);
+    }
+    return value;
+  }
+
   public static long doubleToRawLongBits(double value) {
     return Double.isNaN(value)
         ? Double.doubleToLongBits(onlyNan())

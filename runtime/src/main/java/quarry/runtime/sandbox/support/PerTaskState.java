@@ -1,8 +1,10 @@
 package quarry.runtime.sandbox.support;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.api.PerTask;
@@ -20,6 +22,8 @@ public final class PerTaskState {
 
   /** What the task has assigned to the listed fields of frozen objects, by the field's name. */
   private @Nullable IdentityHashMap<Object, Map<String, @Nullable Object>> overlay;
+
+  final List<RemadeConstants.Remade> remade = new ArrayList<>();
 
   private PerTaskState() {}
 

@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox.support;
 
+import java.lang.invoke.MethodHandle;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -9,6 +10,7 @@ public final class Regexes {
   private static final String SPECIAL = ".$|()[{^?*+\\";
   private static final int LOOK_FUEL = 20;
   private static final int COMPILE_FUEL_PER_CHAR = 500;
+  private static final MethodHandle TEXT = JdkFields.getter(Matcher.class, "text");
 
   /** A view and no copy, since a matcher sees later changes to its text. */
   private record MeteredText(CharSequence text) implements CharSequence {
@@ -61,7 +63,21 @@ public final class Regexes {
   }
 
   public static String replaceAll(String text, String regex, String replacement) {
-    return matcher(compile(regex), text).replaceAll(replacement);
+    return replaceAll(matcher(compile(regex), text), replacement);
+  }
+
+  /** The result may be far longer than the text, so it pays as it grows. */
+  public static String replaceAll(Matcher matcher, String replacement) {
+    if (!matcher.reset().find()) {
+      return JdkFields.read(TEXT, matcher).toString();
+    }
+    StringBuilder result = new StringBuilder();
+    do {
+      Costs.limit(result.length());
+      matcher.appendReplacement(result, replacement);
+      Meter.allocate(replacement.length());
+    } while (matcher.find());
+    return matcher.appendTail(result).toString();
   }
 
   public static String replaceFirst(String text, String regex, String replacement) {
