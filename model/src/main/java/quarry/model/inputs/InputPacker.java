@@ -56,23 +56,36 @@ public final class InputPacker {
     void at(long doneBytes, long allBytes);
   }
 
+  /** Says whether a file is meant as an input. */
+  public interface Filter {
+    boolean takes(Path file) throws IOException;
+  }
+
   /** A chunk with no payload is yet to be hashed, and one with no slices is on the grid. */
   private final List<Recipe> chunks = new ArrayList<>();
 
   private final SortedMap<String, InputFile> files = new TreeMap<>();
   private final Map<Payload, Piece> onGrid = new HashMap<>();
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
+  private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
   private long streamBytes;
 
   /** Adds a file by its own name, or a folder's files by their paths within it. */
   public InputPacker add(Path path) throws IOException {
+    return add(path, _ -> true);
+  }
+
+  /** The same, with only some of a folder's files. */
+  public InputPacker add(Path path, Filter filter) throws IOException {
     if (!Files.isDirectory(path)) {
       Malformed.unless(
           Files.isRegularFile(path), "the input " + path + " is not a file or a folder");
+      stamps.note(path);
       return add(path.getFileName().toString(), path, 0, sizeOf(path));
     }
+    stamps.note(path);
     SortedMap<String, Path> found = new TreeMap<>();
     try (Stream<Path> walk =
         Files.find(
@@ -89,7 +102,10 @@ public final class InputPacker {
     for (Map.Entry<String, Path> file : found.entrySet()) {
       Malformed.unless(
           Files.isRegularFile(file.getValue()), "the input " + file.getValue() + " is not a file");
-      add(file.getKey(), file.getValue(), 0, sizeOf(file.getValue()));
+      if (filter.takes(file.getValue())) {
+        stamps.note(file.getValue());
+        add(file.getKey(), file.getValue(), 0, sizeOf(file.getValue()));
+      }
     }
     return this;
   }
@@ -136,7 +152,12 @@ public final class InputPacker {
       return InputData.NONE;
     }
     endSharedChunk();
-    hashChunks(progress);
+    try {
+      hashChunks(progress);
+    } finally {
+      // Also the true cause of a file that has shrunk or gone.
+      stamps.requireUnchanged();
+    }
     LocalInputs.Builder local = LocalInputs.newBuilder().addAllSourceJobs(sourceJobs);
     InputRoot.Builder root = InputRoot.newBuilder();
     addSegments(root, local);
