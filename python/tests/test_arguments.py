@@ -5,11 +5,13 @@ import dataclasses
 import datetime
 import json
 import pathlib
+import random
+import struct
 import unittest
 from concurrent.futures import Future
 from decimal import Decimal
 
-from quarry import Refused, _inputs, _upload
+from quarry import Refused, _inputs, _upload, sweep
 
 
 def sent(*args):
@@ -25,7 +27,7 @@ class ArgumentsTest(unittest.TestCase):
     def test_numbers_text_and_paths_arrive_whole(self):
         self.assertEqual(
             sent(Decimal("2.50"), "é字*", pathlib.PurePosixPath("a/b.txt"), [1, 2.5], True),
-            ["2.50", "é字*", "a/b.txt", "1,2.5", "true"],
+            ["2.50", "é字*", "a/b.txt", {"list": "1,2.5"}, "true"],
         )
 
     def test_an_object_is_not_passed_as_its_description(self):
@@ -38,3 +40,21 @@ class ArgumentsTest(unittest.TestCase):
 
     def test_a_job_is_refused_with_what_to_pass(self):
         self.assertRaisesRegex(TypeError, r"pass its result\(\)", sent, Future())
+
+    def test_any_float_is_still_that_float_and_no_integer(self):
+        draw = random.Random(1)
+        for _ in range(5000):
+            bits = draw.randbytes(8)
+            for value in struct.unpack("d", bits)[0], float(struct.unpack("q", bits)[0]):
+                (word,) = sent(value)
+                self.assertEqual(repr(json.loads(word)), repr(value))
+
+    def test_text_and_lists_that_look_like_numbers_say_what_they_are(self):
+        self.assertEqual(sent("007", [7], 7), [{"text": "007"}, {"list": "7"}, "7"])
+
+    def test_a_rows_fields_keep_their_names(self):
+        row = collections.namedtuple("Row", "steps rate")
+        self.assertEqual(sweep.table([row(9, 2)]), (["steps", "rate"], b'["9","2"]', 1))
+
+    def test_titles_are_not_taken_for_rows(self):
+        self.assertRaises(TypeError, sweep.table, {"text": ["a", "b"]})

@@ -62,6 +62,22 @@ class ClientTest(unittest.TestCase):
         while how == signal.SIGSTOP and b"T" not in subprocess.check_output(state):
             time.sleep(0.01)
 
+    def test_an_arguments_type_picks_the_constructor(self):
+        source = self.scratch / "Picks.java"
+        source.write_text("""import quarry.api.*;
+            public record Picks(String how, int unused) implements Task<String> {
+              public Picks(long x) { this("long", 0); }
+              public Picks(double x) { this("double", 0); }
+              public Picks(long[] x) { this("list", 0); }
+              public Picks(String x) { this("text", 0); }
+              public Step<String> run() { return Step.done(how); }
+            }""")
+        cases = {"long": 7, "double": 1e16, "list": [7], "text": "007"}
+        for how, value in cases.items():
+            self.assertEqual(value_of(self.client.submit(source, value)), how)
+        rows = [(value,) for value in cases.values()]
+        self.assertEqual(list(self.client.map(source, rows)), list(cases))
+
     def test_the_examples_in_the_manual_print_what_they_say(self):
         for page in ("clients.md", "sweeps.md"):
             manual = (ROOT / "docs" / page).read_text(encoding="utf-8")

@@ -4,6 +4,7 @@ import base64
 import codecs
 import json
 import os
+import re
 import zipfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -17,6 +18,7 @@ from .errors import Refused
 
 _MAX_CODE_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
+_UNLIKE_TEXT = re.compile(r"\s*[-+.]*(\d|nan|infinity|true|false)|.?$|.*,", re.I | re.S)
 
 
 def body(
@@ -29,7 +31,7 @@ def body(
     submission: dict[str, object] = {
         "sources": {key: _text(path) for key, path in code.items() if path.suffix == ".java"},
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
-        "args": [argument(arg) for arg in args],
+        "args": [word(arg) for arg in args],
         **{key: value for key, value in settings.items() if value is not None},
     }
     if job is not None and Path(job).is_dir():
@@ -103,11 +105,20 @@ def _base64(data: bytes) -> str:
     return base64.b64encode(data).decode()
 
 
+def word(value: object) -> str | dict[str, str]:
+    """An argument, with its form if a constructor might take it for something else."""
+    text, value = argument(value), plain(value)
+    if isinstance(value, list | tuple):
+        return {"list": text}
+    is_text = isinstance(value, str | os.PathLike)
+    return {"text": text} if is_text and _UNLIKE_TEXT.match(text) else text
+
+
 def argument(value: object) -> str:
     """As it would be typed after `--` on the command line."""
     value = plain(value)
     if isinstance(value, float) and value.is_integer() and abs(value) >= _ROUNDED_IN_PRINT:
-        value = int(value)
+        return f"{int(value)}.0"
     if isinstance(value, bool | float):
         return json.dumps(value)
     if isinstance(value, int):

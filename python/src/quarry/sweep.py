@@ -17,12 +17,29 @@ _LONGEST_WAIT_S = 15
 _PAUSE_AFTER_SILENCE_S = 1
 
 
+def _by_name(row: Any) -> object:
+    """A named tuple, a record of NumPy or a labelled series of pandas becomes a dictionary."""
+    if isinstance(row, Mapping):
+        return row
+    names = getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None)
+    if not names and hasattr(row, "keys"):
+        names = list(row.keys())
+    if not names or not all(isinstance(name, str) for name in names):
+        return row
+    if len(set(names)) < len(names):
+        raise Refused(f"a row has two fields of one name: {', '.join(names)}")
+    return dict(zip(names, row, strict=True))
+
+
 def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
     """The names of the columns if the rows have any, the rows as JSON, and their number."""
     columns = None
     text = bytearray()
     count = 0
-    for count, row in enumerate(rows, 1):
+    if hasattr(rows, "columns") or isinstance(rows, Mapping | str | bytes):
+        # Iterating over these gives titles or letters.
+        raise TypeError('rows must be a sequence of rows, such as frame.to_dict("records")')
+    for count, row in enumerate(map(_by_name, rows), 1):
         names = list(row) if isinstance(row, Mapping) else None
         columns = names if count == 1 else columns
         if set(names or ()) != set(columns or ()):
@@ -33,7 +50,7 @@ def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
             plain = _upload.plain(row)
             cells = list(plain) if isinstance(plain, list | tuple) else [plain]
         try:
-            words = [_upload.argument(cell) for cell in cells]
+            words = [_upload.word(cell) for cell in cells]
         except (TypeError, Refused) as error:
             raise type(error)(f"row {count - 1}: {error}") from None
         text += b"," + json.dumps(words, separators=(",", ":")).encode()

@@ -1,18 +1,13 @@
 package quarry.cli;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.peer.keys.PrivateFiles;
 
@@ -23,10 +18,8 @@ import quarry.peer.keys.PrivateFiles;
  * @param header in lower case, with "_" for spaces and hyphens
  */
 public record Spreadsheet(List<String> header, List<Row> rows) {
-  private static final List<Character> SEPARATORS = List.of(',', ';', '\t');
-  private static final int MAX_TITLE_ROWS = 20;
+
   private static final String LAST_LINE = "\0the table's end";
-  private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
 
   /** A row that is not empty. It may have fewer or more cells than the header. */
   public record Row(long line, List<String> cells) {
@@ -43,29 +36,30 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
 
   /** What it takes to read a table of any size. Its titles and cells keep their spaces. */
   public record Layout(char separator, long headerLine, List<String> titles) {
-    /** The rows below the header. Close the stream. */
+    /** The rows below the header, and among them blank ones that have quotes. Close the stream. */
     public Stream<Row> rows(Path file, Reader text) {
-      return records(new WithLastLine(text), separator)
-          .takeWhile(row -> !isLastLine(file, row))
-          .map(row -> decoded(file, row))
-          .filter(row -> row.line() > headerLine);
+      return CsvLine.read(new WithLastLine(text), separator)
+          .takeWhile(line -> !isLastLine(file, line))
+          .map(line -> decoded(file, line))
+          .filter(line -> line.number() > headerLine)
+          .map(line ->
+              new Row(
+                  line.number(),
+                  line.cells()
+                      .subList(0, Math.clamp(titles.size(), line.width(), line.cells().size()))));
     }
   }
 
-  /** The header is the first row with a cell that names this column. */
+  /** The header is the row with a cell that names this column. */
   public static Spreadsheet read(Path file, String column) throws IOException {
     String text = PrivateFiles.read(file);
     Layout layout =
-        layoutOf(
-            file,
-            () -> new StringReader(text),
-            column,
-            title -> key(trimmed(title)).equals(column));
+        layoutOf(file, () -> new StringReader(text), column, title -> key(title).equals(column));
     try (Stream<Row> rows = layout.rows(file, new StringReader(text))) {
       return new Spreadsheet(
-          layout.titles().stream().map(title -> key(trimmed(title))).toList(),
-          rows.map(row ->
-                  new Row(row.line(), row.cells().stream().map(Spreadsheet::trimmed).toList()))
+          layout.titles().stream().map(Spreadsheet::key).toList(),
+          rows.map(row -> new Row(row.line(), row.cells().stream().map(CsvLine::trimmed).toList()))
+              .filter(row -> !row.cells().stream().allMatch(String::isEmpty))
               .toList());
     } catch (CsvParseException e) {
       throw badQuotes(file, column, e);
@@ -73,55 +67,23 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
   }
 
   /**
-   * The header is the first row with a cell that passes the test, which {@code column} puts in
+   * The header is the row with the most cells that pass the test, which {@code column} puts in
    * words.
    */
   public static Layout layoutOf(Path file, Text text, String column, Predicate<String> isColumn)
       throws IOException {
-    Problem trouble =
-        Problem.usage(
-            "%s needs a header with a column \"%s\", between commas, semicolons or tabs"
-                .formatted(file, column));
-    for (char separator : SEPARATORS) {
-      try (Stream<Row> rows = records(text.open(), separator)) {
-        for (Row row : rows.limit(MAX_TITLE_ROWS + 1).toList()) {
-          if (decoded(file, row).cells().stream().anyMatch(isColumn)) {
-            return new Layout(separator, row.line(), row.cells());
-          }
-        }
-      } catch (CsvParseException e) {
-        // Quotes that are out of place for one separator may be right for the next.
-        trouble = badQuotes(file, column, e);
-      }
-    }
-    throw trouble;
+    return new TableReadings(file, text).naming(column, isColumn);
   }
 
-  /**
-   * For a table whose columns may have any names. The header is its first row, and the separator is
-   * the one that occurs most often there, outside quotes.
-   */
+  /** For a table whose columns may have any names. The header is its first row. */
   public static Layout layoutOf(Path file, Text text) throws IOException {
-    String first;
-    try (BufferedReader lines = new BufferedReader(text.open())) {
-      first = lines.lines().filter(it -> !it.isBlank()).findFirst().orElse("");
-    }
-    String bare = first.replaceAll("\"[^\"]*+\"?", "");
-    char separator =
-        Collections.max(
-            SEPARATORS, Comparator.comparingLong(it -> bare.chars().filter(c -> c == it).count()));
-    try (Stream<Row> rows = records(text.open(), separator)) {
-      Row header = rows.findFirst().orElseThrow(() -> Problem.usage(file + " is empty"));
-      return new Layout(separator, header.line(), decoded(file, header).cells());
-    } catch (CsvParseException e) {
-      throw Problem.usage("%s has bad quotes in its header (%s)".formatted(file, e.getMessage()));
-    }
+    return new TableReadings(file, text).unnamed();
   }
 
-  private static boolean isLastLine(Path file, Row row) {
+  private static boolean isLastLine(Path file, CsvLine row) {
     if (row.cells().getLast().endsWith("\n" + LAST_LINE)) {
       throw Problem.usage(
-          "%s has a quote that is never closed, in row %d".formatted(file, row.line()));
+          "%s has a quote that is never closed, in row %d".formatted(file, row.number()));
     }
     return row.cells().equals(List.of(LAST_LINE));
   }
@@ -147,45 +109,22 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     }
   }
 
-  private static Problem badQuotes(Path file, String column, CsvParseException cause) {
+  static Problem badQuotes(Path file, String column, CsvParseException cause) {
     return Problem.usage(
         "%s is not a CSV table with a column \"%s\": check its quotes (%s)"
             .formatted(file, column, cause.getMessage()));
   }
 
-  private static Row decoded(Path file, Row row) {
+  static CsvLine decoded(Path file, CsvLine row) {
     if (row.cells().stream().anyMatch(cell -> cell.indexOf('\uFFFD') >= 0)) {
       throw Problem.usage(
-          "%s is not UTF-8 text at line %d: save it as \"CSV UTF-8\"".formatted(file, row.line()));
+          "%s is not UTF-8 text at line %d: save it as \"CSV UTF-8\""
+              .formatted(file, row.number()));
     }
     return row;
   }
 
-  private static Stream<Row> records(Reader text, char separator) {
-    return CsvReader.builder()
-        .fieldSeparator(separator)
-        .allowExtraFields(true)
-        .allowMissingFields(true)
-        .trimWhitespacesAroundQuotes(true)
-        .ofCsvRecord(text)
-        .stream()
-        .map(record -> new Row(record.getStartingLineNumber(), withoutEmptyEnd(record.getFields())))
-        .filter(row -> !row.cells().isEmpty());
-  }
-
-  private static List<String> withoutEmptyEnd(List<String> cells) {
-    int count = cells.size();
-    while (count > 0 && trimmed(cells.get(count - 1)).isEmpty()) {
-      count--;
-    }
-    return cells.subList(0, count);
-  }
-
-  private static String trimmed(String cell) {
-    return OUTER_SPACES.matcher(cell).replaceAll("");
-  }
-
-  private static String key(String title) {
-    return title.toLowerCase(Locale.ROOT).replaceAll("[\\h-]+", "_");
+  static String key(String title) {
+    return CsvLine.trimmed(title).toLowerCase(Locale.ROOT).replaceAll("[\\h-]+", "_");
   }
 }

@@ -9,6 +9,7 @@ import static quarry.cli.Shell.testJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -120,6 +121,105 @@ class SweepTest {
     Files.writeString(table(), "My runs;\na;b\n1;2\n");
     assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err())
         .contains("row 2: it has more cells");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "String a, String b | \"<\" + a + b + \">\" | a,b/x,\" \"/y, /\"\",\"\"/, | x, ,<x >,/y, ,<y >,/,,<>,",
+        "String a | a.length() | a/x/\"\"//\" \" | x,1,/,0,/ ,1,",
+        "int a, int b | a + b | a,b/\"1\",\"2\"/\"\",\"\" | 1,2,3,",
+        "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
+      })
+  void noCellIsLostOnTheWayInOrOut(String components, String value, String lines, String expected)
+      throws IOException {
+    Files.writeString(table(), lines.replace('/', '\n'));
+    sweep(job(components, "return Step.done(" + value + ");")).expect(Exit.OK);
+    assertThat(Files.readAllLines(values()).stream().skip(1))
+        .containsExactly(expected.split("/", -1));
+  }
+
+  @Test
+  void aListWithDecimalCommasIsRefused() throws IOException {
+    Files.writeString(table(), "xs;note\n1,2,3;a\n2, 5;b\n2,5;c\n");
+    assertThat(sweep(job("double[] xs", "return Step.done(xs);")).expect(Exit.USAGE).err())
+        .contains("row 4: 2,5 may be the list 2.5 or 2, 5");
+  }
+
+  @Test
+  void aRowsPointersStartAtItsValue() throws IOException {
+    Files.writeString(table(), "n\n1\n");
+    sweep(job("int n", "Node it = new Node(); it.value = it; return Step.done(it);"))
+        .expect(Exit.OK);
+    assertThat(Files.readString(values()).replace("\"", "")).contains("1,{value:{$ref:#}},");
+  }
+
+  @Test
+  void itsOwnFilesAreNoInputsAndItOverwritesNoInput() throws IOException {
+    Files.writeString(table(), "n\n1\n");
+    Path job = job("int n", "return Step.done(String.join(\" \", Inputs.names()));");
+    for (int run = 0; run < 2; run++) {
+      sweep(job, "--input", folder).expect(Exit.OK);
+      assertThat(values()).hasContent("n,value,error\n1,J.java settings.csv,\n");
+    }
+    Files.writeString(values(), "measurements");
+    assertThat(sweep(job, "--input", folder).expect(Exit.USAGE).err()).contains("would overwrite");
+    assertThat(values()).hasContent("measurements");
+  }
+
+  @Test
+  void twoResultsOfOneNameAreRefused() {
+    String id = ask("submit", example("Fib"), "--json", "--", 3).text("id");
+    assertThat(
+            ask(
+                    "submit",
+                    example("Fib"),
+                    "--input-result",
+                    "x=" + id,
+                    "--input-result",
+                    "x=" + id,
+                    "--",
+                    3)
+                .expect(Exit.USAGE)
+                .err())
+        .contains("two inputs are named x");
+  }
+
+  @Test
+  void aRepeatedSweepTakesItsNewSettingsAndAReplacedOutputIsNoticed() throws Exception {
+    Files.writeString(table(), "rate,steps\n2,10\n");
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () -> sweep(example("Logistic"), "--name", "huge", "--memory", "900g"));
+    assertThat(Patience.await(PATIENCE, () -> Files.exists(values()) && Files.size(values()) > 0))
+        .isTrue();
+    Files.move(
+        Files.copy(values(), folder.resolve("copy")),
+        values(),
+        StandardCopyOption.REPLACE_EXISTING);
+    ask("cancel", "huge");
+    assertThat(waiting.join().expect(Exit.USAGE).err()).contains("another program has changed");
+
+    String id =
+        sweep(example("Logistic"), "--name", "small", "--priority", 2, "--json")
+            .expect(Exit.OK)
+            .text("id");
+    assertThat(ask("result", "small", "--json").text("id")).isEqualTo(id);
+    assertThat(ask("status", id, "--json").json().get("priority").asInt()).isEqualTo(2);
+  }
+
+  private Path job(String components, String body) throws IOException {
+    return Files.writeString(
+        folder.resolve("J.java"),
+        """
+        import quarry.api.*;
+        public record J(%s) implements Task<Object> {
+          static class Node { Node value; }
+          public Step<Object> run() { %s }
+        }
+        """
+            .formatted(components, body));
   }
 
   private Path moduleThatGivesItsArguments() throws IOException {

@@ -1,6 +1,8 @@
 package quarry.cli.job;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ final class JobSettings {
       names = "--input-result",
       paramLabel = "NAME=ID",
       description = "A finished job's value as an input, with no download; may be repeated.")
-  private Map<String, String> results = new TreeMap<>();
+  private List<String> results = new ArrayList<>();
 
   @Option(
       names = "--collusion",
@@ -61,12 +63,26 @@ final class JobSettings {
   }
 
   /** The source's inputs, and the results that were named. */
-  InputPacker inputs(JobSource source, GridClient client) throws IOException, RefusedJob {
+  InputPacker inputs(JobSource source, InputPacker.Filter filter, GridClient client)
+      throws IOException, RefusedJob {
     NativeSha256.install();
-    InputPacker inputs = source.inputs();
-    for (Map.Entry<String, String> result : results.entrySet()) {
+    InputPacker inputs = source.inputs(filter);
+    for (Map.Entry<String, String> result : resultsByName().entrySet()) {
       client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));
     }
     return inputs;
+  }
+
+  private Map<String, String> resultsByName() {
+    Map<String, String> byName = new TreeMap<>();
+    for (String result : results) {
+      String[] parts = result.split("=", 2);
+      if (parts.length < 2) {
+        throw Problem.usage("--input-result takes NAME=ID, not " + result);
+      } else if (byName.put(parts[0], parts[1]) != null) {
+        throw Problem.usage("two inputs are named " + parts[0] + "; a job finds them by name");
+      }
+    }
+    return byName;
   }
 }

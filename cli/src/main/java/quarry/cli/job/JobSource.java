@@ -1,9 +1,12 @@
 package quarry.cli.job;
 
+import static java.util.Comparator.comparing;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.UserFolders;
+import quarry.model.Malformed;
 import quarry.model.inputs.InputPacker;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
@@ -44,7 +48,25 @@ final class JobSource {
   }
 
   InputPacker inputs() throws IOException, RefusedJob {
-    return JobPackage.packerOf(inputs);
+    return inputs(_ -> true);
+  }
+
+  InputPacker inputs(InputPacker.Filter filter) throws IOException, RefusedJob {
+    InputPacker packer = new InputPacker();
+    try {
+      // In any order they are the same inputs, which matters to a job that is resumed.
+      for (Path input : inputs.stream().sorted(comparing(it -> it.toFile().getName())).toList()) {
+        packer.add(input, filter);
+      }
+    } catch (Malformed pastLimit) {
+      throw new RefusedJob(String.valueOf(pastLimit.getMessage()));
+    }
+    return packer;
+  }
+
+  /** The files and folders that the job is made from. */
+  List<Path> paths() {
+    return Stream.concat(Stream.of(job()), inputs.stream()).toList();
   }
 
   /** {@code tasks} is as for {@link Sweep#prepare}. */

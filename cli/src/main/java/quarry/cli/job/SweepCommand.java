@@ -73,12 +73,17 @@ public final class SweepCommand implements Callable<Integer> {
         || (Files.exists(outputFile) && Files.isSameFile(tableFile, outputFile))) {
       throw Problem.usage("--output must be a file, and another than the table");
     }
+    requireNoSourceAsOutput();
     try (GridClient client = grid.connect(output);
         SweepFolder folder = new SweepFolder(outputFile);
         SweepTable table = new SweepTable(tableFile, folder.table)) {
       client.warm();
       JobPackage job =
-          source.prepareSweep(settings.inputs(source, client), table, folder.tasks, output);
+          source.prepareSweep(
+              settings.inputs(source, file -> !folder.owns(file), client),
+              table,
+              folder.tasks,
+              output);
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash id = save(options.draft(job, client), folder, client);
@@ -97,6 +102,22 @@ public final class SweepCommand implements Callable<Integer> {
     }
   }
 
+  /** The output may lie among the job's files, but may replace only an earlier output there. */
+  private void requireNoSourceAsOutput() throws IOException {
+    if (!Files.isRegularFile(outputFile)) {
+      return;
+    }
+    for (Path path : source.paths()) {
+      if (Files.exists(path)
+          && (Files.isSameFile(path, outputFile)
+              || (outputFile.toRealPath().startsWith(path.toRealPath())
+                  && !SweepOutput.isOne(outputFile)))) {
+        throw Problem.usage(
+            "--output would overwrite " + outputFile + ", which is among the job's code or inputs");
+      }
+    }
+  }
+
   /** Takes up the job of an earlier command if it is the same, and resumes one that broke off. */
   private Hash save(Draft draft, SweepFolder folder, GridClient client) throws IOException {
     JobRecord earlier = folder.signed();
@@ -106,7 +127,7 @@ public final class SweepCommand implements Callable<Integer> {
     Hash id = Job.idOf(earlier.getSubmission().getBody());
     if (!hasSameTasks(earlier.getSubmission().getBody(), draft.body())) {
       output.note(
-          "The job or the table has changed, so this is a new sweep. To stop the last: quarry cancel "
+          "The job, the table or the release has changed, so this is a new sweep. To stop the last: quarry cancel "
               + id);
       return saveNew(draft, folder, client);
     }
@@ -118,9 +139,32 @@ public final class SweepCommand implements Callable<Integer> {
     }
     output.note("Going on with the sweep " + id);
     JobStatus status = client.status(id);
-    return status.chain().hasEnded() && !status.hasValue()
-        ? saveNew(client.resumption(id, draft), folder, client)
-        : id;
+    Submission.Body had = earlier.getSubmission().getBody();
+    Draft wanted = draft.body().getName().isEmpty() ? draft.withName(had.getName()) : draft;
+    Submission.Body asked = wanted.body();
+    boolean isRenamed = !asked.getName().equals(had.getName());
+    if (status.hasValue()) {
+      // A signed job keeps its name, and one that has its value cannot be resumed.
+      return isRenamed ? saveNew(wanted, folder, client) : id;
+    }
+    if (!status.chain().hasEnded()) {
+      if (!isRenamed
+          && asked.getPriority() == had.getPriority()
+          && asked.getMemoryMib() == had.getMemoryMib()) {
+        return id;
+      }
+      output.note("Its name, priority or memory has changed, so a new job takes over its work.");
+      if (client.cancel(id).hasValue()) {
+        return isRenamed ? saveNew(wanted, folder, client) : id;
+      }
+    }
+    Draft resumed =
+        client
+            .resumption(id, wanted)
+            .withName(asked.getName())
+            .withPriority(asked.getPriority())
+            .withMemoryMib(asked.getMemoryMib());
+    return saveNew(resumed, folder, client);
   }
 
   private static boolean hasSameTasks(Submission.Body one, Submission.Body other) {
@@ -148,6 +192,12 @@ public final class SweepCommand implements Callable<Integer> {
       JobStatus end = follower.await(id, AGAIN, status -> addRows(status, rows, follower, client));
       PartialResult rest = client.partial(end, rows.written(), Integer.MAX_VALUE);
       rows.finish(rest);
+      if (!rows.isOnDisk()) {
+        throw Problem.usage(
+            "another program has changed "
+                + outputFile
+                + ", so it may lack rows. To write it anew, run the same command again.");
+      }
       return report(rest, rows);
     }
   }

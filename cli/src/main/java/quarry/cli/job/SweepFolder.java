@@ -20,12 +20,14 @@ final class SweepFolder implements AutoCloseable {
   final Path table;
 
   final Path tasks;
+  private final Path output;
   private final Path folder;
   private final Path job;
   private final Path lockFile;
   private final FileChannel lock;
 
   SweepFolder(Path output) throws IOException {
+    this.output = output;
     folder = Files.createDirectories(Path.of(output + ".sweep"));
     table = folder.resolve("table");
     tasks = folder.resolve("tasks");
@@ -36,6 +38,12 @@ final class SweepFolder implements AutoCloseable {
       lock.close();
       throw Problem.usage("another sweep is writing " + output);
     }
+  }
+
+  /** Whether the sweep writes that file. It is then no input, even if it lies among them. */
+  boolean owns(Path file) throws IOException {
+    return file.toRealPath().startsWith(folder.toRealPath())
+        || (Files.exists(output) && Files.isSameFile(file, output));
   }
 
   @Nullable JobRecord signed() throws IOException {

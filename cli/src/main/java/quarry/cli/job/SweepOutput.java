@@ -6,16 +6,26 @@ import static java.util.Objects.requireNonNull;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import quarry.peer.client.EscapingWriter;
 import quarry.peer.client.Json;
 import quarry.peer.client.PartialResult;
 import quarry.runtime.job.Sweep;
@@ -26,7 +36,17 @@ final class SweepOutput implements AutoCloseable {
   private static final Pattern NUMBERS =
       Pattern.compile("(?:\\s*+[-+]?+(?:[\\d._]++(?:[eE][-+]?+\\d++)?+|Infinity)\\s*+(?:,|$))++");
 
+  private static final Pattern HEADER_END = Pattern.compile(",value,error\\R");
+  private static final int MAX_HEADER_BYTES = 1 << 20;
+
+  private final Path file;
+  private final CRC32 checksum = new CRC32();
+
+  /** Not a pipe or a device. */
+  private final boolean isRegular;
+
   private final CsvWriter out;
+  private final OutputStream bytes;
   private final Iterator<Sweep.Row> rows;
   private final int columns;
   private int written;
@@ -35,11 +55,39 @@ final class SweepOutput implements AutoCloseable {
   SweepOutput(Path file, SweepTable table) throws IOException {
     rows = table.rows();
     columns = table.titles().size();
-    Writer text = new OutputStreamWriter(Files.newOutputStream(file), UTF_8);
+    this.file = file;
+    bytes = new CheckedOutputStream(Files.newOutputStream(file), checksum);
+    isRegular = Files.isRegularFile(file);
+    Writer text = new EscapingWriter(new OutputStreamWriter(bytes, UTF_8), _ -> false);
     text.write(table.hasByteOrderMark() ? "\uFEFF" : "");
     out = CsvWriter.builder().lineDelimiter(LineDelimiter.PLATFORM).build(text);
     write(table.titles(), "value", "error");
     out.flush();
+  }
+
+  /** Whether the file is empty or has the header of a sweep's output. */
+  static boolean isOne(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      String start = new String(in.readNBytes(MAX_HEADER_BYTES), UTF_8);
+      return start.isEmpty() || HEADER_END.matcher(start).find();
+    }
+  }
+
+  /** Syncs the file, and says whether it has all that was written. An editor may have saved it. */
+  boolean isOnDisk() throws IOException {
+    if (!isRegular) {
+      return true;
+    }
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      channel.force(true);
+      CRC32 found = new CRC32();
+      new CheckedInputStream(Channels.newInputStream(channel), found)
+          .transferTo(OutputStream.nullOutputStream());
+      return found.getValue() == checksum.getValue();
+    } catch (NoSuchFileException gone) {
+      return false;
+    }
   }
 
   /** How many rows have their value or error. */
@@ -122,6 +170,8 @@ final class SweepOutput implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    out.close();
+    try (bytes) {
+      out.close();
+    }
   }
 }

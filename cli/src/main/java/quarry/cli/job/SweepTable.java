@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Iterator;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   private final String start;
   private Spreadsheet.@Nullable Layout layout;
   private Stream<Spreadsheet.Row> reading = Stream.empty();
+
+  /** Programs that quote every cell write an empty row as "","". If that can be data, it is. */
+  private boolean takesBlankRows;
 
   SweepTable(Path file, Path copy) throws IOException {
     this.name = file;
@@ -46,14 +51,26 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   }
 
   @Override
-  public Sweep.Table open(List<String> components) throws IOException {
+  public Sweep.Table open(SequencedMap<String, Class<?>> types) throws IOException {
+    Set<String> components = types.keySet();
     Predicate<String> isColumn =
         title -> components.stream().anyMatch(it -> Sweep.names(title, it));
     layout =
         components.isEmpty()
             ? Spreadsheet.layoutOf(name, this::text)
             : Spreadsheet.layoutOf(name, this::text, String.join("\" or \"", components), isColumn);
+    takesBlankRows =
+        titles().size() == 1
+            || (!components.isEmpty()
+                && components.stream()
+                    .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
+                    .allMatch(it -> mayBeBlank(requireNonNull(types.get(it)))));
     return new Sweep.Table(titles(), rows(), layout.separator() == ';');
+  }
+
+  private static boolean mayBeBlank(Class<?> type) {
+    return type.isArray()
+        || Set.of(String.class, char.class, Character.class, List.class).contains(type);
   }
 
   /** Some spreadsheets need one to read UTF-8. */
@@ -69,7 +86,10 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   Iterator<Sweep.Row> rows() throws IOException {
     close();
     reading = requireNonNull(layout).rows(name, text());
-    return reading.map(row -> new Sweep.Row(row.line(), row.cells())).iterator();
+    return reading
+        .filter(row -> takesBlankRows || !row.cells().stream().allMatch(String::isEmpty))
+        .map(row -> new Sweep.Row(row.line(), row.cells()))
+        .iterator();
   }
 
   private BufferedReader text() throws IOException {

@@ -22,6 +22,9 @@ public final class PlainValues extends Reader {
   /** An object, and how much it is once it is written out. */
   private record Built(@Nullable Object value, long bytes, int height) {}
 
+  @SuppressWarnings("serial")
+  private static final class Attempted extends LinkedHashMap<String, @Nullable Object> {}
+
   static final String TOO_MANY_REPEATS = "it repeats more than 256 MiB of its parts";
 
   private boolean hasPlainObjects;
@@ -65,12 +68,20 @@ public final class PlainValues extends Reader {
   @Nullable Object readElement() {
     built.clear();
     repeatedBytes = 0;
-    return unfolded(readValue());
+    return unfoldedPart(readValue());
   }
 
   /** Reads a list whose elements may refer to each other. Each is written out as if alone. */
   Iterator<?> readSettled() {
-    return ((List<?>) Objects.requireNonNull(readWhole())).stream().map(this::unfolded).iterator();
+    return ((List<?>) Objects.requireNonNull(readWhole()))
+        .stream().map(this::unfoldedPart).iterator();
+  }
+
+  /** A sweep's row is an attempt, and its value must read as that of a job of its own. */
+  private @Nullable Object unfoldedPart(@Nullable Object part) {
+    return hasPlainObjects && part instanceof Attempted row
+        ? attempt(unfolded(row.get("value")), (String) row.get("error"))
+        : unfolded(part);
   }
 
   private @Nullable Object readTree() {
@@ -268,7 +279,7 @@ public final class PlainValues extends Reader {
 
   @Override
   Object attempt(@Nullable Object value, @Nullable String error) {
-    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    Map<String, @Nullable Object> fields = new Attempted();
     fields.put("value", value);
     fields.put("error", error);
     return fields;

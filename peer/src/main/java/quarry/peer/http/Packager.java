@@ -61,7 +61,8 @@ final class Packager implements AutoCloseable {
         PackagingRequest.newBuilder()
             .addCode(PackagingRequest.File.newBuilder().setData(jar))
             .setInputs(inputs.tree())
-            .addAllArgs(upload.args)
+            .addAllArgs(upload.args.getCellsList())
+            .addAllArgForms(upload.args.getFormsList())
             .addAllColumns(upload.columns)
             .setRows(upload.rows)
             .build();

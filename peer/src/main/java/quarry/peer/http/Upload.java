@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.peer.client.JobOptions;
 import quarry.wire.PackagingRequest;
+import quarry.wire.WordForm;
 import tools.jackson.core.Base64Variants;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -50,13 +52,14 @@ final class Upload {
   final Map<String, byte[]> code = new LinkedHashMap<>();
 
   final GivenInputs inputs = new GivenInputs();
-  final List<String> args = new ArrayList<>();
+  PackagingRequest.Row args = PackagingRequest.Row.getDefaultInstance();
   final List<String> perTask = new ArrayList<>();
   final List<String> columns = new ArrayList<>();
 
   /** A sweep's, as {@link PackagingRequest#getRows}. As strings, a million would fill the heap. */
   ByteString rows = ByteString.EMPTY;
 
+  private int fewestCells = Integer.MAX_VALUE;
   boolean stillClock;
   String folder = "";
   @Nullable String resume;
@@ -82,7 +85,7 @@ final class Upload {
     boolean onlyResumes =
         upload.resume != null
             && upload.inputs.isEmpty()
-            && upload.args.isEmpty()
+            && upload.args.getCellsCount() == 0
             && upload.rows.isEmpty()
             && upload.perTask.isEmpty()
             && !upload.stillClock;
@@ -94,6 +97,9 @@ final class Upload {
             || upload.code.keySet().stream().noneMatch(path -> path.endsWith(".wasm")),
         "a job with a module has no other code");
     require(upload.columns.isEmpty() || !upload.rows.isEmpty(), "columns need rows");
+    require(
+        upload.fewestCells >= upload.columns.size(),
+        "a row has fewer cells than there are columns");
     upload.requireDistinctPaths();
     return upload;
   }
@@ -108,8 +114,8 @@ final class Upload {
       case "jars" -> readFiles(key, ".jar", in);
       case "module" -> readFiles(key, ".wasm", in);
       case "inputs" -> inputs.read(in);
-      case "args" -> args.addAll(words(key, in));
-      case "columns" -> columns.addAll(words(key, in));
+      case "args" -> args = words(key, in);
+      case "columns" -> columns.addAll(words(key, in).getCellsList());
       case "rows" -> readRows(in);
       case "per_task" -> readPerTask(in);
       case "still_clock" -> {
@@ -155,27 +161,41 @@ final class Upload {
   }
 
   /** A number keeps its own digits, which the root task's parameter then parses. */
-  private static List<String> words(String key, JsonParser in) {
-    List<String> words = new ArrayList<>();
+  private static PackagingRequest.Row words(String key, JsonParser in) {
+    PackagingRequest.Row.Builder words = PackagingRequest.Row.newBuilder();
     require(in.hasToken(JsonToken.START_ARRAY), key + " must be an array");
+    String kinds =
+        "each of "
+            + key
+            + " must be a string, a number or a boolean, or a string in {\"text\": ...} or {\"list\": ...}";
     while (in.nextToken() != JsonToken.END_ARRAY) {
-      require(
-          in.currentToken().isScalarValue() && !in.hasToken(JsonToken.VALUE_NULL),
-          "each of " + key + " must be a string, a number or a boolean");
-      require(words.size() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
-      words.add(whole(key, in.getString()));
+      require(words.getCellsCount() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
+      if (in.hasToken(JsonToken.START_OBJECT)) {
+        String form = in.nextName();
+        require(
+            ("text".equals(form) || "list".equals(form))
+                && in.nextToken() == JsonToken.VALUE_STRING,
+            kinds);
+        words.addAllForms(
+            Collections.nCopies(words.getCellsCount() - words.getFormsCount(), WordForm.ANY_WORD));
+        words.addForms("text".equals(form) ? WordForm.TEXT_WORD : WordForm.LIST_WORD);
+        words.addCells(whole(key, in.getString()));
+        require(in.nextToken() == JsonToken.END_OBJECT, kinds);
+      } else {
+        require(in.currentToken().isScalarValue() && !in.hasToken(JsonToken.VALUE_NULL), kinds);
+        words.addCells(whole(key, in.getString()));
+      }
     }
-    return words;
+    return words.build();
   }
 
   private void readRows(JsonParser in) throws IOException {
     require(in.hasToken(JsonToken.START_ARRAY), "rows must be an array of arrays");
     ByteString.Output out = ByteString.newOutput();
     for (int number = 0; in.nextToken() != JsonToken.END_ARRAY; number++) {
-      PackagingRequest.Row.newBuilder()
-          .addAllCells(words("row " + number, in))
-          .build()
-          .writeDelimitedTo(out);
+      PackagingRequest.Row row = words("row " + number, in);
+      fewestCells = Math.min(fewestCells, row.getCellsCount());
+      row.writeDelimitedTo(out);
     }
     rows = out.toByteString();
     require(!rows.isEmpty(), "a sweep needs a row");
@@ -197,7 +217,8 @@ final class Upload {
           isRelativePath(path) && path.endsWith(suffix),
           "\"%s\" in %s is not a path such as lib/Name%s".formatted(path, key, suffix));
       require(in.nextToken() == JsonToken.VALUE_STRING, path + " must be a string");
-      code.put(path, suffix.equals(".java") ? in.getString().getBytes(UTF_8) : binary(in));
+      code.put(
+          path, suffix.equals(".java") ? whole(path, in.getString()).getBytes(UTF_8) : binary(in));
     }
   }
 

@@ -16,7 +16,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,6 +28,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import quarry.api.Task;
 import quarry.runtime.codec.Titles;
+import quarry.wire.WordForm;
 
 /** Makes a job's root task from the words on a command line. */
 final class Arguments {
@@ -41,6 +41,14 @@ final class Arguments {
 
   private static final Pattern UNDERSCORES = Pattern.compile("(?<=\\p{XDigit})_+(?=\\p{XDigit})");
   private static final Pattern HEXADECIMAL = Pattern.compile("[-+]?0[xX]\\p{XDigit}+");
+
+  /** Java's own parser also takes 7d and 72F, which people write for days and degrees. */
+  private static final Pattern REAL =
+      Pattern.compile(
+          "[-+]?(NaN|Infinity|(\\d++\\.?\\d*+|\\.\\d+)([eE][-+]?\\d+)?|0[xX][\\p{XDigit}.]+[pP][-+]?\\d+)");
+
+  private static final Pattern NOT_ZERO =
+      Pattern.compile("[-+]?([0.]*+[1-9]|0[xX][0.]*+\\p{XDigit}).*");
 
   private record Named(String name, Type type) {}
 
@@ -65,7 +73,6 @@ final class Arguments {
             .sorted(
                 Comparator.<Constructor<?>>comparingInt(Constructor::getParameterCount)
                     .thenComparing(c -> !isCanonical(c))
-                    .thenComparingInt(Arguments::texts)
                     .thenComparing(Constructor::toString))
             .toList();
     this.main = main;
@@ -74,7 +81,7 @@ final class Arguments {
   }
 
   static Object construct(Class<?> main, byte[] jar, List<String> args) throws RefusedJob {
-    return new Arguments(main, jar).construct(args);
+    return new Arguments(main, jar).construct(args, List.of());
   }
 
   List<String> components() {
@@ -83,6 +90,11 @@ final class Arguments {
 
   Class<?> typeOf(int component) {
     return components.get(component).getType();
+  }
+
+  /** That of its elements, if it is an array or a list. */
+  Class<?> elementTypeOf(int component) {
+    return Overloads.elementOf(components.get(component).getGenericType());
   }
 
   /** Takes a word for each of the record's components, and tries no other constructor. */
@@ -97,7 +109,7 @@ final class Arguments {
   }
 
   /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
-  Object construct(List<String> args) throws RefusedJob {
+  Object construct(List<String> args, List<WordForm> forms) throws RefusedJob {
     List<RefusedJob> misfits = new ArrayList<>();
     Map<Constructor<?>, Object[]> fitting = new LinkedHashMap<>();
     for (Constructor<?> constructor : constructors) {
@@ -110,7 +122,7 @@ final class Arguments {
       }
     }
     if (!fitting.isEmpty()) {
-      Constructor<?> chosen = Overloads.choose(List.copyOf(fitting.keySet()), args);
+      Constructor<?> chosen = Overloads.choose(List.copyOf(fitting.keySet()), args, forms);
       return call(chosen, Objects.requireNonNull(fitting.get(chosen)));
     } else if (!misfits.isEmpty()) {
       throw new RefusedJob(
@@ -132,12 +144,7 @@ final class Arguments {
     return trace.message().isEmpty() ? trace.type() : trace.message();
   }
 
-  /** Any word fits a string, so other types are tried first. */
-  private static int texts(Constructor<?> constructor) {
-    return Collections.frequency(List.of(constructor.getParameterTypes()), String.class);
-  }
-
-  private static boolean isCanonical(Constructor<?> constructor) {
+  static boolean isCanonical(Constructor<?> constructor) {
     return Arrays.equals(
         constructor.getParameterTypes(),
         Arrays.stream(constructor.getDeclaringClass().getRecordComponents())
@@ -243,7 +250,10 @@ final class Arguments {
       throw unsupported("list or array of " + element.getTypeName());
     }
     List<Object> elements = new ArrayList<>();
-    for (String word : commaSeparated.isEmpty() ? new String[0] : commaSeparated.split(",", -1)) {
+    // "5," is a list of one number, where "5" may go to another constructor.
+    String items =
+        plain == String.class ? commaSeparated : commaSeparated.replaceFirst("^([^,]++),$", "$1");
+    for (String word : items.isEmpty() ? new String[0] : items.split(",", -1)) {
       elements.add(parse(word.strip(), element));
     }
     return elements;
@@ -257,12 +267,18 @@ final class Arguments {
     int index = exact >= 0 ? exact : folded.indexOf(fold(word));
     if (index < 0) {
       throw wrong("one of " + String.join(", ", folded), word);
+    } else if (exact < 0 && index != folded.lastIndexOf(fold(word))) {
+      throw wrong("exactly one of " + String.join(", ", names), word);
     }
     return choices.get(index);
   }
 
   private static String fold(String name) {
     return name.strip().toLowerCase(Locale.ROOT).replace('-', '_');
+  }
+
+  static boolean isReal(String word) {
+    return REAL.matcher(UNDERSCORES.matcher(word).replaceAll("")).matches();
   }
 
   private static Object number(String word, Class<?> type) throws RefusedJob {
@@ -272,18 +288,23 @@ final class Arguments {
       if (type == BigDecimal.class) {
         return new BigDecimal(digits);
       } else if (type == Double.class || type == Float.class) {
+        if (HEXADECIMAL.matcher(digits).matches()) {
+          digits += "p0";
+        } else if (!REAL.matcher(digits).matches()) {
+          throw wrong(expected, word);
+        }
         Number real = type == Float.class ? (Number) Float.valueOf(digits) : Double.valueOf(digits);
         boolean overflows = Double.isInfinite(real.doubleValue()) && !digits.endsWith("Infinity");
-        if (overflows || (real.doubleValue() == 0 && digits.matches("[-+0.]*+[1-9].*"))) {
+        if (overflows || (real.doubleValue() == 0 && NOT_ZERO.matcher(digits).matches())) {
           throw wrong("a number that fits a " + fold(type.getSimpleName()), word);
         }
         return real;
       } else if (type == BigInteger.class) {
         expected = "a whole number";
-        return whole(digits);
+        return whole(digits.replaceFirst("[lL]$", ""));
       } else if (type == Long.class) {
         expected = "a whole number that fits in 64 bits";
-        return whole(digits).longValueExact();
+        return whole(digits.replaceFirst("[lL]$", "")).longValueExact();
       } else if (type == Integer.class) {
         expected = "a whole number from -2147483648 to 2147483647";
         return whole(digits).intValueExact();
@@ -304,7 +325,7 @@ final class Arguments {
     if (HEXADECIMAL.matcher(digits).matches()) {
       return new BigInteger(digits.replaceFirst("0[xX]", ""), 16);
     }
-    BigDecimal number = new BigDecimal(digits.replaceFirst("[lL]$", ""));
+    BigDecimal number = new BigDecimal(digits);
     if (Math.abs((long) number.scale()) > MAX_DIGITS) {
       throw new ArithmeticException("too many digits");
     }

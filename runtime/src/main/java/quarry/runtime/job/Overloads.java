@@ -1,84 +1,250 @@
 package quarry.runtime.job;
 
-import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quarry.wire.WordForm;
 
-/** Chooses among constructors that differ in their kinds of number, as Java does for literals. */
+/** Chooses among constructors that the same words fit, as Java does for literals. */
 final class Overloads {
   /** The best first, for a word such as 5. */
   private static final List<Class<?>> FOR_WHOLE =
       List.of(
+          int.class,
+          long.class,
+          float.class,
+          double.class,
           Integer.class,
           Long.class,
           BigInteger.class,
+          short.class,
           Short.class,
+          byte.class,
           Byte.class,
           Double.class,
           BigDecimal.class,
-          Float.class,
-          Character.class);
+          Float.class);
 
-  /** The same for a word with a point or an exponent. Any other type comes after these. */
+  /** The same for a word with a point or an exponent. */
   private static final List<Class<?>> FOR_REAL =
-      List.of(Double.class, BigDecimal.class, Float.class);
+      List.of(
+          double.class,
+          Double.class,
+          BigDecimal.class,
+          float.class,
+          Float.class,
+          int.class,
+          long.class,
+          Integer.class,
+          Long.class,
+          BigInteger.class,
+          short.class,
+          Short.class,
+          byte.class,
+          Byte.class);
+
+  private static final Pattern WHOLE =
+      Pattern.compile("[-+]?(0[xX][\\p{XDigit}_]+|\\d[\\d_]*)[lL]?");
+
+  /** As in Java, a constructor with only earlier conversions beats all that need a later one. */
+  private enum Conversion {
+    WIDENING,
+    BOXING,
+    /** Such as to a short or a BigInteger, which no literal of Java gives. */
+    OTHER_NUMBER,
+    ROUNDING,
+    TO_CHARACTER,
+    TO_LIST,
+    TO_TEXT,
+    TO_LIST_OF_TEXT
+  }
+
+  /** How well a word suits a parameter. The lower rank wins within a conversion. */
+  private record Match(Conversion conversion, int rank) {
+    boolean isAsGoodAs(Match other) {
+      return conversion == other.conversion
+          ? rank <= other.rank
+          : conversion.compareTo(other.conversion) < 0;
+    }
+  }
+
+  private record Candidate(Constructor<?> constructor, List<Match> matches, int formsIgnored) {
+    /** Those of Java are 0 and 1. */
+    int phase() {
+      return matches.stream()
+          .mapToInt(it ->
+              switch (it.conversion) {
+                case WIDENING -> 0;
+                case BOXING -> 1;
+                default -> 2;
+              })
+          .max()
+          .orElse(0);
+    }
+
+    boolean beats(Candidate other) {
+      return !matches.equals(other.matches)
+          && IntStream.range(0, matches.size())
+              .allMatch(i -> matches.get(i).isAsGoodAs(other.matches.get(i)));
+    }
+  }
 
   private Overloads() {}
 
   /**
-   * The words fit each constructor. The first wins, unless a like one suits their numbers better.
+   * The words fit each constructor. If none suits them best, the record's own wins, or else they
+   * are refused. {@code forms} may be shorter than the words.
    */
-  static Constructor<?> choose(List<Constructor<?>> fitting, List<String> words) {
-    Constructor<?> first = fitting.getFirst();
-    List<Constructor<?>> rivals = fitting.stream().filter(it -> areAlike(first, it)).toList();
-    return Collections.min(rivals, Comparator.comparingInt(it -> distance(it, words)));
-  }
-
-  private static boolean areAlike(Constructor<?> one, Constructor<?> other) {
-    return IntStream.range(0, one.getParameterCount())
-        .allMatch(i ->
-            one.getParameterTypes()[i] == other.getParameterTypes()[i]
-                || (FOR_WHOLE.containsAll(List.of(kindOf(one, i), kindOf(other, i)))
-                    && takesSeveral(one, i) == takesSeveral(other, i)));
-  }
-
-  private static int distance(Constructor<?> constructor, List<String> words) {
-    int distance = 0;
-    for (int i = 0; i < words.size(); i++) {
-      List<Class<?>> order = orderFor(words.get(i));
-      int rank = order.indexOf(kindOf(constructor, i));
-      distance += rank < 0 ? FOR_WHOLE.size() : rank;
+  static Constructor<?> choose(
+      List<Constructor<?>> fitting, List<String> words, List<WordForm> forms) throws RefusedJob {
+    if (fitting.size() == 1) {
+      return fitting.getFirst();
     }
-    return distance;
-  }
-
-  private static List<Class<?>> orderFor(String word) {
-    if (word.contains(".") || (word.matches("(?s).*\\d[eE].*") && !word.matches("(?s).*0[xX].*"))) {
-      return FOR_REAL;
+    List<Candidate> all = fitting.stream().map(it -> candidate(it, words, forms)).toList();
+    List<Candidate> rivals = withLeast(withLeast(all, Candidate::formsIgnored), Candidate::phase);
+    List<Constructor<?>> best =
+        rivals.stream()
+            .filter(it -> rivals.stream().noneMatch(other -> other.beats(it)))
+            .<Constructor<?>>map(Candidate::constructor)
+            .toList();
+    if (best.size() == 1) {
+      return best.getFirst();
     }
-    return word.strip().matches("(?s).*[lL]") ? FOR_WHOLE.subList(1, FOR_WHOLE.size()) : FOR_WHOLE;
+    return best.stream()
+        .filter(Arguments::isCanonical)
+        .findFirst()
+        .orElseThrow(() ->
+            new RefusedJob(
+                "the arguments fit more than one constructor equally well: "
+                    + best.stream()
+                        .map(Overloads::signature)
+                        .collect(Collectors.joining(" and "))));
   }
 
-  private static boolean takesSeveral(Constructor<?> constructor, int parameter) {
-    Class<?> type = constructor.getParameterTypes()[parameter];
-    return type.isArray() || type == List.class;
+  /** The type itself, unless it is an array or a list of some class. */
+  static Class<?> elementOf(Type type) {
+    return switch (type) {
+      case ParameterizedType list -> elementOf(list.getActualTypeArguments()[0]);
+      case Class<?> plain -> plain.isArray() ? plain.getComponentType() : plain;
+      default -> Object.class;
+    };
   }
 
-  /** The boxed class of the parameter, or of its elements. */
-  private static Class<?> kindOf(Constructor<?> constructor, int parameter) {
-    Type type = constructor.getGenericParameterTypes()[parameter];
-    Class<?> plain =
-        (Class<?>)
-            (type instanceof ParameterizedType list ? list.getActualTypeArguments()[0] : type);
-    return MethodType.methodType(plain.isArray() ? plain.getComponentType() : plain)
-        .wrap()
-        .returnType();
+  private static List<Candidate> withLeast(List<Candidate> all, ToIntFunction<Candidate> measure) {
+    int least = all.stream().mapToInt(measure).min().orElseThrow();
+    return all.stream().filter(it -> measure.applyAsInt(it) == least).toList();
+  }
+
+  private static Candidate candidate(
+      Constructor<?> constructor, List<String> words, List<WordForm> forms) {
+    Match[] matches = new Match[words.size()];
+    int ignored = 0;
+    for (int i = 0; i < matches.length; i++) {
+      Class<?> type = constructor.getParameterTypes()[i];
+      Class<?> element =
+          elementOf(
+              Arguments.isCanonical(constructor)
+                  ? constructor.getDeclaringClass().getRecordComponents()[i].getGenericType()
+                  : constructor.getGenericParameterTypes()[i]);
+      WordForm form = i < forms.size() ? forms.get(i) : WordForm.ANY_WORD;
+      String word = words.get(i).strip();
+      boolean isList = type != element;
+      boolean isText =
+          type == String.class || type == char.class || type == Character.class || type.isEnum();
+      ignored +=
+          (form == WordForm.LIST_WORD && !isList) || (form == WordForm.TEXT_WORD && !isText)
+              ? 1
+              : 0;
+      if (isList) {
+        matches[i] = ofList(word, element, form == WordForm.LIST_WORD || word.contains(","));
+      } else if (isText && (form == WordForm.TEXT_WORD || !isLiteral(word))) {
+        // Java would need quotes or a class's name here, so it has no rule to follow.
+        matches[i] =
+            new Match(
+                Conversion.WIDENING, Arguments.isCanonical(constructor) ? -1 : rank(word, type));
+      } else {
+        Conversion conversion = conversion(word, type);
+        matches[i] =
+            new Match(
+                conversion,
+                conversion == Conversion.ROUNDING ? FOR_REAL.indexOf(type) : rank(word, type));
+      }
+    }
+    return new Candidate(constructor, List.of(matches), ignored);
+  }
+
+  private static Match ofList(String word, Class<?> element, boolean isWrittenAsOne) {
+    List<String> items =
+        Stream.of(word.split(",", -1)).map(String::strip).filter(it -> !it.isEmpty()).toList();
+    int rank = rank(items.stream().allMatch(WHOLE.asMatchPredicate()) ? "0" : "0.0", element);
+    // An array's elements are not widened in Java, and a float would lose digits.
+    rank = element == float.class ? FOR_WHOLE.size() - 1 : rank;
+    if (isWrittenAsOne) {
+      return new Match(Conversion.WIDENING, rank);
+    }
+    return new Match(
+        element == String.class ? Conversion.TO_LIST_OF_TEXT : Conversion.TO_LIST, rank);
+  }
+
+  private static boolean isLiteral(String word) {
+    return word.matches("(?i)true|false")
+        || WHOLE.matcher(word).matches()
+        || Arguments.isReal(word);
+  }
+
+  /** Any word fits a string, so that comes last. */
+  private static int rank(String word, Class<?> type) {
+    int rank = (WHOLE.matcher(word).matches() ? FOR_WHOLE : FOR_REAL).indexOf(type);
+    return rank >= 0 ? rank : FOR_WHOLE.size() + (type == String.class ? 1 : 0);
+  }
+
+  private static Conversion conversion(String word, Class<?> type) {
+    if (type == String.class) {
+      return Conversion.TO_TEXT;
+    } else if (type == char.class || type == Character.class) {
+      return Conversion.TO_CHARACTER;
+    } else if (!WHOLE.matcher(word).matches()) {
+      return type == double.class || type == boolean.class
+          ? Conversion.WIDENING
+          : type == Double.class || type == Boolean.class
+              ? Conversion.BOXING
+              : Conversion.OTHER_NUMBER;
+    }
+    String digits = word.replaceAll("[_lL]", "");
+    BigInteger number =
+        new BigInteger(digits.replaceFirst("0[xX]", ""), digits.matches("[-+]?0[xX].*") ? 16 : 10);
+    if (type == float.class
+        || type == Float.class
+        || type == double.class
+        || type == Double.class) {
+      // Unlike Java, which would round it without a word.
+      double near =
+          type == float.class || type == Float.class ? number.floatValue() : number.doubleValue();
+      if (!new BigDecimal(near).toBigInteger().equals(number) || number.bitLength() >= Long.SIZE) {
+        return Conversion.ROUNDING;
+      }
+    }
+    boolean isInt = number.bitLength() < Integer.SIZE && !word.matches(".*[lL]");
+    if (type == int.class || type == long.class || type == float.class || type == double.class) {
+      return Conversion.WIDENING;
+    }
+    return type == (isInt ? Integer.class : Long.class)
+        ? Conversion.BOXING
+        : Conversion.OTHER_NUMBER;
+  }
+
+  private static String signature(Constructor<?> constructor) {
+    return Stream.of(constructor.getParameterTypes())
+        .map(Class::getSimpleName)
+        .collect(
+            Collectors.joining(", ", constructor.getDeclaringClass().getSimpleName() + "(", ")"));
   }
 }

@@ -144,10 +144,11 @@ public final class Packaging {
                   .collect(Collectors.joining("\nCaused by: ")));
     }
     ByteString.Output rowTasks = ByteString.newOutput();
+    Sweep.Row args = new Sweep.Row(0, request.getArgsList(), request.getArgFormsList());
     JobPackage job =
         request.getRows().isEmpty()
-            ? JobPackage.start(jar, inputs, request.getArgsList())
-            : Sweep.start(jar, inputs, request.getArgsList(), _ -> tableOf(request), rowTasks);
+            ? startOne(jar, inputs, args)
+            : Sweep.start(jar, inputs, args, _ -> tableOf(request), rowTasks);
     if (rowTasks.size() > MAX_ROOT_BYTES) {
       throw new RefusedJob("the rows' tasks take more than 100 MiB; use `quarry sweep`");
     } else if (job.root().getBody().size() > MAX_ROOT_BYTES) {
@@ -160,6 +161,20 @@ public final class Packaging {
                 .setTitle(job.title())
                 .setRowTasks(rowTasks.toByteString())
                 .setWorkTotal(job.workTotal()));
+  }
+
+  private static JobPackage startOne(byte[] jar, InputData inputs, Sweep.Row args)
+      throws RefusedJob {
+    return OnStepThread.call(() -> {
+      var program = JobPackage.load(jar, inputs);
+      return JobPackage.withRoot(
+          program,
+          jar,
+          inputs,
+          args.cells(),
+          () ->
+              new Arguments(program.code().mainClass(), jar).construct(args.cells(), args.forms()));
+    });
   }
 
   private static Sweep.Table tableOf(PackagingRequest request) {
@@ -175,7 +190,7 @@ public final class Packaging {
   private static Optional<Sweep.Row> nextRow(InputStream in, long number) {
     try {
       return Optional.ofNullable(PackagingRequest.Row.parseDelimitedFrom(in))
-          .map(row -> new Sweep.Row(number, row.getCellsList()));
+          .map(row -> new Sweep.Row(number, row.getCellsList(), row.getFormsList()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

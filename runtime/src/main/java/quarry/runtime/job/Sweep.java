@@ -8,13 +8,17 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
@@ -22,14 +26,19 @@ import quarry.model.inputs.InputPacker;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.RowTasks;
 import quarry.runtime.inputs.JobInputs;
+import quarry.wire.WordForm;
 
 /**
  * One job with a root task for each row of a table. Its value is the list of their attempts. All
  * the tasks are constructed first, so a bad row is refused before anything runs.
  */
 public final class Sweep {
-  /** {@code number} is what a refusal calls it. */
-  public record Row(long number, List<String> cells) {}
+  /** {@code number} is what a refusal calls it. {@code forms} may be shorter than the cells. */
+  public record Row(long number, List<String> cells, List<WordForm> forms) {
+    public Row(long number, List<String> cells) {
+      this(number, cells, List.of());
+    }
+  }
 
   /**
    * Rows, which are read once.
@@ -44,7 +53,7 @@ public final class Sweep {
    * order.
    */
   public interface Source {
-    Table open(List<String> components) throws IOException;
+    Table open(SequencedMap<String, Class<?>> components) throws IOException;
   }
 
   private static final int MAX_ROWS = 10_000_000;
@@ -62,18 +71,24 @@ public final class Sweep {
   private final List<String> components;
   private final Table table;
   private final List<String> shared;
+  private final List<WordForm> sharedForms;
 
   /** For each component, its column, or -1 if it is the next of the shared arguments. */
   private final List<Integer> columnOf = new ArrayList<>();
 
-  private Sweep(Program program, byte[] jar, Source source, List<String> shared)
+  private Sweep(Program program, byte[] jar, Source source, Row shared)
       throws RefusedJob, IOException {
     this.program = program;
-    this.shared = shared;
+    this.shared = shared.cells();
+    sharedForms = shared.forms();
     arguments =
         program.code().foreign() == null ? new Arguments(program.code().mainClass(), jar) : null;
     components = arguments == null ? List.of() : arguments.components();
-    table = source.open(components);
+    SequencedMap<String, Class<?>> types = new LinkedHashMap<>();
+    for (String component : components) {
+      types.put(component, Objects.requireNonNull(arguments).typeOf(types.size()));
+    }
+    table = source.open(types);
     if (!table.columns().isEmpty() && !components.isEmpty()) {
       matchColumns();
     }
@@ -103,7 +118,7 @@ public final class Sweep {
       InputPacker.Progress progress)
       throws RefusedJob, IOException {
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(tasks))) {
-      JobPackage job = start(jar, inputs.pack(progress), shared, source, out);
+      JobPackage job = start(jar, inputs.pack(progress), new Row(0, shared), source, out);
       InputData all =
           inputs
               .add(JobInputs.LARGE_ROOT, tasks, 0, Files.size(tasks))
@@ -118,7 +133,7 @@ public final class Sweep {
    * Runs job code. The package still lacks what was written to {@code tasks}, as its root's data.
    */
   static JobPackage start(
-      byte[] jar, InputData inputs, List<String> shared, Source source, OutputStream tasks)
+      byte[] jar, InputData inputs, Row shared, Source source, OutputStream tasks)
       throws RefusedJob, IOException {
     try {
       return OnStepThread.call(() -> {
@@ -145,7 +160,8 @@ public final class Sweep {
       Row row = table.rows().next();
       try {
         List<String> words = wordsOf(row);
-        JobPackage alone = JobPackage.withRoot(program, jar, inputs, words, () -> construct(words));
+        JobPackage alone =
+            JobPackage.withRoot(program, jar, inputs, words, () -> construct(words, row));
         first = tasks.count() == 0 ? alone.title() : first;
         if (alone.root().getBody().size() > RowTasks.MAX_ROW_BYTES) {
           throw new RefusedJob("its task takes more than 4 MiB: give large data as an input");
@@ -195,9 +211,16 @@ public final class Sweep {
     return column;
   }
 
-  private Object construct(List<String> words) throws RefusedJob {
+  private Object construct(List<String> words, Row row) throws RefusedJob {
     Arguments parser = Objects.requireNonNull(arguments);
-    return columnOf.isEmpty() ? parser.construct(words) : parser.constructFromComponents(words);
+    if (!columnOf.isEmpty()) {
+      return parser.constructFromComponents(words);
+    }
+    List<WordForm> forms = new ArrayList<>(row.forms());
+    forms.addAll(
+        Collections.nCopies(words.size() - shared.size() - forms.size(), WordForm.ANY_WORD));
+    forms.addAll(sharedForms);
+    return parser.construct(words, forms);
   }
 
   private List<String> wordsOf(Row row) throws RefusedJob {
@@ -228,6 +251,16 @@ public final class Sweep {
       return cell;
     }
     String word = unambiguous(cell.replace('\u00a0', ' ').strip());
+    if (table.hasDecimalCommas()
+        && !FRACTIONS.contains(type)
+        && FRACTIONS.contains(arguments.elementTypeOf(component))
+        && DECIMAL_COMMA.matcher(word).find()
+        && Stream.of(word.split(",\\s+", -1))
+            .allMatch(it -> !it.contains(",") || DECIMAL_COMMA.matcher(it).matches())) {
+      throw new RefusedJob(
+          "%s may be the list %s or %s in a table with semicolons: write one of those"
+              .formatted(word, word.replaceAll(",(?=\\d)", "."), word.replaceAll(",\\s*", ", ")));
+    }
     return FRACTIONS.contains(type) ? withDecimalPoint(word) : word;
   }
 

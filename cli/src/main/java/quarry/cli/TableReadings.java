@@ -1,0 +1,262 @@
+package quarry.cli;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.cli.Spreadsheet.Layout;
+import quarry.runtime.codec.Titles;
+
+/**
+ * Finds a table's separator and header. If there is more than one candidate, all rows are tried
+ * against each, and the table is refused if two fit. See journal/reading-tables.md.
+ */
+final class TableReadings {
+  /** Each is rarer within a cell than the one before. */
+  private static final String SEPARATORS = ",;\t";
+
+  private static final List<String> SEPARATOR_NAMES = List.of("commas", "semicolons", "tabs");
+  private static final int MAX_TITLE_ROWS = 20;
+  private static final int MAX_ECHOED_CHARS = 100;
+  private static final Pattern DIGIT = Pattern.compile("\\b\\d");
+  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
+
+  /** How the rows below a header suit it. */
+  private enum Fit {
+    /** There is none, or one is wider than the header, or has bad quotes. */
+    NONE,
+    /** Most lack the separator. */
+    SPARSE,
+    /** Some lack their last cells. */
+    RAGGED,
+    FULL
+  }
+
+  private final Path file;
+  private final Spreadsheet.Text text;
+
+  /** Each of the first rows under each separator, by line and then by separator. */
+  private final List<Layout> candidates = new ArrayList<>();
+
+  private @Nullable CsvParseException badQuotes;
+
+  TableReadings(Path file, Spreadsheet.Text text) throws IOException {
+    this.file = file;
+    this.text = text;
+    for (int i = 0; i < SEPARATORS.length(); i++) {
+      char separator = SEPARATORS.charAt(i);
+      try (Stream<CsvLine> lines = CsvLine.read(text.open(), separator)) {
+        lines
+            .filter(line -> line.width() > 0)
+            .limit(MAX_TITLE_ROWS + 1)
+            .map(line -> Spreadsheet.decoded(file, line))
+            .forEach(line ->
+                candidates.add(
+                    new Layout(separator, line.number(), line.cells().subList(0, line.width()))));
+      } catch (CsvParseException e) {
+        // Quotes that are out of place for one separator may be right for the next.
+        badQuotes = badQuotes == null ? e : badQuotes;
+      }
+    }
+    candidates.sort(Comparator.comparingLong(Layout::headerLine));
+  }
+
+  /** The header is a row that names the most columns. {@code column} puts the test in words. */
+  Layout naming(String column, Predicate<String> isColumn) throws IOException {
+    long most = candidates.stream().mapToLong(it -> names(it, isColumn)).max().orElse(0);
+    if (most == 0) {
+      throw badQuotes != null
+          ? Spreadsheet.badQuotes(file, column, badQuotes)
+          : Problem.usage(
+              "%s needs a header with a column \"%s\", between commas, semicolons or tabs"
+                  .formatted(file, column));
+    }
+    List<Layout> named = candidates.stream().filter(it -> names(it, isColumn) == most).toList();
+    Layout chosen = named.getFirst();
+    for (Layout other : named.subList(1, named.size())) {
+      if (!isRival(other, chosen, isColumn)) {
+        continue;
+      }
+      Fit fit = fit(other);
+      if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
+        throw ambiguous(chosen, other);
+      } else if (fit == Fit.FULL && isWiderThanAllAbove(other)) {
+        chosen = other;
+      }
+    }
+    requireNoRarerSeparator(chosen);
+    if (most == 1) {
+      requireNoDecimalCommas(chosen);
+    }
+    return chosen;
+  }
+
+  /** The header is the first row. */
+  Layout unnamed() throws IOException {
+    if (candidates.isEmpty()) {
+      throw Problem.usage(
+          badQuotes == null
+              ? file + " is empty"
+              : "%s has bad quotes in its header (%s)".formatted(file, badQuotes.getMessage()));
+    }
+    List<Layout> splits = splitsOf(candidates.getFirst());
+    Layout chosen = splits.getFirst();
+    for (Layout other : splits) {
+      if (splitsATitle(other, chosen)
+          && other.titles().size() >= chosen.titles().size()
+          && (other.titles().size() > chosen.titles().size()
+              || chosen.titles().size() == 1
+              || fit(chosen) == Fit.NONE)) {
+        chosen = other;
+      }
+    }
+    requireNoRarerSeparator(chosen);
+    requireNoDecimalCommas(chosen);
+    return chosen;
+  }
+
+  private static long names(Layout layout, Predicate<String> isColumn) {
+    return layout.titles().stream().filter(isColumn).map(Spreadsheet::key).distinct().count();
+  }
+
+  /**
+   * A row that has a column's name in that very column is data, unless it is like a header, or the
+   * first is like a title.
+   */
+  private boolean isRival(Layout later, Layout first, Predicate<String> isColumn) {
+    if (later.headerLine() == first.headerLine()) {
+      return splitsATitle(later, first);
+    } else if (later.separator() != first.separator()) {
+      return splitsOf(later).stream()
+          .filter(it -> it.separator() == first.separator())
+          .allMatch(it -> splitsATitle(later, it));
+    }
+    boolean isNext =
+        candidates.stream()
+            .noneMatch(it ->
+                it.separator() == first.separator()
+                    && it.headerLine() > first.headerLine()
+                    && it.headerLine() == later.headerLine() - 1);
+    List<Integer> places = places(first, isColumn);
+    return !places(later, isColumn).equals(places)
+        || later.titles().size() > first.titles().size()
+        || (first.titles().stream().anyMatch(DIGIT.asPredicate())
+            && !later.titles().get(places.getFirst()).equals(first.titles().get(places.getFirst())))
+        || (isNext
+            && later.titles().size() > 1
+            && later.titles().stream().map(CsvLine::trimmed).noneMatch(NUMBER.asMatchPredicate()));
+  }
+
+  private static List<Integer> places(Layout layout, Predicate<String> isColumn) {
+    return IntStream.range(0, layout.titles().size())
+        .filter(i -> isColumn.test(layout.titles().get(i)))
+        .boxed()
+        .toList();
+  }
+
+  /** A tab beside a comma only lines the columns up. */
+  private static boolean splitsATitle(Layout one, Layout other) {
+    return one.separator() != other.separator()
+        && other.titles().stream()
+            .anyMatch(title -> CsvLine.trimmed(title).indexOf(one.separator()) >= 0)
+        && !one.titles().equals(other.titles());
+  }
+
+  private List<Layout> splitsOf(Layout layout) {
+    return candidates.stream().filter(it -> it.headerLine() == layout.headerLine()).toList();
+  }
+
+  private boolean isWiderThanAllAbove(Layout layout) {
+    return candidates.stream()
+        .filter(it -> it.separator() == layout.separator() && it.headerLine() < layout.headerLine())
+        .allMatch(it -> it.titles().size() < layout.titles().size());
+  }
+
+  /** "Dose, mg;Patient" names a dose only if it is cut in the wrong place. */
+  private void requireNoRarerSeparator(Layout chosen) throws IOException {
+    for (Layout other : splitsOf(chosen)) {
+      if (SEPARATORS.indexOf(other.separator()) > SEPARATORS.indexOf(chosen.separator())
+          && splitsATitle(other, chosen)
+          && fit(other).compareTo(Fit.RAGGED) >= 0) {
+        throw ambiguous(chosen, other);
+      }
+    }
+  }
+
+  /** The same for "Dose, mg" above "2,5", where a single column leaves no semicolon to see. */
+  private void requireNoDecimalCommas(Layout chosen) throws IOException {
+    if (chosen.separator() != ','
+        || chosen.titles().size() < 2
+        || !chosen.titles().get(1).startsWith(" ")) {
+      return;
+    }
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), ',')) {
+      if (lines
+              .filter(line -> line.number() > chosen.headerLine())
+              .allMatch(line ->
+                  !line.hasQuotes() && NUMBER.matcher(String.join(",", line.cells())).matches())
+          && fit(chosen) != Fit.NONE) {
+        throw ambiguous(
+            chosen,
+            new Layout(';', chosen.headerLine(), List.of(String.join(",", chosen.titles()))),
+            "If the commas part columns, take the spaces out of the header. If they are decimal, write points");
+      }
+    }
+  }
+
+  private Fit fit(Layout layout) throws IOException {
+    int width = layout.titles().size();
+    long rows = 0;
+    long split = 0;
+    long full = 0;
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), layout.separator())) {
+      for (Iterator<CsvLine> below =
+              lines.filter(line -> line.number() > layout.headerLine()).iterator();
+          below.hasNext();
+          rows++) {
+        CsvLine line = below.next();
+        if (line.width() > width) {
+          return Fit.NONE;
+        }
+        split += line.cells().size() > 1 ? 1 : 0;
+        full += line.cells().size() >= width ? 1 : 0;
+      }
+    } catch (CsvParseException e) {
+      return Fit.NONE;
+    }
+    return rows == 0
+        ? Fit.NONE
+        : full == rows ? Fit.FULL : 2 * split >= rows ? Fit.RAGGED : Fit.SPARSE;
+  }
+
+  private Problem ambiguous(Layout one, Layout other) {
+    return ambiguous(
+        one,
+        other,
+        one.headerLine() == other.headerLine()
+            ? "Take the separators out of its titles"
+            : "If the first is a title, delete it. If it is the header, move the second to the end");
+  }
+
+  private Problem ambiguous(Layout one, Layout other, String advice) {
+    return Problem.usage(
+        "%s can be read in two ways: %s, or %s. %s"
+            .formatted(file, inWords(one), inWords(other), advice));
+  }
+
+  private static String inWords(Layout layout) {
+    return "with %s and the header \"%s\" in line %d"
+        .formatted(
+            SEPARATOR_NAMES.get(SEPARATORS.indexOf(layout.separator())),
+            Titles.clip(String.join("\" \"", layout.titles()), MAX_ECHOED_CHARS),
+            layout.headerLine());
+  }
+}

@@ -1,0 +1,13 @@
+# An argument ran another constructor, or lost a letter
+
+**How it showed.** `100` ran `Sum(double[])` and not `Sum(long)`. Python's `1e16` ran `Job(long)`. `7d` passed as 7.0. Python's `map` ignored the names of a tuple's fields.
+
+**Found by** two models, testing the clients and Java's values.
+
+**Cause.** Constructors were compared only if they differed in their kinds of number, and the alphabet decided the rest. Python sent only each value's text.
+
+**Fix.** `Overloads` follows Java's phases, but never rounds a whole number that another constructor can take. A tie is refused, unless the record's own constructor is in it. Python keeps a float's point, marks lists and text that could be misread, and sends fields' names.
+
+**Test.** `ArgumentsTest`, which compares seeded choices with javac's; `test_arguments.py`; `test_an_arguments_type_picks_the_constructor`.
+
+**Cost.** Python needs a peer of its own release for such arguments.
