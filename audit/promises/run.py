@@ -42,7 +42,7 @@ from audit.promises.machines import CHECKOUT, CONTACTS, QUARRY, Liar, Peer, each
 
 SETTLE_S = 120.0  # How long a healed grid gets for jobs that need a few seconds.
 HTTP_REPLIES = {200: "ok", 201: "saved", 202: "running", 503: "busy", 504: "unknown"}
-HTTP_REPLIES |= {403: "refused", 404: "refused", 422: "refused", 0: "silence"}
+HTTP_REPLIES |= {403: "refused", 404: "refused", 410: "unknown", 422: "refused", 0: "silence"}
 CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: "busy"}
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"

@@ -12,4 +12,6 @@
 
 **Cost.** A title shows no types. A key that is wrongly reused across an upgrade, for a root that differs only as `5` and `5L` do in an `Object` component, gets the first job.
 
-**Still open.** If such a root holds a list or a longer text, or a new JDK compiles other bytes, the reply is 409 with the first job's ID, and says that it may be the same job. The old file has no hash of the request, and only the old runtime can read its root, so ignoring that could give another job's answer. `andAlsoIfThatRootHoldsAList` is expected to fail.
+**Since 0.5.0** a hash of the request is stored, and the same bytes are the same job under any release: `theSameBytesAreTheSameJobWhateverAnotherReleaseMakesOfThem`.
+
+**Still open** for keys that an earlier release stored. If such a root holds a list or a longer text, or a new JDK compiles other bytes, the reply is 409 with the first job's ID, and says that it may be the same job. The old file has no hash of the request, and only the old runtime can read its root, so ignoring that could give another job's answer. `andAlsoIfThatRootHoldsAList` is expected to fail.

@@ -6,8 +6,10 @@ import enum
 import math
 import multiprocessing
 import os
+import random
 import re
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
@@ -77,6 +79,26 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(value_of(self.client.submit(source, value)), how)
         rows = [(value,) for value in cases.values()]
         self.assertEqual(list(self.client.map(source, rows)), list(cases))
+
+    def test_any_text_and_number_come_back_as_they_went(self):
+        source = self.scratch / "Same.java"
+        source.write_text("""import java.math.*; import java.util.*; import quarry.api.*;
+            public record Same(String a, long b, double c, BigInteger d, BigDecimal e)
+                implements Task<Object> {
+              public Step<Object> run() { return Step.done(List.of(a, b, c, d, e)); }
+            }""")
+        draw = random.Random(1)
+        rows = [
+            [
+                "".join(draw.choices('a7e-.,; \t\n\0\x7f"\\é\u2028😀', k=draw.randrange(6))),
+                *struct.unpack("qd", draw.randbytes(16)),
+                draw.getrandbits(300) - 2**299,
+                Decimal(f"{draw.getrandbits(150)}e{draw.randrange(-500, 500)}"),
+            ]
+            for _ in range(1000)
+        ]
+        for row, value in zip(rows, self.client.map(source, rows), strict=True):
+            self.assertEqual(repr(value), repr(row))
 
     def test_the_examples_in_the_manual_print_what_they_say(self):
         for page in ("clients.md", "sweeps.md"):

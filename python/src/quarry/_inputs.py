@@ -3,7 +3,6 @@
 import base64
 import hashlib
 import os
-import re
 import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -15,7 +14,7 @@ from stat import S_ISREG
 from threading import Thread
 from typing import Any
 
-from ._peer import Peer
+from ._peer import Peer, UploadLost
 from .errors import Busy, NoAnswer, QuarryError, Refused
 from .job import Job
 
@@ -29,6 +28,9 @@ _INLINE_BYTES = 1 << 20
 _PART_BYTES = 16 << 20
 _POLL_S = 0.5
 _BAR_WIDTH = 24
+_MAX_LOSSES = 8
+# Longer than the peer lets one request take to arrive.
+_LONGEST_TURN_S = 130
 # The peer gives up on keepers that take less.
 _SLOWEST_BYTES_PER_S = 256_000
 
@@ -66,14 +68,12 @@ def show_bar(activity: str, done: int, total: int) -> None:
 def submit(
     peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
 ) -> str:
-    """Sends the inputs once more if the peer has lost them, as when its folder is restored."""
+    """Sends the inputs again if the peer has lost them, or another try has deleted them."""
     if isinstance(inputs, Iterator):
         inputs = list(inputs)
-    try:
-        return _submit_once(peer, body, inputs, key, progress)
-    except Refused as refusal:
-        if not re.match(r"the upload \w+ has \d+ bytes, too few", str(refusal)):
-            raise
+    for _ in range(_MAX_LOSSES):
+        with suppress(UploadLost):
+            return _submit_once(peer, body, inputs, key, progress)
     return _submit_once(peer, body, inputs, key, progress)
 
 
@@ -95,8 +95,7 @@ def _submit_once(
         offset += file.size
     submission = body(listed)
     try:
-        _stream(peer, upload, files, lambda done: progress("Reading", done, total))
-        saved = _save(peer, upload, submission, key, total, progress)
+        saved = _stream_and_save(peer, upload, files, submission, key, progress)
     except NoAnswer as silence:
         silence.key = key
         raise
@@ -105,6 +104,26 @@ def _submit_once(
         raise
     _delete(peer, upload)
     return saved
+
+
+def _stream_and_save(
+    peer: Peer, upload: str, files: list[_File], body: bytes, key: str, progress: Progress
+) -> str:
+    """Submits even if the upload has failed, since another try may have saved the job."""
+    total = sum(file.size for file in files)
+    no_room = None
+    try:
+        _stream(peer, upload, files, lambda done: progress("Reading", done, total))
+    except UploadLost:
+        pass
+    except Busy as busy:
+        no_room = busy
+    try:
+        return _save(peer, upload, body, key, total, progress)
+    except UploadLost as lost:
+        if no_room is None:
+            raise
+        raise (NoAnswer(str(no_room)) if lost.is_signed else no_room) from None
 
 
 def _delete(peer: Peer, upload: str) -> None:
@@ -166,14 +185,22 @@ def _stamp(status: os.stat_result) -> str:
 def _stream(peer: Peer, upload: str, files: list[_File], sent: Callable[[int], None]) -> None:
     offset = peer.call("GET", f"uploads/{upload}")["size"]
     for part in _parts(files, offset):
-        try:
-            peer.call("PUT", f"uploads/{upload}?offset={offset}", part)
-        except Busy:
-            # The peer may still be reading a try that was given up.
-            time.sleep(1)
-            peer.call("PUT", f"uploads/{upload}?offset={offset}", part)
+        _put(peer, f"uploads/{upload}?offset={offset}", part)
         offset += len(part)
         sent(offset)
+
+
+def _put(peer: Peer, path: str, part: bytes) -> None:
+    """Waits for its turn, if another try with the same key is sending too."""
+    deadline = time.monotonic() + _LONGEST_TURN_S
+    while True:
+        try:
+            peer.call("PUT", path, part)
+            return
+        except Busy as busy:
+            if busy.retry_after > 1 or time.monotonic() > deadline:
+                raise
+        time.sleep(_POLL_S)
 
 
 def _parts(files: list[_File], start: int) -> Iterator[bytes]:

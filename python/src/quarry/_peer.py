@@ -18,6 +18,8 @@ from .errors import Busy, NoAnswer, NotFound, QuarryError, Refused
 _MAX_HEAD_CHARS = 16_000
 _RETRY_PAUSE_S = 0.25
 _MAX_PLAIN_DIGITS = 600
+# The peer fetches a whole value before it sends a byte, and a new request starts that again.
+FETCHING_S = math.inf
 
 
 def default_profile() -> Path:
@@ -33,6 +35,14 @@ def _integer(digits: str) -> int:
 def _real(text: str) -> float | Decimal:
     # With numbers=typed, only a BigDecimal is written with a small "e".
     return Decimal(text) if "e" in text else float(text)
+
+
+class UploadLost(NoAnswer):
+    """The peer lacks bytes that it was sent, as when its folder was restored."""
+
+    def __init__(self, message: str, is_signed: bool = False) -> None:
+        super().__init__(message)
+        self.is_signed = is_signed
 
 
 @dataclass(frozen=True)
@@ -54,7 +64,7 @@ class Peer:
             try:
                 return self.call_once(method, path, body, key, deadline, work_s)
             except NoAnswer as silence:
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= deadline or isinstance(silence, UploadLost):
                     silence.key = key
                     raise
             time.sleep(_RETRY_PAUSE_S)
@@ -83,6 +93,8 @@ class Peer:
         message = reply["message"]
         if status == 503:
             raise Busy(message, reply["retry_after_s"])
+        if status == 410 or (status == 400 and "size" in reply):
+            raise UploadLost(message, "id" in reply)
         # A token is stale only while its peer restarts.
         kinds = {401: NoAnswer, 404: NotFound, 500: QuarryError, 504: NoAnswer}
         raise kinds.get(status, Refused)(message)

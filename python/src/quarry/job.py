@@ -13,7 +13,7 @@ from functools import partial
 from typing import Any
 
 from . import _watchers
-from ._peer import Peer
+from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal
 
 _WATCH_S = 2
@@ -73,7 +73,9 @@ class Job(Future[Any]):
         # hook, so only the caller tells that from a user's wish to end the job.
         is_open = self._is_not_final or not self.done()
         if is_open and sys._getframe(1).f_globals.get("__name__") != "asyncio.futures":
-            reply = self._peer.call("POST", f"jobs/{self.id}/cancel?numbers=typed")
+            reply = self._peer.call(
+                "POST", f"jobs/{self.id}/cancel?numbers=typed", work_s=FETCHING_S
+            )
             if reply["state"] == "running":
                 raise NoAnswer("the keepers have not yet decided on the cancellation")
             self._settle(reply)
@@ -88,7 +90,7 @@ class Job(Future[Any]):
 
     def partial(self) -> dict[int, Any]:
         """The certified values of the finished parts of the job's top join, by their indexes."""
-        reply = self._peer.call("GET", f"jobs/{self.id}/partial?numbers=typed")
+        reply = self._peer.call("GET", f"jobs/{self.id}/partial?numbers=typed", work_s=FETCHING_S)
         warn_of_convicted(self.id, reply.get("convicted", []))
         return {part["index"]: part["value"] for part in reply["parts"]}
 
@@ -136,7 +138,7 @@ class Job(Future[Any]):
             return True
         try:
             query = f"wait={_WATCH_S}&numbers=typed{'&not_final=false' if self._final else ''}"
-            reply = self._peer.call_once("GET", f"jobs/{self.id}/result?{query}")
+            reply = self._peer.call_once("GET", f"jobs/{self.id}/result?{query}", work_s=FETCHING_S)
             if reply["state"] == "running" and "not_final" not in reply:
                 return False
             end = partial(self._settle, reply)

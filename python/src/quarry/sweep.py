@@ -7,7 +7,7 @@ from concurrent.futures import CancelledError
 from typing import Any
 
 from . import _upload
-from ._peer import Peer
+from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
 from .job import warn_of_convicted
 
@@ -90,7 +90,7 @@ class Sweep:
         """False if it had already finished. `map(..., resume=sweep.id)` goes on with it."""
         if not self._rows:
             return False
-        state = self._peer.call("POST", f"jobs/{self.id}/cancel")["state"]
+        state = self._peer.call("POST", f"jobs/{self.id}/cancel", work_s=FETCHING_S)["state"]
         if state == "running":
             raise NoAnswer("the keepers have not yet decided on the cancellation")
         return bool(state == "cancelled")
@@ -133,7 +133,9 @@ class Sweep:
         query += "&not_final=false" if self._final else ""
         while True:
             try:
-                return self._peer.call_once("GET", f"jobs/{self.id}/partial?{query}")
+                return self._peer.call_once(
+                    "GET", f"jobs/{self.id}/partial?{query}", work_s=FETCHING_S
+                )
             except (Busy, NoAnswer):
                 time.sleep(_PAUSE_AFTER_SILENCE_S)
 

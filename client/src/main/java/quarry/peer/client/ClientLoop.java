@@ -3,10 +3,12 @@ package quarry.peer.client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
@@ -48,6 +50,12 @@ final class ClientLoop implements Clock, Executor, AutoCloseable {
 
   /** Starts an operation on the loop, and blocks until it calls back. */
   <T> T await(Consumer<Consumer<T>> operation) throws IOException {
+    return await(operation, new LinkedBlockingQueue<>());
+  }
+
+  /** The same, and meanwhile runs the errands. A user's code must never hold up the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Adding to the queue cannot fail.
+  <T> T await(Consumer<Consumer<T>> operation, BlockingQueue<Runnable> errands) throws IOException {
     CompletableFuture<T> result = new CompletableFuture<>();
     Consumer<Throwable> failure = result::completeExceptionally;
     waiting.add(failure);
@@ -63,6 +71,13 @@ final class ClientLoop implements Clock, Executor, AutoCloseable {
           failure.accept(e);
         }
       });
+      result.whenComplete((_, _) -> errands.add(() -> {}));
+      while (!result.isDone()) {
+        errands.take().run();
+      }
+      for (Runnable errand; (errand = errands.poll()) != null; ) {
+        errand.run();
+      }
       return result.get();
     } catch (ExecutionException e) {
       if (e.getCause() instanceof GridException unanswered) {

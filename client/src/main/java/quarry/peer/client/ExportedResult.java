@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Signatures;
@@ -106,20 +108,22 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
               .withContents(contents);
       Malformed.unless(chain.hasEnded(), "its job has not ended");
       Malformed.unless(chain.isWhole(), "its payloads are not those that were signed");
-      // Key by key, so that a file still verifies when later versions write more keys.
+
       Map<String, @Nullable Object> signed = object(chain, charter);
       signed.put("format", texts.get("format"));
       if (!FORMATS.getLast().equals(texts.get("format")) && chain.outcome() != null) {
         // The first two wrote it for a retired job too.
         signed.put("assurance", JobJson.assurance(chain));
       }
+      Set<String> missing = new TreeSet<>(signed.keySet());
       forEachKey(
           file,
           (key, in) ->
               Malformed.unless(
-                  signed.containsKey(key)
+                  missing.remove(key)
                       && (key.equals(PAYLOADS) || JsonMatch.matches(in, signed.get(key))),
                   "its text differs from what was signed"));
+      Malformed.unless(missing.isEmpty(), "its text lacks " + String.join(" and ", missing));
       return new ExportedResult(chain, body);
     } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new Malformed("it is damaged, or is not an exported result");

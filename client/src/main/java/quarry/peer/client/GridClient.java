@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.FinishedParts;
-import quarry.core.client.JobData;
 import quarry.core.client.JobStatus;
 import quarry.core.client.NotFinal;
 import quarry.core.client.ProfileMemory;
@@ -124,14 +123,17 @@ public final class GridClient implements AutoCloseable {
     return submit(draft, signed, InputPacker.Progress.NONE);
   }
 
-  /** The same, and tells how much of the inputs the keepers have. */
+  /**
+   * The same, and tells on this thread how much of the inputs the keepers have. If {@code progress}
+   * throws, so does this, and the job may or may not be saved.
+   */
   public Hash submit(Draft draft, Consumer<Ticket> signed, InputPacker.Progress progress)
       throws IOException {
     long beganMs = loop.nowMs();
     Ticket ticket = sign(draft);
     signed.accept(ticket);
-    JobData data = dataOf(ticket, progress);
-    return saved(done -> client.send(ticket.record(), data, beganMs, done));
+    TicketData data = dataOf(ticket, progress);
+    return saved(data, done -> client.send(ticket.record(), data, beganMs, done));
   }
 
   /** Signs a new job and sends it to nobody, for a caller that first stores the ticket. */
@@ -161,8 +163,8 @@ public final class GridClient implements AutoCloseable {
 
   /** The same, for a caller that has only so much of the ten seconds left. */
   public Hash retry(Ticket ticket, InputPacker.Progress progress, long leftMs) throws IOException {
-    JobData data = dataOf(ticket, progress);
-    return saved(done -> client.retry(ticket.record(), data, leftMs, done));
+    TicketData data = dataOf(ticket, progress);
+    return saved(data, done -> client.retry(ticket.record(), data, leftMs, done));
   }
 
   /** As {@link #retry(Ticket)} with the ticket gone: it is made again from what the grid holds. */
@@ -180,13 +182,13 @@ public final class GridClient implements AutoCloseable {
     Deadline deadline = forFinding.later(extraMs);
     Map<Hash, ByteString> chunks =
         chunks(chain.job(), fetch -> deadline.limit(new Answer.Unknown<>(late), fetch));
-    JobData data =
+    TicketData data =
         dataOf(
             new Ticket(chain.record(), chunks, inputsToSend(chain.job())),
             InputPacker.Progress.NONE);
     Consumer<Consumer<Submitted>> send = done -> client.retry(chain.record(), data, done);
     // The upload of a large job has a limit of its own, which follows the link's speed.
-    return saved(extraMs > 0 ? send : deadline.limit(new Submitted.Unknown(id, late), send));
+    return saved(data, extraMs > 0 ? send : deadline.limit(new Submitted.Unknown(id, late), send));
   }
 
   /**
@@ -451,18 +453,22 @@ public final class GridClient implements AutoCloseable {
     };
   }
 
-  private JobData dataOf(Ticket ticket, InputPacker.Progress progress) {
+  private TicketData dataOf(Ticket ticket, InputPacker.Progress progress) {
     List<ByteString> related = new ArrayList<>(ticket.inputs().local().getSourceJobsList());
     related.addAll(recentInputs.before(ticket));
     return new TicketData(ticket, related, progress);
   }
 
-  private Hash saved(Consumer<Consumer<Submitted>> operation) throws IOException {
-    Submitted outcome = loop.await(operation);
-    if (outcome instanceof Submitted.Saved saved) {
-      return saved.id();
+  private Hash saved(TicketData data, Consumer<Consumer<Submitted>> operation) throws IOException {
+    try {
+      Submitted outcome = loop.await(operation, data.reports);
+      if (outcome instanceof Submitted.Saved saved) {
+        return saved.id();
+      }
+      throw failure(outcome);
+    } finally {
+      loop.execute(data::abandon);
     }
-    throw failure(outcome);
   }
 
   private GridException failure(Submitted outcome) {

@@ -27,8 +27,10 @@ final class JsonMatch {
 
   private static boolean isNumber(JsonParser in, Number expected) {
     String digits = expected.toString();
+    boolean hasSignedZero = expected instanceof Double || expected instanceof Float;
     return in.getString().equals(digits)
-        || in.getDecimalValue().compareTo(new BigDecimal(digits)) == 0;
+        || (in.getDecimalValue().compareTo(new BigDecimal(digits)) == 0
+            && (!hasSignedZero || in.getString().startsWith("-") == digits.startsWith("-")));
   }
 
   /** The parser refuses a repeated name. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quarry.core.client.Answer;
@@ -16,10 +17,14 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Profile;
+import quarry.peer.net.ClientConnection;
+import quarry.peer.net.Refused;
 import quarry.wire.PeerListing;
 
 /** Peers that a client remembers, so that it can do without its first contacts. Only a cache. */
 public final class KnownPeers {
+  private static final int ASKED_ABOUT_REFUSAL = 3;
+  private static final Duration GREETING_TIME = Duration.ofSeconds(2);
   public static final String FILE_NAME = "gateways-1.txt";
 
   private static final long FRESH_MS = Duration.ofHours(6).toMillis();
@@ -113,5 +118,20 @@ public final class KnownPeers {
 
   private static Path file(Profile profile) {
     return profile.folder().resolve(FILE_NAME);
+  }
+
+  /** Why peers turn this machine away, if some that it knows say so and none lets it in. */
+  public static Optional<String> refusal(Profile profile) throws IOException {
+    Optional<String> why = Optional.empty();
+    for (Contact peer : gateways(profile).stream().limit(ASKED_ABOUT_REFUSAL).toList()) {
+      try (var _ = ClientConnection.open(profile, peer, GREETING_TIME)) {
+        return Optional.empty();
+      } catch (IOException e) {
+        if (e instanceof Refused refused && refused.isAboutThisSide()) {
+          why = Optional.ofNullable(e.getMessage());
+        }
+      }
+    }
+    return why;
   }
 }

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobData;
 import quarry.model.Hash;
@@ -13,10 +15,14 @@ import quarry.model.inputs.InputPacker;
 
 /** Gives a ticket's bytes to the protocol that sends them. */
 final class TicketData implements JobData {
+  /** The latest report of progress, for the thread that submits. */
+  final BlockingQueue<Runnable> reports = new LinkedBlockingQueue<>();
+
   private final Ticket ticket;
   private final List<ByteString> relatedJobs;
   private final InputPacker.Progress progress;
   private @Nullable String loss;
+  private boolean isAbandoned;
 
   TicketData(Ticket ticket, List<ByteString> relatedJobs, InputPacker.Progress progress) {
     this.ticket = ticket;
@@ -24,8 +30,17 @@ final class TicketData implements JobData {
     this.progress = progress;
   }
 
+  /** Gives no more bytes, which ends an upload that nobody waits for. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
   @Override
   public @Nullable ByteString chunk(Hash hash) {
+    if (isAbandoned) {
+      loss = "the upload was given up";
+      return null;
+    }
     ByteString code = ticket.chunks().get(hash);
     try {
       return code != null ? code : ticket.inputs().readLocal(hash.bytes());
@@ -50,6 +65,7 @@ final class TicketData implements JobData {
 
   @Override
   public void placed(long bytes) {
-    progress.at(bytes, ticket.inputs().tree().getBytes());
+    reports.clear();
+    reports.add(() -> progress.at(bytes, ticket.inputs().tree().getBytes()));
   }
 }

@@ -56,6 +56,7 @@ public final class Client {
   private final RandomGenerator random;
   private final SeenEnds ends;
   private final GivenNames names;
+  private final SavedJobs saved;
   private long saveLimitMs = GatewayRetry.LIMIT_MS;
 
   /** A client with no {@link ProfileMemory}, which reports only what the grid says now. */
@@ -78,6 +79,7 @@ public final class Client {
     this.dates = new Dates(clock);
     this.random = random;
     names = new GivenNames(profileMemory, trust);
+    saved = new SavedJobs(profileMemory, clock);
     ends = new SeenEnds(profileMemory, trust, gatewayRotation, this::askGrid);
   }
 
@@ -166,7 +168,12 @@ public final class Client {
             // The gateways may have brought a newer charter.
             body.setRoll(Electorate.roll(trust.charter().getBody()));
             dates.overruling(committee, trust.charter().getBody()).ifPresent(body::setCreatedMs);
-            signed.accept(Chain.sign(body, committee.seating(), signer));
+            names.dateForNewest(
+                body.getName(),
+                body.getCreatedMs(),
+                dateMs ->
+                    signed.accept(
+                        Chain.sign(body.setCreatedMs(dateMs), committee.seating(), signer)));
           } else if (result.failure() != null) {
             failed.accept(result.failure());
           }
@@ -182,7 +189,14 @@ public final class Client {
 
   /** The same, within a shorter limit. */
   public void retry(JobRecord signed, JobData chunks, long limitMs, Consumer<Submitted> done) {
-    save(signed, chunks, saving -> saving.saveAgain(Math.min(limitMs, saveLimitMs)), done);
+    save(
+        signed,
+        chunks,
+        saving -> {
+          saved.ifHas(Job.idOf(signed.getSubmission().getBody()), saving::wasAcknowledged);
+          saving.saveAgain(Math.min(limitMs, saveLimitMs));
+        },
+        done);
   }
 
   public long saveLimitMs() {
@@ -481,7 +495,7 @@ public final class Client {
     Consumer<Submitted> remember =
         outcome -> {
           if (outcome instanceof Submitted.Saved) {
-            names.give(record.getCard(), () -> done.accept(outcome));
+            saved.add(chain.id(), () -> names.give(record.getCard(), () -> done.accept(outcome)));
           } else {
             done.accept(outcome);
           }

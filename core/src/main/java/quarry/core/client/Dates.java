@@ -14,7 +14,7 @@ import quarry.wire.Charter;
  */
 final class Dates {
   /** More than it takes to find keepers. */
-  private static final long TOLERANCE_MS = 15_000;
+  static final long TOLERANCE_MS = 15_000;
 
   /** Past the tolerance, so many more seconds of error take one second off what is kept of it. */
   private static final long FADE = 3;

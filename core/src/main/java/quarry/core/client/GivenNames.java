@@ -3,6 +3,7 @@ package quarry.core.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.Statements;
@@ -32,6 +33,25 @@ final class GivenNames {
     } else {
       newest(card.getBody().getName(), card, _ -> then.run());
     }
+  }
+
+  /** That date, or a later one if a clock that was fast dated the name's last job after it. */
+  void dateForNewest(String name, long dateMs, LongConsumer done) {
+    if (name.isEmpty()) {
+      done.accept(dateMs);
+      return;
+    }
+    newest(
+        name,
+        null,
+        answer -> {
+          long lastMs =
+              answer instanceof Answer.Got<JobCard>(JobCard card)
+                  ? card.getBody().getCreatedMs()
+                  : 0;
+          done.accept(
+              lastMs >= dateMs && lastMs - dateMs <= 2 * Dates.TOLERANCE_MS ? lastMs + 1 : dateMs);
+        });
   }
 
   /** The newer of the offered card and the remembered one, or the default card if neither is. */

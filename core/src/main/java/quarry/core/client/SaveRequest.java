@@ -66,6 +66,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   private long slownessMs;
 
   private boolean held;
+  private boolean isAcknowledged;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -100,6 +101,11 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     deadlineMs = clock.nowMs() + limitMs;
     overtimeMs = -limitMs / 2;
     start(limitMs);
+  }
+
+  /** An earlier try had all its receipts, so any keeper that still has the job settles this one. */
+  void wasAcknowledged() {
+    isAcknowledged = true;
   }
 
   /** As {@link #save}, but goes on where an earlier try got furthest. */
@@ -137,13 +143,21 @@ final class SaveRequest extends GatewayRetry<Submitted> {
 
   @Override
   Submitted giveUp(String lastTrouble) {
-    long ageMs = dates.nowMs() - signed.job().body().getCreatedMs();
-    if (shortfall != null && !held && ageMs > SeatTokens.lifeMs(trust.charter().getBody())) {
+    if (shortfall != null && !held && isTooOld()) {
       return new Submitted.Refused(
           "the job was signed too long ago to be saved now, and no peer in reach holds it:"
               + " submit it afresh");
     }
+    if (isAcknowledged && shortfall != null) {
+      // Keepers that restart without a quorum give no receipts, and may still have its value.
+      return new Submitted.Saved(signed.id());
+    }
     return new Submitted.Unknown(signed.id(), shortfall != null ? shortfall : lastTrouble);
+  }
+
+  private boolean isTooOld() {
+    long ageMs = dates.nowMs() - signed.job().body().getCreatedMs();
+    return ageMs > SeatTokens.lifeMs(trust.charter().getBody());
   }
 
   private void resetDeadline(long pendingMs) {
@@ -239,7 +253,9 @@ final class SaveRequest extends GatewayRetry<Submitted> {
         stalls.end();
         resetDeadline(0);
       }
-      if (reply.hasMissing()) {
+      if (reply.hasMissing() && isAcknowledged && !upload.hasCode() && !isTooOld()) {
+        finish(new Submitted.Saved(signed.id()));
+      } else if (reply.hasMissing()) {
         goOn(reply.getMissing());
       } else if (reply.hasReceipts()) {
         judge(reply.getReceipts());
@@ -360,7 +376,8 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       Committee committee = chain.committee();
       held |= chain.epoch() > 0 || reply.getReceiptsCount() > 0;
       if (chain.hasEnded()
-          || committee.hasSaved(chain.id(), chain.epoch(), reply.getReceiptsList())) {
+          || committee.hasSaved(chain.id(), chain.epoch(), reply.getReceiptsList())
+          || (isAcknowledged && held)) {
         rotation.prefer(gateway);
         finish(new Submitted.Saved(chain.id()));
         return;

@@ -37,8 +37,15 @@ final class Upload {
     job.blobs().forEach(blob -> hashes.addAll(blob.getChunkHashesList()));
   }
 
+  boolean hasCode() {
+    return hashes.stream().allMatch(hash -> chunks.chunk(Hash.from(hash)) != null);
+  }
+
   ClientRequest.Save.Builder all() {
     ClientRequest.Save.Builder save = ClientRequest.Save.newBuilder();
+    if (!hasCode()) {
+      return save;
+    }
     hashes.forEach(hash -> save.addChunks(chunk(hash)));
     sentWhole.addAll(hashes);
     for (Payload payload : inputsAtHand()) {

@@ -13,8 +13,13 @@ final class AnswerDeadline {
   private @Nullable Long dueMs;
 
   AnswerDeadline(LongSupplier clockMs) {
+    this(clockMs, 0);
+  }
+
+  /** For a request that has already waited so long for its turn. */
+  AnswerDeadline(LongSupplier clockMs, long waitedMs) {
     this.clockMs = clockMs;
-    receivedMs = clockMs.getAsLong();
+    receivedMs = clockMs.getAsLong() - waitedMs;
   }
 
   long leftMs() {

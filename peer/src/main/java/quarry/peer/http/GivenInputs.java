@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
 import quarry.model.inputs.InputIndex;
 import quarry.model.inputs.InputPacker;
 import quarry.peer.client.GridClient;
@@ -35,6 +36,12 @@ final class GivenInputs {
   private record Result(String job) implements Given {}
 
   private final SortedMap<String, Given> inputs = new TreeMap<>();
+
+  /**
+   * The ID of each job whose result is an input, by what the request calls it. A retry takes those
+   * of its first try, since a name may have passed on.
+   */
+  final Map<String, Hash> resolved = new TreeMap<>();
 
   boolean isEmpty() {
     return inputs.isEmpty();
@@ -67,28 +74,53 @@ final class GivenInputs {
     return uploads;
   }
 
+  boolean hasResults() {
+    return inputs.values().stream().anyMatch(Result.class::isInstance);
+  }
+
+  /** Gives the size of each input that is part of an upload. */
+  Map<String, Long> requireUploads(StagedUploads uploads) throws IOException {
+    Map<String, Long> ofUploads = new HashMap<>();
+    for (String upload : uploads()) {
+      ofUploads.put(upload, uploads.size(upload));
+    }
+    Map<String, Long> sizes = new HashMap<>();
+    for (Map.Entry<String, Given> input : inputs.entrySet()) {
+      if (input.getValue() instanceof Staged staged) {
+        long held = requireNonNull(ofUploads.get(staged.upload()));
+        long size = Objects.requireNonNullElse(staged.size(), held - staged.offset());
+        if (held == 0 || size < 0 || size > held - staged.offset()) {
+          throw new Problem(
+              Problem.Kind.UPLOAD_LOST,
+              "the upload %s has %d bytes, too few for %s; send it again"
+                  .formatted(staged.upload(), held, input.getKey()));
+        }
+        sizes.put(input.getKey(), size);
+      }
+    }
+    return sizes;
+  }
+
   /** Throws {@link Malformed} past a limit. */
   InputPacker packer(StagedUploads uploads, GridClient client) throws IOException {
-    Map<String, Long> sizes = new HashMap<>();
-    for (String upload : uploads()) {
-      sizes.put(upload, uploads.size(upload));
-    }
+    Map<String, Long> sizes = requireUploads(uploads);
     InputPacker packer = new InputPacker();
     for (Map.Entry<String, Given> input : inputs.entrySet()) {
       String name = input.getKey();
       switch (input.getValue()) {
         case Inline inline -> packer.add(name, inline.bytes());
-        case Result result -> client.addResult(packer, name, client.resolve(result.job()));
-        case Staged staged -> {
-          long held = requireNonNull(sizes.get(staged.upload()));
-          long size = Objects.requireNonNullElse(staged.size(), held - staged.offset());
-          if (held == 0 || size < 0 || size > held - staged.offset()) {
-            throw Problem.bad(
-                "the upload %s has %d bytes, too few for %s"
-                    .formatted(staged.upload(), held, name));
-          }
-          packer.add(name, uploads.file(staged.upload()), staged.offset(), size);
+        case Result result -> {
+          Hash known = resolved.get(result.job());
+          Hash id = known != null ? known : client.resolve(result.job());
+          resolved.put(result.job(), id);
+          client.addResult(packer, name, id);
         }
+        case Staged staged ->
+            packer.add(
+                name,
+                uploads.file(staged.upload()),
+                staged.offset(),
+                requireNonNull(sizes.get(name)));
       }
     }
     return packer;

@@ -40,21 +40,21 @@ final class JobRoutes implements AutoCloseable {
     JobStatus of(Hash id) throws IOException;
   }
 
-  private final Daemon daemon;
-  private final Profile member;
+  private final ServedMember member;
+  private final Path folder;
   private final Path cache;
   private final GridRoutes grid;
   private final StagedUploads uploads;
   private final Values values = new Values();
   private final FreshJobs fresh = new FreshJobs();
-  private @Nullable GridClient client;
+
   private @Nullable Submitter submitter;
   private @Nullable Tracer tracer;
 
   JobRoutes(Daemon daemon, Profile member, Path cache, GridRoutes grid) {
     uploads = new StagedUploads(member.folder());
-    this.daemon = daemon;
-    this.member = member;
+    this.member = new ServedMember(daemon, member);
+    folder = member.folder();
     this.cache = cache;
     this.grid = grid;
   }
@@ -78,7 +78,7 @@ final class JobRoutes implements AutoCloseable {
             Route.get("/v1/jobs/{job}/profile", this::profile),
             Route.post("/v1/jobs/{job}/trace", this::trace),
             Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
-    return Stream.concat(jobs, uploads.routes().stream()).toList();
+    return Stream.concat(jobs.map(member::guard), uploads.routes().stream()).toList();
   }
 
   @Override
@@ -89,21 +89,16 @@ final class JobRoutes implements AutoCloseable {
     if (tracer != null) {
       tracer.close();
     }
-    if (client != null) {
-      client.close();
-    }
+    member.close();
   }
 
-  private synchronized GridClient client() {
-    if (client == null) {
-      client = GridClient.inside(member, daemon);
-    }
-    return client;
+  private GridClient client() {
+    return member.client();
   }
 
   private synchronized Submitter submitter() {
     if (submitter == null) {
-      submitter = new Submitter(client(), member.folder(), cache, uploads);
+      submitter = new Submitter(member::client, folder, cache, uploads);
     }
     return submitter;
   }

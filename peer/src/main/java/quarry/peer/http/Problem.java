@@ -15,6 +15,7 @@ final class Problem extends RuntimeException {
     NOT_FOUND(404),
     WRONG_METHOD(405),
     KEY_REUSED(409),
+    UPLOAD_LOST(410),
     LENGTH_REQUIRED(411),
     TOO_LARGE(413),
     REFUSED(422),
@@ -52,6 +53,13 @@ final class Problem extends RuntimeException {
     return new Problem(Kind.BUSY, message)
         .with("retry_after_s", retryAfterS)
         .header("Retry-After", Long.toString(retryAfterS));
+  }
+
+  /** Another problem about the same job. */
+  Problem as(Kind other, String message) {
+    Problem problem = new Problem(other, message);
+    Object id = body.get("id");
+    return id == null ? problem : problem.with("id", id);
   }
 
   Kind kind() {

@@ -12,10 +12,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,14 @@ public final class Retries {
   /** Beside a resumption stands a hash of the options that it was asked for with. */
   private static final String ASKED = ".asked";
 
+  /** Beside any job stands its {@link FirstTry}, unless a release before 0.5.0 signed it. */
+  private static final String FIRST_TRY = ".first";
+
+  /** It leaves the grid its three seconds. */
+  private static final long LONGEST_WAIT_MS = 6_000;
+
+  private static final long LOOK_AGAIN_MS = 100;
+
   private static final Duration KEPT_FOR = Duration.ofDays(1);
   private static final int ALWAYS_KEPT = 10_000;
   private static final int PRUNE_EVERY = 500;
@@ -55,6 +65,9 @@ public final class Retries {
   private final Path profile;
   private final Path folder;
   private final Set<Path> inUse = new HashSet<>();
+
+  /** Keys whose job is being compiled, which is outside the limit on an answer. */
+  private final Set<Path> compiling = ConcurrentHashMap.newKeySet();
 
   /** Keys with a change that the disk may yet make, which would undo a later one. */
   private final Set<Path> unsettled = ConcurrentHashMap.newKeySet();
@@ -67,13 +80,31 @@ public final class Retries {
     folder = profile.resolve(FOLDER_NAME);
   }
 
-  /** Waits until no other request has the key. */
-  synchronized Claim claim(String key) throws InterruptedException {
+  /** Waits until no other request has the key, or until it is too late for an answer. */
+  Claim claim(String key) throws InterruptedException {
     Path file = folder.resolve(Hasher.of("retry 1").add(key.getBytes(UTF_8)).hash().hex());
+    Claim claim = new Claim(file);
+    if (take(file)) {
+      return claim;
+    }
+    Problem late =
+        new Problem(
+            Problem.Kind.NO_ANSWER, "no answer: another request with this key is still under way");
+    Hash job = claim.signed();
+    throw job == null ? late : late.with("id", job.hex());
+  }
+
+  private synchronized boolean take(Path file) throws InterruptedException {
     waiting.add(file);
     try {
+      long leftNanos = TimeUnit.MILLISECONDS.toNanos(LONGEST_WAIT_MS);
       while (!inUse.add(file)) {
-        wait();
+        if (leftNanos <= 0) {
+          return false;
+        }
+        long sinceNanos = System.nanoTime();
+        wait(LOOK_AGAIN_MS);
+        leftNanos -= compiling.contains(file) ? 0 : System.nanoTime() - sinceNanos;
       }
     } finally {
       waiting.remove(file);
@@ -83,7 +114,7 @@ public final class Retries {
       release(file);
       throw cannotWrite("an earlier write has not returned");
     }
-    return new Claim(file);
+    return true;
   }
 
   private synchronized void release(Path file) {
@@ -114,7 +145,8 @@ public final class Retries {
   private void prune() {
     record Aged(File file, long writtenMs) {}
     long oldestMs = System.currentTimeMillis() - KEPT_FOR.toMillis();
-    File[] files = folder.toFile().listFiles((_, name) -> !name.endsWith(ASKED));
+    File[] files =
+        folder.toFile().listFiles((_, name) -> !name.endsWith(ASKED) && !name.endsWith(FIRST_TRY));
     List<Aged> newestFirst =
         Stream.of(files == null ? new File[0] : files)
             .map(file -> new Aged(file, file.lastModified()))
@@ -127,6 +159,7 @@ public final class Retries {
       if (writtenMs != 0 && writtenMs < oldestMs) {
         newestFirst.get(i).file().delete();
         new File(newestFirst.get(i).file() + ASKED).delete();
+        new File(newestFirst.get(i).file() + FIRST_TRY).delete();
       }
     }
   }
@@ -134,10 +167,29 @@ public final class Retries {
   final class Claim implements AutoCloseable {
     private final Path file;
     private final Path asked;
+    private final Path firstTry;
 
     private Claim(Path file) {
       this.file = file;
       asked = file.resolveSibling(file.getFileName() + ASKED);
+      firstTry = file.resolveSibling(file.getFileName() + FIRST_TRY);
+    }
+
+    void setCompiling(boolean isCompiling) {
+      if (isCompiling) {
+        compiling.add(file);
+      } else {
+        compiling.remove(file);
+      }
+    }
+
+    /** Takes what {@link #signed} gives. */
+    Optional<FirstTry> firstTry(Hash job) {
+      return look(() ->
+              isThere(firstTry)
+                  ? FirstTry.parse(PrivateFiles.read(firstTry))
+                  : Optional.<FirstTry>empty())
+          .filter(it -> it.job().equals(job));
     }
 
     /** Whether another request waits for the key. Its sender may have given it up. */
@@ -219,12 +271,43 @@ public final class Retries {
       throw reused(ticket.id());
     }
 
+    /** Null if nothing was signed. */
+    @Nullable Ticket withoutData() {
+      return kept().map(record -> new Ticket(record, Map.of())).orElse(null);
+    }
+
+    /**
+     * As {@link #earlier}, for the very bytes of the first try. Another release may make other code
+     * or another root of them, so only an upload can tell the two apart.
+     */
+    @Nullable Ticket repeated(Draft draft, boolean hasUploads) {
+      Ticket bare = withoutData();
+      if (bare == null) {
+        return null;
+      }
+      Submission.Body body = bare.record().getSubmission().getBody();
+      boolean hasSameInputs = body.getInputTree().equals(draft.body().getInputTree());
+      if (hasUploads && !hasSameInputs) {
+        return earlier(draft);
+      }
+      return hasSameInputs && body.getCode().equals(draft.body().getCode())
+          ? new Ticket(bare.record(), draft.chunks(), draft.inputs())
+          : bare;
+    }
+
     /** Call it between {@link GridClient#sign} and sending. */
     void keep(Ticket ticket, JobOptions options) {
+      keep(ticket, options, null);
+    }
+
+    void keep(Ticket ticket, JobOptions options, @Nullable FirstTry request) {
       try {
         change(() -> {
           if (signed.getAndIncrement() % PRUNE_EVERY == 0) {
             prune();
+          }
+          if (request != null) {
+            PrivateFiles.write(firstTry, request.text());
           }
           if (options.resume() != null) {
             PrivateFiles.write(asked, hash(options));
@@ -247,6 +330,7 @@ public final class Retries {
       change(() -> {
         Files.deleteIfExists(file);
         Files.deleteIfExists(asked);
+        Files.deleteIfExists(firstTry);
       });
     }
 

@@ -9,10 +9,12 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,14 @@ public final class StagedUploads {
   private final Set<String> changing = ConcurrentHashMap.newKeySet();
   private final Map<String, Double> placed = new ConcurrentHashMap<>();
 
+  /** How many submissions read each file. It is not deleted under them. */
+  private final Map<Path, Integer> readers = new HashMap<>();
+
+  interface Reading extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   StagedUploads(Path profile) {
     folder = profile.resolve(FOLDER_NAME);
   }
@@ -65,7 +75,27 @@ public final class StagedUploads {
   /** 0 if there is no such upload. */
   long size(String name) throws IOException {
     Path size = sizeFile(file(name));
-    return Presence.exists(size) ? Long.parseLong(PrivateFiles.read(size)) : 0;
+    try {
+      long synced = Presence.exists(size) ? Long.parseLong(PrivateFiles.read(size)) : 0;
+      // A folder that was restored may have a size without its bytes.
+      return synced == 0 || Files.size(file(name)) < synced ? 0 : synced;
+    } catch (NoSuchFileException deleted) {
+      return 0;
+    }
+  }
+
+  synchronized Reading read(Set<String> names) {
+    List<Path> files = names.stream().map(this::file).toList();
+    files.forEach(file -> readers.merge(file, 1, Integer::sum));
+    return () -> files.forEach(this::endReading);
+  }
+
+  private synchronized void endReading(Path file) {
+    readers.computeIfPresent(file, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  private synchronized boolean isRead(Path file) {
+    return readers.containsKey(file);
   }
 
   /** Notes what share of the inputs of a job that names the upload is with its keepers. */
@@ -97,7 +127,7 @@ public final class StagedUploads {
     if (length > InputIndex.MAX_BYTES - offset) {
       throw new Problem(Kind.TOO_LARGE, "an upload takes at most 8 GiB");
     }
-    List<File> others = sweep();
+    List<File> others = sweep(file);
     long size = size(request.job());
     long end = offset + length;
     if (offset > size) {
@@ -136,6 +166,9 @@ public final class StagedUploads {
   }
 
   private Reply delete(Request request) throws IOException {
+    if (isRead(file(request.job()))) {
+      throw Problem.busy("a submission is reading this upload", 1);
+    }
     delete(file(request.job()));
     return describe(request.job());
   }
@@ -147,12 +180,14 @@ public final class StagedUploads {
   }
 
   /** Deletes the uploads that were given up, and returns the others. */
-  private List<File> sweep() throws IOException {
+  private List<File> sweep(Path resumed) throws IOException {
     PrivateFiles.createFolder(folder);
     File[] files = folder.toFile().listFiles((_, name) -> !name.contains("."));
     List<File> left = new ArrayList<>();
     for (File file : files == null ? new File[0] : files) {
-      if (System.currentTimeMillis() - file.lastModified() > KEPT_FOR.toMillis()) {
+      if (System.currentTimeMillis() - file.lastModified() > KEPT_FOR.toMillis()
+          && !file.toPath().equals(resumed)
+          && !isRead(file.toPath())) {
         delete(file.toPath());
       } else {
         left.add(file);

@@ -3,11 +3,14 @@ package quarry.peer.http;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
@@ -26,12 +29,12 @@ final class Submitter implements AutoCloseable {
   }
 
   private final UploadRoom room = new UploadRoom();
-  private final GridClient client;
+  private final Supplier<GridClient> client;
   private final Packager packager;
   private final Retries retries;
   private final StagedUploads uploads;
 
-  Submitter(GridClient client, Path profile, Path cache, StagedUploads uploads) {
+  Submitter(Supplier<GridClient> client, Path profile, Path cache, StagedUploads uploads) {
     this.uploads = uploads;
     this.client = client;
     packager = new Packager(profile, cache);
@@ -49,14 +52,19 @@ final class Submitter implements AutoCloseable {
       return withUpload(
           request,
           bytes,
+          0,
           (upload, share, deadline) ->
-              send(client.sign(draft(upload, share), deadline.leftMs()), upload, deadline));
+              send(client.get().sign(draft(upload, share), deadline.leftMs()), upload, deadline));
     }
+    long arrivedMs = nowMs();
     try (Retries.Claim claim = retries.claim(key)) {
       Hash earlier = claim.signed();
       try {
         return withUpload(
-            request, bytes, (upload, share, deadline) -> sendOnce(upload, share, claim, deadline));
+            request,
+            bytes,
+            nowMs() - arrivedMs,
+            (upload, share, deadline) -> sendOnce(upload, share, claim, deadline));
       } catch (GridException.Busy busy) {
         throw toldOf(claim, earlier, Router.explain(busy));
       } catch (Problem problem) {
@@ -75,13 +83,19 @@ final class Submitter implements AutoCloseable {
     return earlier == null ? unknown : unknown.with("id", earlier.hex());
   }
 
-  private Ticket withUpload(Request request, int bytes, Sending sending)
+  private Ticket withUpload(Request request, int bytes, long waitedMs, Sending sending)
       throws IOException, InterruptedException {
     try (UploadRoom.Share share = room.share()) {
       share.await(bytes);
       Upload upload = Upload.read(request.exchange().getRequestBody());
-      return sending.send(upload, share, new AnswerDeadline(() -> System.nanoTime() / 1_000_000));
+      try (var _ = uploads.read(upload.inputs.uploads())) {
+        return sending.send(upload, share, new AnswerDeadline(Submitter::nowMs, waitedMs));
+      }
     }
+  }
+
+  private static long nowMs() {
+    return System.nanoTime() / 1_000_000;
   }
 
   @Override
@@ -92,18 +106,21 @@ final class Submitter implements AutoCloseable {
   private Draft draft(Upload upload, UploadRoom.Share share)
       throws IOException, InterruptedException {
     if (!upload.code.isEmpty()) {
-      return upload.options().draft(prepare(upload, share), client);
+      return upload.options().draft(prepare(upload, share), client.get());
     }
     // Its files come from the grid.
-    Hash resumed = client.resolve(Objects.requireNonNull(upload.resume));
-    share.await(client.status(resumed).chain().job().blobBytes());
-    return upload.options().draft(null, client);
+    Hash resumed = client.get().resolve(Objects.requireNonNull(upload.resume));
+    share.await(client.get().status(resumed).chain().job().blobBytes());
+    return upload.options().draft(null, client.get());
   }
 
   private PreparedJob prepare(Upload upload, UploadRoom.Share share)
       throws IOException, InterruptedException {
     try {
-      return packager.prepare(upload, upload.inputs.packer(uploads, client), share);
+      return packager.prepare(upload, upload.inputs.packer(uploads, client.get()), share);
+    } catch (IOException e) {
+      upload.inputs.requireUploads(uploads);
+      throw e;
     } catch (Malformed pastLimit) {
       throw new Problem(Kind.REFUSED, String.valueOf(pastLimit.getMessage()));
     }
@@ -112,28 +129,63 @@ final class Submitter implements AutoCloseable {
   private Ticket sendOnce(
       Upload upload, UploadRoom.Share share, Retries.Claim claim, AnswerDeadline deadline)
       throws IOException, InterruptedException {
+    Hash earlier = claim.signed();
+    Optional<FirstTry> first = earlier == null ? Optional.empty() : claim.firstTry(earlier);
+    first.ifPresent(it -> upload.inputs.resolved.putAll(it.resolved()));
+    boolean isRepeated = first.filter(it -> it.digest().equals(upload.digest)).isPresent();
     Submission.Body signed = claim.resumption(upload.options());
     Draft draft;
     try {
+      claim.setCompiling(upload.resume == null && !upload.inputs.hasResults());
       draft = signed != null ? draftAgain(upload, share, signed) : draft(upload, share);
     } catch (GridException.Refused refused) {
-      // "Refused" would say that the key has saved nothing.
-      Hash earlier = claim.signed();
-      if (earlier != null) {
-        throw Retries.reused(earlier);
-      }
-      throw refused;
+      return withoutDraft(Router.explain(refused), claim, isRepeated, deadline);
+    } catch (Problem problem) {
+      return withoutDraft(problem, claim, isRepeated, deadline);
+    } finally {
+      claim.setCompiling(false);
     }
-    Ticket ticket = claim.earlier(draft);
+    Ticket ticket =
+        isRepeated
+            ? claim.repeated(draft, !upload.inputs.uploads().isEmpty())
+            : claim.earlier(draft);
     if (ticket == null) {
-      ticket = client.sign(draft, deadline.leftMs());
-      claim.keep(ticket, upload.options());
+      ticket = client.get().sign(draft, deadline.leftMs());
+      claim.keep(
+          ticket,
+          upload.options(),
+          new FirstTry(ticket.id(), upload.digest, upload.inputs.resolved));
     }
     try {
       return send(ticket, upload, deadline);
     } catch (GridException.Refused notSaved) {
       claim.forget();
       throw notSaved;
+    }
+  }
+
+  /** The key's job may be saved, though its upload is deleted or its code is now refused. */
+  private Ticket withoutDraft(
+      Problem why, Retries.Claim claim, boolean isRepeated, AnswerDeadline deadline)
+      throws IOException {
+    claim.setCompiling(false);
+    boolean isLost = why.kind() == Kind.UPLOAD_LOST;
+    Ticket bare = claim.withoutData();
+    if (bare == null || !(isLost || why.kind() == Kind.REFUSED)) {
+      throw why;
+    } else if (!isRepeated) {
+      // "Refused" would say that the key has saved nothing.
+      throw isLost ? why.with("id", bare.id().hex()) : Retries.reused(bare.id());
+    }
+    try {
+      if (isLost) {
+        client.get().retry(bare, InputPacker.Progress.NONE, deadline.leftMs());
+      } else {
+        client.get().retry(bare.id());
+      }
+      return bare;
+    } catch (GridException.NoAnswer e) {
+      throw (isLost ? why : Router.explain(e)).with("id", bare.id().hex());
     }
   }
 
@@ -146,8 +198,9 @@ final class Submitter implements AutoCloseable {
     Draft draft = upload.options().draftAgain(null, signed);
     share.await(signed.getCode().getSize());
     try {
-      Chain ancestor = client.status(Hash.from(signed.getResumes())).chain();
-      return new Draft(draft.body(), client.files(ancestor), client.inputsToSend(ancestor.job()));
+      Chain ancestor = client.get().status(Hash.from(signed.getResumes())).chain();
+      return new Draft(
+          draft.body(), client.get().files(ancestor), client.get().inputsToSend(ancestor.job()));
     } catch (GridException.Refused | GridException.NoAnswer gone) {
       return draft;
     }
@@ -157,12 +210,14 @@ final class Submitter implements AutoCloseable {
     Set<String> staged = upload.inputs.uploads();
     try {
       if (ticket.chunks().isEmpty()) {
-        client.retry(ticket.id());
+        client.get().retry(ticket.id());
       } else {
-        client.retry(
-            ticket,
-            (done, all) -> staged.forEach(name -> uploads.setPlaced(name, (double) done / all)),
-            deadline.leftMs());
+        client
+            .get()
+            .retry(
+                ticket,
+                (done, all) -> staged.forEach(name -> uploads.setPlaced(name, (double) done / all)),
+                deadline.leftMs());
       }
       return ticket;
     } catch (GridException.NoAnswer e) {

@@ -6,8 +6,12 @@ import com.google.protobuf.ByteString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -68,11 +72,16 @@ final class Upload {
   private @Nullable Integer priority;
   private @Nullable Integer memoryMib;
 
+  /** Of the request's bytes. */
+  String digest = "";
+
   private Upload() {}
 
   static Upload read(InputStream body) throws IOException {
     Upload upload = new Upload();
-    try (JsonParser in = JSON.createParser(ObjectReadContext.empty(), body)) {
+    MessageDigest sha256 = sha256();
+    try (JsonParser in =
+        JSON.createParser(ObjectReadContext.empty(), new DigestInputStream(body, sha256))) {
       require(in.nextToken() == JsonToken.START_OBJECT, "the body must be a JSON object");
       for (String key; (key = in.nextName()) != null; ) {
         in.nextToken();
@@ -82,6 +91,7 @@ final class Upload {
     } catch (JacksonException e) {
       throw Problem.bad("the body is not the JSON of a job: " + e.getOriginalMessage());
     }
+    upload.digest = HexFormat.of().formatHex(sha256.digest());
     boolean onlyResumes =
         upload.resume != null
             && upload.inputs.isEmpty()
@@ -102,6 +112,14 @@ final class Upload {
         "a row has fewer cells than there are columns");
     upload.requireDistinctPaths();
     return upload;
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   JobOptions options() {

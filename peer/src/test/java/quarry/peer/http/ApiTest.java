@@ -423,7 +423,7 @@ class ApiTest {
 
   @Test
   @ExpectedToFail(
-      value = "what was stored does not tell another encoding from other items in a list",
+      value = "what 0.4.0 stored does not tell another encoding from other items in a list",
       withExceptions = Problem.class)
   void andAlsoIfThatRootHoldsAList() throws Exception {
     retryWithAnotherRoot("Job[words=[...]]", "java-25.1");
@@ -445,6 +445,22 @@ class ApiTest {
     assertThatThrownBy(() -> retryWithAnotherRoot(title, "java-25.1"))
         .isInstanceOf(Problem.class)
         .hasMessageContaining("may be this one");
+  }
+
+  @Test
+  void theSameBytesAreTheSameJobWhateverAnotherReleaseMakesOfThem() throws Exception {
+    var body = Submission.Body.newBuilder().setTitle("Job[words=[...]]");
+    Draft draft = new Draft(body.setRuntime(JobPackage.RUNTIME).build(), Map.of());
+    body.setRuntime("java-25.1").getRootBuilder().setBody(ByteString.copyFromUtf8("older"));
+    JobRecord.Builder old = JobRecord.newBuilder();
+    old.getSubmissionBuilder().setBody(body);
+    Ticket ticket = new Ticket(old.build(), Map.of());
+    FirstTry request = new FirstTry(ticket.id(), "digest", Map.of("a é+", ticket.id()));
+    try (Retries.Claim claim = new Retries(folder.resolve("repeated")).claim("k")) {
+      claim.keep(ticket, new JobOptions(null, null, null, null, null), request);
+      assertThat(claim.firstTry(ticket.id())).contains(request);
+      assertThat(claim.repeated(draft, false)).extracting(Ticket::record).isEqualTo(old.build());
+    }
   }
 
   @Test

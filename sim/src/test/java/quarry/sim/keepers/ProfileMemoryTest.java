@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.ProfileMemory;
+import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.SimDisk;
@@ -175,6 +176,26 @@ class ProfileMemoryTest {
     bench.laptop.memory = profile;
     assertThat(meant("run")).isEqualTo(newer);
     goBack();
+    assertThat(meant("run")).isEqualTo(newer);
+  }
+
+  @Test
+  void anAcknowledgedJobStaysSavedWhenTooFewKeepersAreLeftToSaveOne() {
+    Chain known = bench.save();
+    bench.stations.subList(3, 5).forEach(it -> it.machine.powerOff());
+    assertThat(bench.retry(bench.client(), known.record()))
+        .isEqualTo(new Submitted.Saved(known.id()));
+    assertThat(bench.retry(bench.client(), job.record()))
+        .as("this profile has seen no acknowledgement")
+        .isInstanceOf(Submitted.Unknown.class);
+  }
+
+  @Test
+  void aNameMeansTheLaterJobThoughTheClockWasPutBackBetweenThem() {
+    bench.laptop.machine.shiftWallClock(14_000);
+    bench.save(bench.draft().setName("run"));
+    bench.laptop.machine.shiftWallClock(-14_000);
+    Hash newer = bench.save(bench.draft().setName("run")).id();
     assertThat(meant("run")).isEqualTo(newer);
   }
 
