@@ -18,9 +18,25 @@ If any of these has pointers, a generated file with their offsets is linked in. 
 **Which heap is the task's.** `malloc` gives a task the gaps between the constructors' blocks, so no single address divided them. Wrapping `malloc` would slow each call, and walking its chunks would tie the check to one C library.
 Instead a last constructor takes every gap, which costs one more page of 64 KiB in the starting memory. All that lies above is then a task's.
 
-**What is left.** Types do not say which member of a union is in use, what an integer means, or how many structs lie behind a pointer, so those are not tested. Nor is a pointer to a global that the task has changed.
-Two sound programs now fail, loudly: one that carries a pointer to its own memory and never follows it, and one that keeps an integer in a pointer, if that integer is an address in the live stack or the task's heap.
+## The pointers that the first check missed
+
+**Found by** a model testing the runtimes: a block that `malloc` reused after the task had freed a constructor's, a table that a function's `static` filled, and a `std::optional<std::string_view>`.
+
+**Fix.** The check now doubts whatever the type allows. It tests each pointer of a union, each `uintptr_t`, and as many elements of an open array or as many structs as are copied. A template's sites are told apart by `__PRETTY_FUNCTION__`.
+A pointer to writable global data or to the constructors' heap passes only if, at the task's end, all of the job's own globals and that heap are as the constructors left them.
+
+| Option for that | Why not |
+|---|---|
+| Compare `sizeof(*pointer)` bytes | A `const double *` does not say how long its table is |
+| Compare the one symbol, from the linker's map | A global vector leads on to the heap, and guessing pointers there is the scan that was rejected above |
+| Make `free` ignore constructors' blocks | Mends one case of three |
+
+**Cost.** Such a task compares its global data once, and `-flto` is dropped for jobs with pointers in their states. Three kinds of sound program fail, loudly: one that carries a pointer that it never follows, one with a number in a pointer or in such a union if that number is an address of the task's,
+and one that points to a global table and changes another global.
+
+**What cannot be caught.** A cast to `int` or to `void *` removes the type, and only a guess could tell such an address from a number. A global that one task sets and another reads involves no state at all:
+to the first task it is the same as scratch data, and catching the second's read would need a test at each load. `BoundaryTest` expects that case to fail.
 
 **Rust** needed nothing. A state implements `Data`, which no reference or pointer does, and a closure that captures is no `fn`.
 
-`PointersTest` has the cases. Four of them also ran with clang 14 and 22 under both `-O0` and `-flto`.
+`PointersTest` and `BoundaryTest` have the cases.

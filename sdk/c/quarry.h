@@ -18,7 +18,8 @@ extern "C" {
 #define QUARRY_IMPORT(name) __attribute__((import_module("quarry"), import_name(#name)))
 #define QUARRY_EXPORT(name) __attribute__((weak, export_name(#name)))
 
-// Both are handles, which hold only within the task that got them. Neither needs freeing.
+// Both are handles, which hold only within the task that got them, or in all tasks if a
+// constructor did. Neither needs freeing.
 typedef struct quarry_value_ *quarry_value;
 typedef struct quarry_step_ *quarry_step;
 
@@ -31,6 +32,7 @@ QUARRY_IMPORT(none) quarry_value quarry_none(void);
 QUARRY_IMPORT(bool) quarry_value quarry_bool(bool truth);
 QUARRY_IMPORT(int) quarry_value quarry_int(int64_t number);
 QUARRY_IMPORT(real) quarry_value quarry_real(double number);
+// Text that is not UTF-8 fails the task.
 QUARRY_IMPORT(text) quarry_value quarry_utf8(const char *text, size_t size);
 QUARRY_IMPORT(bytes) quarry_value quarry_bytes(const void *bytes, size_t size);
 QUARRY_IMPORT(ints) quarry_value quarry_ints(const int64_t *numbers, size_t count);
@@ -145,35 +147,90 @@ __attribute__((weak)) void qsort(void *all, size_t count, size_t size,
 // ---- The rest is how a worker enters the program.
 
 #ifdef __cplusplus
-#define QUARRY_SIZE_(state) quarry_size_<__typeof__(state)>()
-extern "C++" template <typename State> size_t quarry_size_() {
-  static_assert(__is_trivially_copyable(State), "a task's state is copied byte by byte");
-  return sizeof(State);
+extern "C++" {
+template <typename Pointee, typename Given> struct quarry_state_ { typedef Pointee type; };
+template <typename Pointee, typename Element, size_t count>
+struct quarry_state_<Pointee, Element[count]> { typedef Element type[count]; };
+
+template <typename Pointee, typename Given> size_t quarry_size_() {
+  static_assert(__is_trivially_copyable(Pointee), "a task's state is copied byte by byte");
+  return sizeof(typename quarry_state_<Pointee, Given>::type);
 }
+
+// A task gets the address of its whole state, whatever type it takes.
+template <typename Taken, typename State> void quarry_takes_(quarry_step (*)(Taken *), State *state) {
+  if ((const void *)(Taken *)state != (const void *)state)
+    quarry_fail("a task takes a base class that is not its state's first: convert the pointer to it");
+}
+template <typename Taken, typename State>
+void quarry_takes_(quarry_step (*)(quarry_value, Taken *), State *state) {
+  quarry_takes_((quarry_step(*)(Taken *))0, state);
+}
+}
+#define QUARRY_SIZE_(state) quarry_size_<__typeof__(*state), __typeof__(state)>()
+#define QUARRY_IS_ARRAY_(state) __is_array(__typeof__(state))
+// Any address shows a base's offset, and this one does not evaluate the state again.
+#define QUARRY_TAKES_(function, state) quarry_takes_(function, (__typeof__(*state) *)4096)
 #else
-#define QUARRY_SIZE_(state) sizeof(state)
+#define QUARRY_SIZE_(state) (QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
+#define QUARRY_IS_ARRAY_(state) !__builtin_types_compatible_p(__typeof__(state), __typeof__(&*state))
+#define QUARRY_TAKES_(function, state) (void)0
 #endif
+
+// A pointer to a number may be an array's, of which only the first would be copied.
+static inline void quarry_has_size_(bool is_array, int kind, const char *source) {
+  const int a_struct = 12, a_union = 13;
+  if (!is_array && kind != a_struct && kind != a_union && source[strspn(source, "( ")] != '&')
+    quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
+                "or write &*pointer if there is one");
+}
 
 #define QUARRY_CHECKED_(function, args) \
   ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
 #define QUARRY_CALL_(function, args, ...) \
-  QUARRY_CHECKED_(function, args), quarry_bytes(__VA_ARGS__, QUARRY_SIZE_(*(__VA_ARGS__)))
+  (quarry_has_size_(QUARRY_IS_ARRAY_((__VA_ARGS__)), __builtin_classify_type(*(__VA_ARGS__)), \
+                    #__VA_ARGS__), \
+   QUARRY_TAKES_(function, (__VA_ARGS__)), QUARRY_CHECKED_(function, args)), \
+      quarry_bytes((__VA_ARGS__), (QUARRY_SIZE_((__VA_ARGS__))))
 
 // Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if
 // any has pointers, it links code that fails a task whose pointers no other task could follow.
-quarry_value quarry_checked_bytes_(const char *site, const void *bytes, size_t size);
+quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
+                                   size_t size);
+void quarry_check_lent_(void);
+// Whether that memory differs from what the constructors left.
+QUARRY_IMPORT(has_changed) bool quarry_has_changed_(const void *from, const void *to);
 #define QUARRY_QUOTE_(text) #text
 #define QUARRY_SITE_(line, count) __FILE_NAME__ ":" QUARRY_QUOTE_(line) "#" QUARRY_QUOTE_(count)
 #if defined QUARRY_SURVEY_
 #define quarry_bytes(...) \
   quarry_checked_bytes_(__extension__({ \
     __attribute__((used, section("quarry:" QUARRY_SITE_(__LINE__, __COUNTER__)))) \
-    static __typeof__(__builtin_choose_expr(1, __VA_ARGS__)) *quarry_argument_; \
+    static __typeof__(__builtin_choose_expr(1, __VA_ARGS__)) *quarry_argument_ = \
+        (__typeof__(quarry_argument_))__PRETTY_FUNCTION__; \
     ""; \
-  }), __VA_ARGS__)
+  }), "", __VA_ARGS__)
 #elif defined QUARRY_CHECK_POINTERS_
-#define quarry_bytes(...) quarry_checked_bytes_(QUARRY_SITE_(__LINE__, __COUNTER__), __VA_ARGS__)
+#define quarry_bytes(...) \
+  quarry_checked_bytes_(QUARRY_SITE_(__LINE__, __COUNTER__), __PRETTY_FUNCTION__, __VA_ARGS__)
 #endif
+
+static inline quarry_step quarry_end_(quarry_step step) {
+  fflush(NULL);
+#ifdef QUARRY_CHECK_POINTERS_
+  quarry_check_lent_();
+#endif
+  return step;
+}
+
+// A type's alignment divides its size.
+static inline void *quarry_state_of_(quarry_value state) {
+  size_t size = quarry_copy(state, NULL, 0), alignment = (size | 4096) & -(size | 4096);
+  char *own = (char *)quarry_allocate_(size + alignment);
+  own += -(uintptr_t)own & (alignment - 1);
+  own[quarry_copy(state, own, size)] = 0;
+  return own;
+}
 
 // Without this, each task would grow its memory for its first malloc.
 __attribute__((weak, constructor)) void quarry_make_heap_(void) {
@@ -186,19 +243,16 @@ QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
   char **argv = (char **)calloc(argc + 1, sizeof *argv);
   argv[0] = (char *)"job";
   for (int i = 1; i < argc; i++) argv[i] = (char *)quarry_contents(quarry_at(args, i - 1));
-  quarry_step step = quarry_main(argc, argv);
-  fflush(NULL);
-  return step;
+  return quarry_end_(quarry_main(argc, argv));
 }
 
 QUARRY_EXPORT(quarry_run)
 quarry_step quarry_run(quarry_function function, quarry_value state, quarry_value input) {
-  void *own = quarry_is_none(state) ? NULL : quarry_contents(state);
+  void *own = quarry_is_none(state) ? NULL : quarry_state_of_(state);
   quarry_step step = !input ? ((quarry_step(*)(void *))function)(own)
                      : own  ? ((quarry_step(*)(quarry_value, void *))function)(input, own)
                             : ((quarry_step(*)(quarry_value))function)(input);
-  fflush(NULL);
-  return step;
+  return quarry_end_(step);
 }
 
 #ifdef __cplusplus

@@ -19,6 +19,7 @@ mod host {
         pub fn none() -> Value;
         pub fn bool(truth: bool) -> Value;
         pub fn int(number: i64) -> Value;
+        pub fn unsigned(number: u64) -> Value;
         pub fn real(number: f64) -> Value;
         pub fn text(text: *const u8, size: usize) -> Value;
         pub fn bytes(bytes: *const u8, count: usize) -> Value;
@@ -30,6 +31,8 @@ mod host {
         pub fn is_list(value: Value) -> bool;
         pub fn as_bool(value: Value) -> bool;
         pub fn as_int(value: Value) -> i64;
+        pub fn as_unsigned(value: Value) -> u64;
+        pub fn contents_kind(value: Value) -> u32;
         pub fn as_real(value: Value) -> f64;
         pub fn length(list: Value) -> usize;
         pub fn at(list: Value, index: usize) -> Value;
@@ -93,38 +96,53 @@ fn elements<T: Data>(list: Value) -> Vec<T> {
     (0..length).map(|i| list.at(i)).collect()
 }
 
-fn contents<T: Clone + Default>(value: Value) -> Vec<T> {
+// What `host::copy` would give.
+const BYTES: u32 = 1;
+const INTS: u32 = 2;
+const REALS: u32 = 3;
+
+/// An array of that kind is copied whole, and any other list is converted element by element.
+fn contents<T: Data + Clone + Default>(value: Value, kind: u32) -> Vec<T> {
+    if unsafe { host::contents_kind(value) } != kind {
+        return elements(value);
+    }
     let size = unsafe { host::copy(value, std::ptr::null_mut(), 0) };
     let mut all = vec![T::default(); size / size_of::<T>()];
     unsafe { host::copy(value, all.as_mut_ptr().cast(), size_of_val(&all[..])) };
     all
 }
 
+fn fitted<N: Copy + std::fmt::Display, T: TryFrom<N>>(number: N) -> T {
+    let name = std::any::type_name::<T>();
+    T::try_from(number).unwrap_or_else(|_| fail(&format!("{number} does not fit the type {name}")))
+}
+
 macro_rules! scalars {
-    ($make:ident, $read:ident: $($type:ty $(| $array:ident)?),*) => {$(
+    ($make:ident, $read:ident, $convert:expr; $($type:ty $(| $array:ident $kind:ident)?),*) => {$(
         impl Data for $type {
             fn to_value(&self) -> Value {
                 unsafe { host::$make(*self as _) }
             }
             fn from_value(value: Value) -> Self {
-                unsafe { host::$read(value) as _ }
+                let convert: fn(_) -> Self = $convert;
+                convert(unsafe { host::$read(value) })
             }
             $(
                 fn slice_to_value(all: &[Self]) -> Value {
                     unsafe { host::$array(all.as_ptr(), all.len()) }
                 }
                 fn vec_from_value(all: Value) -> Vec<Self> {
-                    if unsafe { host::is_list(all) } { elements(all) } else { contents(all) }
+                    contents(all, $kind)
                 }
             )?
         }
     )*};
 }
 
-// A u64 travels whole, and prints as the i64 with its bits.
-scalars!(int, as_int: i8, u8 | bytes, i16, u16, i32, u32, i64 | ints, u64, isize, usize);
-scalars!(real, as_real: f32, f64 | reals);
-scalars!(bool, as_bool: bool);
+scalars!(int, as_int, fitted; i8, i16, i32, i64 | ints INTS, isize);
+scalars!(unsigned, as_unsigned, fitted; u8 | bytes BYTES, u16, u32, u64, usize);
+scalars!(real, as_real, |it: f64| it as _; f32, f64 | reals REALS);
+scalars!(bool, as_bool, |it| it; bool);
 
 macro_rules! tuples {
     ($(($($type:ident $index:tt),*))*) => {$(
@@ -132,8 +150,12 @@ macro_rules! tuples {
             fn to_value(&self) -> Value {
                 Value::slice_to_value(&[$(self.$index.to_value()),*])
             }
-            #[allow(unused_variables, clippy::unused_unit)]
+            #[allow(clippy::unused_unit)]
             fn from_value(list: Value) -> Self {
+                let length = <[usize]>::len(&[$($index),*]);
+                if unsafe { host::length(list) } != length {
+                    fail(&format!("a list of another length was read as a tuple of {length}"));
+                }
                 ($(list.at($index),)*)
             }
         }
@@ -156,7 +178,8 @@ impl Data for String {
         text(self)
     }
     fn from_value(value: Value) -> Self {
-        String::from_utf8(contents(value)).expect("a value was read as a text, and is not UTF-8")
+        String::from_utf8(contents(value, BYTES))
+            .expect("a value was read as a text, and is not UTF-8")
     }
 }
 

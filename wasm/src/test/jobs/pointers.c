@@ -30,7 +30,7 @@ quarry_step quarry_main(int argc, char **argv) {
   State state = {.text = "literal", .measure = strlen};
 #define IS(name) !strcmp(argv[1], name)
   if (IS("table")) state.text = table, state.rows[0].names[0][0] = table + 300000;
-  if (IS("numbers")) state.number = (uintptr_t)heap, state.plain = (uintptr_t)local;
+  if (IS("numbers")) state.number = 7, state.rows[0].n = (int)(uintptr_t)heap;
   if (IS("sentinels")) state.rows[0].names[0][0] = (Text)-1, state.rows[0].names[0][1] = (Text)42;
   if (IS("heap")) state.text = heap;
   if (IS("grown")) state.text = strcpy(malloc(5 << 20) + (4 << 20), "grown");

@@ -175,7 +175,7 @@ class JobsTest {
     JobPackage job =
         Tools.prepare(Tools.JOBS.resolve("model.rs"), List.of("1"), folder.resolve("data.txt"));
     assertThat(Tools.text(SequentialRun.run(job, Limits.NO_INLINING, Tools.SILENT).outcome()))
-        .isEqualTo("[true,\"5\",[0.5,1.5],[99,100],-1]");
+        .isEqualTo("[true,\"5\",[0.5,1.5],[99,100],18446744073709551615]");
     Failure failure =
         SequentialRun.run(Tools.prepare(Files.write(rust, job.jar()), List.of("x")), Tools.SILENT)
             .outcome()

@@ -1,7 +1,6 @@
 package quarry.wasm;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +83,6 @@ class PointersTest {
             fn lend(text: &str) -> Step<usize> { forward(|it: &str| done(it.len()), text) }
             quarry::main!(|args| done(args[0].as_ptr()));
             """);
-    assertThatThrownBy(() -> Tools.run(job))
-        .hasMessageContainingAll("`&str: Data`", "`*const u8: Data`");
+    assertThat(Tools.endOf(job)).contains("does not compile", "`&str: Data`", "`*const u8: Data`");
   }
 }

@@ -42,6 +42,15 @@ final class Tools {
     return text(SequentialRun.run(prepare(job, List.of(args)), SILENT).outcome());
   }
 
+  /** Also gives a refusal. {@code assertThatThrownBy} would catch the skipping of a test too. */
+  static String endOf(Path job) throws Exception {
+    try {
+      return run(job);
+    } catch (RefusedJob e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+
   static String text(Outcome outcome) {
     return outcome.hasFailure()
         ? outcome.getFailure().getKind() + ": " + outcome.getFailure().getMessage()

@@ -2,6 +2,7 @@ package quarry.wasm.bridge;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import quarry.api.Continuation;
 import quarry.api.Step;
 import quarry.api.Task;
@@ -31,7 +32,23 @@ public record Call(String function, Object state) implements Task<Object> {
   private record Then(String function, Object state) implements Continuation<Object, Object> {
     @Override
     public Step<Object> resume(Object input) {
-      return stepOf(ForeignCode.callCurrent(function, state, input));
+      return stepOf(ForeignCode.callCurrent(function, state, input), false);
+    }
+  }
+
+  /** A task whose value goes to an {@code any}, which would count all but true as false. */
+  private record Test(String function, Object state) implements Task<Object> {
+    @Override
+    public Step<Object> run() {
+      return stepOf(ForeignCode.callCurrent(function, state, null), true);
+    }
+  }
+
+  /** The same for a continuation. */
+  private record ThenTest(String function, Object state) implements Continuation<Object, Object> {
+    @Override
+    public Step<Object> resume(Object input) {
+      return stepOf(ForeignCode.callCurrent(function, state, input), true);
     }
   }
 
@@ -41,26 +58,34 @@ public record Call(String function, Object state) implements Task<Object> {
 
   @Override
   public Step<Object> run() {
-    return stepOf(ForeignCode.callCurrent(function, state, null));
+    return stepOf(ForeignCode.callCurrent(function, state, null), false);
   }
 
   @SuppressWarnings({"unchecked", "rawtypes"}) // A module's values have no static types.
-  private static Step<Object> stepOf(Object[] parts) {
+  private static Step<Object> stepOf(Object[] parts, boolean isTest) {
     int kind = (Integer) parts[0];
-    if (kind == DONE) {
+    if (isTest
+        && (kind == ALL
+            || (kind == DONE && !(parts[1] instanceof Boolean || parts[1] instanceof Optional)))) {
+      throw new IllegalArgumentException("a task of quarry_any must give a quarry_bool");
+    } else if (kind == DONE) {
       return Step.done(parts[1]);
     } else if (kind == THEN) {
-      return stepOf((Object[]) parts[3]).then(new Then((String) parts[1], parts[2]));
+      String next = (String) parts[1];
+      return stepOf((Object[]) parts[3], false)
+          .then(isTest ? new ThenTest(next, parts[2]) : new Then(next, parts[2]));
     }
     List tasks = new ArrayList();
     for (int i = 1; i < parts.length; i += 2) {
-      tasks.add(new Call((String) parts[i], parts[i + 1]));
+      String task = (String) parts[i];
+      tasks.add(
+          isTest || kind == ANY ? new Test(task, parts[i + 1]) : new Call(task, parts[i + 1]));
     }
     return switch (kind) {
       case ALL -> (Step) Step.all(tasks);
       case ANY -> (Step) Step.any(tasks);
       case FIRST -> (Step) Step.first(tasks);
-      default -> Step.forward((Call) tasks.getFirst());
+      default -> Step.forward((Task<Object>) tasks.getFirst());
     };
   }
 }

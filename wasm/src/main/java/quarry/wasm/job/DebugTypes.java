@@ -13,6 +13,7 @@ final class DebugTypes {
   private static final Pattern NODE = Pattern.compile("(?m)^(!\\d+) = (.*)");
   private static final Pattern REFERENCE = Pattern.compile("!\\d+");
 
+  /** A count of 0 stands for as many as are copied. */
   record Dimension(long count, long strideBytes) {}
 
   /** A part of an object. Within arrays it stands for that part of each element. */
@@ -39,36 +40,58 @@ final class DebugTypes {
   List<Pointer> pointersBehind(String global) {
     String argument = base(get(get(global, "var"), "type"));
     String copied = tag(argument).equals("pointer_type") ? base(argument) : argument;
-    return pointersIn(copied, new Field("", 0, List.of())).toList();
+    List<Pointer> ofOne = pointersIn(copied, new Field("", 0, List.of())).toList();
+    boolean isOpen =
+        ofOne.stream().flatMap(it -> it.field.arrays.stream()).anyMatch(it -> it.count == 0)
+            || elements(copied).reduce((_, last) -> last).filter(this::mayGoOn).isPresent();
+    Dimension copies = new Dimension(0, sizeOf(copied));
+    return isOpen || copies.strideBytes == 0
+        ? ofOne
+        : pointersIn(copied, new Field("", 0, List.of(copies))).toList();
   }
 
-  /** A union gives none, as nothing says which of its members is in use. */
+  /** Whether a struct's last member is an array of the kind that is used past the struct's end. */
+  private boolean mayGoOn(String member) {
+    return tag(base(member)).equals("array_type") && lengthOf(base(member)) <= 1;
+  }
+
+  private long lengthOf(String array) {
+    return elements(array).mapToLong(it -> number(it, "count")).reduce(1, (a, b) -> a * b);
+  }
+
+  /** A union gives those of all its members, as nothing says which is in use. */
   private Stream<Pointer> pointersIn(String type, Field field) {
     return switch (tag(type)) {
       case "pointer_type", "reference_type", "rvalue_reference_type" ->
           Stream.of(new Pointer(field, get(base(type), "name").matches("quarry_(value|step)_")));
-      case "structure_type", "class_type" ->
+      case "typedef" -> Stream.of(new Pointer(field, false));
+      case "structure_type", "class_type", "union_type" ->
           elements(type)
               .filter(part -> tag(part).matches("member|inheritance"))
               .filter(part -> !get(part, "flags").matches(".*DIFlag(StaticMember|Virtual).*"))
               .flatMap(part ->
                   pointersIn(
                       base(part), field.member(get(part, "name"), number(part, "offset") / 8)));
-      case "array_type" -> {
-        long count = elements(type).mapToLong(it -> number(it, "count")).reduce(1, (a, b) -> a * b);
-        yield count == 0
-            ? Stream.empty()
-            : pointersIn(
-                base(type), field.element(new Dimension(count, number(type, "size") / 8 / count)));
-      }
+      case "array_type" ->
+          pointersIn(base(type), field.element(new Dimension(lengthOf(type), sizeOf(base(type)))));
       default -> Stream.empty();
     };
   }
 
-  /** The type that the node is made from, without its aliases and qualifiers. */
+  private long sizeOf(String type) {
+    return tag(type).equals("typedef") ? sizeOf(base(type)) : number(type, "size") / 8;
+  }
+
+  /**
+   * The type that the node is made from, without its qualifiers. Of aliases, only the integers that
+   * are meant for addresses stay.
+   */
   private String base(String node) {
     String type = get(node, "baseType");
-    return tag(type).matches("typedef|(const|volatile|restrict|atomic)_type") ? base(type) : type;
+    return tag(type).matches("typedef|(const|volatile|restrict|atomic)_type")
+            && !get(type, "name").matches("u?intptr_t")
+        ? base(type)
+        : type;
   }
 
   private Stream<String> elements(String type) {

@@ -3,12 +3,15 @@ package quarry.wasm.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.reflect.Array;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Values;
 import quarry.runtime.codec.TaskFailure;
@@ -22,10 +25,24 @@ final class Handles {
 
   private final TaskRun run;
   private final List<Object> objects = new ArrayList<>();
+
+  /** What the constructors made. Each task's memory has their numbers, so its own come after. */
+  private final List<Object> constants;
+
+  private final IdentityHashMap<short[], byte[]> narrowed = new IdentityHashMap<>();
   private long heldBytes;
 
-  Handles(TaskRun run) {
+  Handles(TaskRun run, List<Object> constants) {
     this.run = run;
+    this.constants = constants;
+  }
+
+  List<Object> made() {
+    return List.copyOf(objects);
+  }
+
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Pays for so much of the host's memory. */
@@ -40,14 +57,16 @@ final class Handles {
   int add(@Nullable Object object) {
     reserve(BYTES_EACH);
     objects.add(object == null ? Optional.empty() : object);
-    return objects.size();
+    return constants.size() + objects.size();
   }
 
   Object get(int handle) {
-    if (handle < 1 || handle > objects.size()) {
+    if (handle < 1 || handle > constants.size() + objects.size()) {
       throw TaskFailure.mistake("a value or a step was not made by this task");
     }
-    return objects.get(handle - 1);
+    return handle <= constants.size()
+        ? constants.get(handle - 1)
+        : objects.get(handle - 1 - constants.size());
   }
 
   Object value(int handle) {
@@ -67,11 +86,46 @@ final class Handles {
     return add(canonical(Double.longBitsToDouble(bits)));
   }
 
+  int unsigned(long bits) {
+    return add(bits >= 0 ? (Object) bits : new BigInteger(Long.toUnsignedString(bits)));
+  }
+
+  /** Java's bytes are signed, so an array with one over 127 is held as shorts. */
   int bytes(int address, int count) {
     ByteBuffer source = take(address, count);
     byte[] array = new byte[count];
     source.get(array);
-    return add(array);
+    if (IntStream.range(0, count).allMatch(i -> array[i] >= 0)) {
+      return add(array);
+    }
+    reserve(count);
+    short[] wide = new short[count];
+    for (int i = 0; i < count; i++) {
+      wide[i] = (short) Byte.toUnsignedInt(array[i]);
+    }
+    return add(wide);
+  }
+
+  /** Nobody prints a state's bytes, so they travel as bytes. */
+  Object state(int handle) {
+    Object state = value(handle);
+    if (state instanceof short[] wide) {
+      return narrowed.computeIfAbsent(wide, this::narrow);
+    }
+    return state;
+  }
+
+  private byte[] narrow(short[] wide) {
+    reserve(wide.length);
+    ByteBuffer bytes = ByteBuffer.allocate(wide.length);
+    putBytes(wide, bytes);
+    return bytes.array();
+  }
+
+  private static void putBytes(short[] wide, ByteBuffer target) {
+    for (short element : wide) {
+      target.put((byte) element);
+    }
   }
 
   int ints(int address, int count) {
@@ -108,7 +162,9 @@ final class Handles {
     while (source.hasRemaining()) {
       String name = as(String.class, source.getInt(), "a text");
       reserve(4L * BYTES_EACH + name.length());
-      fields.put(name, value(source.getInt()));
+      if (fields.put(name, value(source.getInt())) != null) {
+        throw TaskFailure.mistake("an object has two fields named " + name);
+      }
     }
     return add(fields);
   }
@@ -123,13 +179,35 @@ final class Handles {
     return switch (value(handle)) {
       case Long number -> number;
       case Integer number -> number;
+      case Short number -> number;
+      case BigInteger number ->
+          throw TaskFailure.mistake(number + " does not fit a signed integer");
       case Byte number -> Byte.toUnsignedLong(number);
       case Object other -> throw mistaken(other, "an integer");
     };
   }
 
+  long asUnsigned(int handle) {
+    if (value(handle) instanceof BigInteger number) {
+      return number.longValue();
+    } else if (asInt(handle) < 0) {
+      throw TaskFailure.mistake(asInt(handle) + " does not fit an unsigned integer");
+    }
+    return asInt(handle);
+  }
+
   double asReal(int handle) {
-    return value(handle) instanceof Double number ? number : (double) asInt(handle);
+    return as(Number.class, handle, "a real").doubleValue();
+  }
+
+  /** What {@link #copy} would give: 1 for bytes or text, 2 for integers, 3 for reals, or else 0. */
+  int contentsKind(int handle) {
+    return switch (value(handle)) {
+      case byte[] _, short[] _, String _ -> 1;
+      case long[] _ -> 2;
+      case double[] _ -> 3;
+      default -> 0;
+    };
   }
 
   int length(int handle) {
@@ -156,7 +234,7 @@ final class Handles {
     }
     int size =
         switch (value) {
-          case byte[] array -> array.length;
+          case byte[] _, short[] _ -> Array.getLength(value);
           case long[] _, double[] _ -> 8 * Array.getLength(value);
           default -> throw mistaken(value, "a text or an array");
         };
@@ -165,6 +243,7 @@ final class Handles {
       switch (value) {
         case long[] array -> target.asLongBuffer().put(array);
         case double[] array -> target.asDoubleBuffer().put(array);
+        case short[] array -> putBytes(array, target);
         default -> target.put((byte[]) value);
       }
     }

@@ -36,6 +36,7 @@ final class Imports {
     grid("none", ">I", (run, _) -> run.handles.add(null));
     grid("bool", "I>I", (run, a) -> run.handles.add(a.i32(0) != 0));
     grid("int", "J>I", (run, a) -> run.handles.add(a.bits[0]));
+    grid("unsigned", "J>I", (run, a) -> run.handles.unsigned(a.bits[0]));
     grid("real", "D>I", (run, a) -> run.handles.real(a.bits[0]));
     grid("text", "II>I", (run, a) -> run.handles.add(run.text(a.i32(0), a.i32(1))));
     grid("bytes", "II>I", (run, a) -> run.handles.bytes(a.i32(0), a.i32(1)));
@@ -49,6 +50,8 @@ final class Imports {
     grid("is_list", "I>I", (run, a) -> run.handles.value(a.i32(0)) instanceof List ? 1 : 0);
     grid("as_bool", "I>I", (run, a) -> run.handles.as(Boolean.class, a.i32(0), "a bool") ? 1 : 0);
     grid("as_int", "I>J", (run, a) -> run.handles.asInt(a.i32(0)));
+    grid("as_unsigned", "I>J", (run, a) -> run.handles.asUnsigned(a.i32(0)));
+    grid("contents_kind", "I>I", (run, a) -> run.handles.contentsKind(a.i32(0)));
     grid("as_real", "I>D", (run, a) -> Double.doubleToLongBits(run.handles.asReal(a.i32(0))));
     grid("length", "I>I", (run, a) -> run.handles.length(a.i32(0)));
     grid("at", "II>I", (run, a) -> run.handles.at(a.i32(0), a.i32(1)));
@@ -67,6 +70,7 @@ final class Imports {
     grid("input_names", ">I", Imports::inputNames);
     grid("input_size", "I>J", (run, a) -> Inputs.size(text(run, a.i32(0))));
     grid("input_read", "IJII>", Imports::readInput);
+    grid("has_changed", "II>I", (run, a) -> run.hasChanged(a.i32(0), a.i32(1)) ? 1 : 0);
     grid("print", "II>", Wasi::print);
 
     wasi("fd_write", "IIII>I", Wasi::write);

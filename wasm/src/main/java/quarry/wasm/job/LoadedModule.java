@@ -27,11 +27,13 @@ final class LoadedModule implements ForeignCode {
 
   private final LinkedModule linked;
   private final Instance.State initialised;
+  private final List<Object> constants;
 
   /** Memories that tasks have finished with. The latest is still in the processor's cache. */
   private final Deque<WeakReference<byte[]>> spare = new ConcurrentLinkedDeque<>();
 
-  private LoadedModule(LinkedModule linked, Instance.State initialised) {
+  private LoadedModule(LinkedModule linked, Instance.State initialised, List<Object> constants) {
+    this.constants = constants;
     this.linked = linked;
     this.initialised = initialised;
   }
@@ -43,10 +45,12 @@ final class LoadedModule implements ForeignCode {
       BadModule.supports(module.pages <= MAX_INITIAL_PAGES, TOO_LARGE);
       LinkedModule linked = new LinkedModule(module, checkpoint);
       bridge.installMeter(used -> allowance(used, checkpoint), _ -> {}).begin(0);
-      TaskRun first = new TaskRun(linked, Instance.State.initial(module));
+      TaskRun first = new TaskRun(linked, Instance.State.initial(module), new byte[0], List.of());
       first.initialise();
-      BadModule.supports(first.state().pages() <= MAX_INITIAL_PAGES, TOO_LARGE);
-      return new LoadedModule(linked, first.state().trimmed());
+      BadModule.supports(
+          first.state().pages() + (first.handles.heldBytes() >> 16) <= MAX_INITIAL_PAGES,
+          TOO_LARGE);
+      return new LoadedModule(linked, first.state().trimmed(), first.handles.made());
     } catch (BadModule e) {
       throw new Refusal("the WebAssembly module cannot run: " + e.getMessage());
     } catch (TaskFailure e) {
@@ -66,7 +70,8 @@ final class LoadedModule implements ForeignCode {
   public Object[] call(String function, Object state, @Nullable Object input) {
     byte[] memory = takeMemory();
     try {
-      return new TaskRun(linked, initialised.copyInto(memory)).run(function, state, input);
+      return new TaskRun(linked, initialised.copyInto(memory), initialised.memory(), constants)
+          .run(function, state, input);
     } finally {
       spare.push(new WeakReference<>(memory));
     }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import quarry.wasm.job.DebugTypes.Dimension;
@@ -26,14 +28,22 @@ final class PointerChecks {
           + " -Xclang -disable-llvm-passes -Xclang -o -Xclang -";
 
   private static final Pattern SITE =
-      Pattern.compile("(?m)^@.* section \"quarry:([^\"]*)\".* !dbg (!\\d+)");
+      Pattern.compile("(?m)^@.*?[ (](@\\S+?),? .*section \"quarry:([^\"]*)\".* !dbg (!\\d+)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(\\p{XDigit}{2})");
+
+  private static final Pattern TEXT = Pattern.compile("(?m)^(@\\S+) = .* c\"([^\"]*)\"");
+
+  /** In a template, one place has a type for each function that is made from it. */
+  private record Site(String place, String function) {}
+
+  /** It is linked before the job's files. See {@code pointer-checks.c}. */
+  static final String FIRST_FILE = "char quarry_first_data_ = 1, quarry_first_zero_ = 0;\n";
 
   private PointerChecks() {}
 
   /** Empty if no site copies a pointer. */
   static Optional<String> sourceFor(String survey) throws IOException {
-    Map<String, List<Pointer>> sites = sitesIn(survey);
+    Map<Site, Set<Pointer>> sites = sitesIn(survey);
     if (sites.isEmpty()) {
       return Optional.empty();
     }
@@ -43,26 +53,29 @@ final class PointerChecks {
     }
     source.append("static void check_site(Copy copy) {\n");
     sites.forEach((site, pointers) -> {
-      source.append("if (!strcmp(copy.site, " + literal(site) + ")) {\n");
+      source.append(
+          "if (!strcmp(copy.site, %s) && !strcmp(copy.function, %s)) {\n"
+              .formatted(literal(site.place), literal(site.function)));
       pointers.forEach(pointer -> source.append(check(pointer)));
       source.append("}\n");
     });
     return Optional.of(source + "}\n");
   }
 
-  /** A site in a template may have several types, and keeps only the pointers that all have. */
-  private static Map<String, List<Pointer>> sitesIn(String survey) {
-    Map<String, List<Pointer>> sites = new TreeMap<>();
+  private static Map<Site, Set<Pointer>> sitesIn(String survey) {
+    Map<Site, Set<Pointer>> sites = new LinkedHashMap<>();
     for (String file : survey.split("(?m)^; ModuleID", -1)) {
       DebugTypes types = new DebugTypes(file);
-      for (MatchResult site : SITE.matcher(file).results().toList()) {
-        sites.merge(
-            site.group(1),
-            types.pointersBehind(site.group(2)),
-            (some, others) -> some.stream().filter(others::contains).toList());
+      Map<String, String> texts = new HashMap<>();
+      TEXT.matcher(file).results().forEach(text -> texts.put(text.group(1), text.group(2)));
+      for (MatchResult found : SITE.matcher(file).results().toList()) {
+        Site site = new Site(found.group(2), Objects.requireNonNull(texts.get(found.group(1))));
+        sites
+            .computeIfAbsent(site, _ -> new LinkedHashSet<>())
+            .addAll(types.pointersBehind(found.group(3)));
       }
     }
-    sites.values().removeIf(List::isEmpty);
+    sites.values().removeIf(Set::isEmpty);
     return sites;
   }
 
@@ -72,7 +85,9 @@ final class PointerChecks {
     StringBuilder offset = new StringBuilder().append(field.offset());
     for (int i = 0; i < field.arrays().size(); i++) {
       Dimension array = field.arrays().get(i);
-      loops.append("for (size_t i%1$s = 0; i%1$s < %2$s; i%1$s++) ".formatted(i, array.count()));
+      String end =
+          array.count() > 0 ? "< " + array.count() : "<= copy.size / " + array.strideBytes();
+      loops.append("for (size_t i%1$s = 0; i%1$s %2$s; i%1$s++) ".formatted(i, end));
       offset.append(" + i" + i + " * " + array.strideBytes());
     }
     String name =

@@ -1,7 +1,7 @@
 package quarry.wasm.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,16 +31,19 @@ final class TaskRun extends Instance {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Step(Object... parts) {}
 
-  final Handles handles = new Handles(this);
+  final Handles handles;
 
+  private final byte[] initialMemory;
   private final LinkedModule linked;
   private final Meter meter = Meter.current();
 
   /** The function and the state of each task that is to be in the next join. */
   private final List<Object> spawned = new ArrayList<>();
 
-  TaskRun(LinkedModule linked, State state) {
+  TaskRun(LinkedModule linked, State state, byte[] initialMemory, List<Object> constants) {
     super(state);
+    this.initialMemory = initialMemory;
+    handles = new Handles(this, constants);
     this.linked = linked;
   }
 
@@ -131,7 +134,17 @@ final class TaskRun extends Instance {
 
   String text(int address, int bytes) {
     handles.reserve(2L * bytes);
-    return UTF_8.decode(range(address, bytes)).toString();
+    ByteString text = UnsafeByteOperations.unsafeWrap(range(address, bytes));
+    if (!text.isValidUtf8()) {
+      throw TaskFailure.mistake(
+          "a text is not UTF-8: convert it, or give it as bytes: " + text.toStringUtf8());
+    }
+    return text.toStringUtf8();
+  }
+
+  /** Whether that memory differs from what the task began with. */
+  boolean hasChanged(int from, int to) {
+    return !range(from, (long) to - from).equals(ByteBuffer.wrap(initialMemory, from, to - from));
   }
 
   void print(int address, int bytes) {
@@ -141,7 +154,7 @@ final class TaskRun extends Instance {
   int spawn(int function, int state) {
     handles.reserve(Handles.BYTES_EACH);
     spawned.add(linked.nameOf(function));
-    spawned.add(handles.value(state));
+    spawned.add(handles.state(state));
     return 0;
   }
 
@@ -157,12 +170,12 @@ final class TaskRun extends Instance {
   }
 
   int forward(int function, int state) {
-    return handles.add(new Step(Call.FORWARD, linked.nameOf(function), handles.value(state)));
+    return handles.add(new Step(Call.FORWARD, linked.nameOf(function), handles.state(state)));
   }
 
   int then(int step, int function, int state) {
     return handles.add(
-        new Step(Call.THEN, linked.nameOf(function), handles.value(state), stepAt(step)));
+        new Step(Call.THEN, linked.nameOf(function), handles.state(state), stepAt(step)));
   }
 
   static boolean isStep(Object object) {

@@ -27,6 +27,8 @@ final class Toolchain {
   private static final String CLANG_FLAGS =
       "--target=wasm32-wasi -Wno-deprecated -O2 -fno-exceptions -mbulk-memory"
           + " -msign-ext -mnontrapping-fptoint"
+          + " -Werror=sizeof-array-argument -Werror=incompatible-pointer-types"
+          + " -Wno-error=incompatible-pointer-types-discards-qualifiers"
           + " -Wl,--strip-debug,--compress-relocations,--stack-first,-z,stack-size=1048576";
 
   private static final String RUSTC_FLAGS =
@@ -103,6 +105,7 @@ final class Toolchain {
     unpack("c/quarry.h", scratch.resolve("quarry.h"));
     List<String> command = command(setting("QUARRY_CLANG", findClang()), CLANG_FLAGS);
     command.addAll(List.of("-I", scratch.toString()));
+    int firstSource = command.size();
     sources.forEach(source -> command.add("./" + source));
     boolean hasCpp = sources.stream().anyMatch(CPP.asMatchPredicate());
     if (hasCpp) {
@@ -115,9 +118,13 @@ final class Toolchain {
     Optional<String> checks = PointerChecks.sourceFor(run(survey, folder, GET_CLANG));
     if (checks.isPresent()) {
       // The user's flags, such as -std, must fit its language.
-      Path file = scratch.resolve(hasCpp ? "pointer-checks.cpp" : "pointer-checks.c");
-      Files.writeString(file, checks.get());
-      command.addAll(List.of("-DQUARRY_CHECK_POINTERS_", file.toString()));
+      String suffix = hasCpp ? ".cpp" : ".c";
+      Path first = Files.writeString(scratch.resolve("first" + suffix), PointerChecks.FIRST_FILE);
+      Path last = Files.writeString(scratch.resolve("pointer-checks" + suffix), checks.get());
+      command.add(firstSource + sources.size(), last.toString());
+      command.add(firstSource, first.toString());
+      // The checks rest on the files' order in memory, which a whole-program build gives up.
+      command.addAll(List.of("-DQUARRY_CHECK_POINTERS_", "-fno-lto"));
     }
     command.addAll(List.of("-mexec-model=reactor", "-o", module.toString()));
     run(command, folder, GET_CLANG);
@@ -148,9 +155,13 @@ final class Toolchain {
     crate.addAll(
         List.of(
             "--crate-type=rlib", "--out-dir=" + scratch, scratch.resolve("quarry.rs").toString()));
-    job.addAll(List.of("--crate-type=cdylib", "-Clto", "-o", module.toString(), "./" + source));
+    job.addAll(List.of("--crate-type=cdylib", "./" + source));
     job.add("--extern=quarry=" + scratch.resolve("libquarry.rlib"));
     run(crate, folder, GET_RUSTC);
+    List<String> survey = new ArrayList<>(job);
+    survey.addAll(List.of("-Copt-level=0", "--emit=llvm-ir=-", "--out-dir=" + scratch));
+    RustSystemCalls.refuseAny(run(survey, folder, GET_RUSTC));
+    job.addAll(List.of("-Clto", "-o", module.toString()));
     run(job, folder, GET_RUSTC);
   }
 

@@ -1,10 +1,15 @@
-// Fails a task that copies a pointer to its own stack or heap into a state or a value.
-// PointerChecks.java appends check_site. This compiles as C and as C++.
+// Fails a task that copies a pointer into a state or a value, unless the next task will find the
+// same behind it. PointerChecks.java appends check_site. This compiles as C and as C++.
 #pragma clang diagnostic ignored "-Weverything"
 #include <quarry.h>
 
-// The linker lays out the stack, then static data from the first of these, then the heap.
+// The linker lays out the stack, then constants from the first of these, then data, then data that
+// starts as zeros, and then the heap.
 extern char __global_base, __heap_base;
+
+// The job's own data and zeros lie between these pairs, as its files are linked between two of ours.
+extern char quarry_first_data_, quarry_first_zero_;
+char quarry_last_data_ = 1, quarry_last_zero_ = 0;
 
 // What a task allocates lies above this address, and what constructors allocated lies below.
 static uintptr_t task_heap = UINTPTR_MAX;
@@ -24,9 +29,12 @@ __attribute__((constructor)) static void seal_heap(void) {
 }
 
 typedef struct {
-  const char *site, *bytes;
+  const char *site, *function, *bytes;
   size_t size;
 } Copy;
+
+// The first pointer to changeable memory that this task has copied.
+static const char *lent_site, *lent_field;
 
 static uintptr_t address_at(Copy copy, size_t offset) {
   uintptr_t address = 0;
@@ -34,31 +42,45 @@ static uintptr_t address_at(Copy copy, size_t offset) {
   return address;
 }
 
-static void refuse(Copy copy, const char *field, const char *fault) {
+static void refuse(const char *site, const char *field, const char *fault) {
   const char *parts[] = {": ", field, fault,
                          ", which no other task can see. Copy the contents instead, or make it NULL"};
-  char *message = (char *)quarry_allocate_(strlen(copy.site) + strlen(field) + 200);
-  *strrchr(strcpy(message, copy.site), '#') = 0;
+  char *message = (char *)quarry_allocate_(strlen(site) + strlen(field) + 250);
+  *strrchr(strcpy(message, site), '#') = 0;
   for (int i = 0; i < 4; i++) strcat(message, parts[i]);
   quarry_fail(message);
 }
 
 __attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, const char *field) {
   uintptr_t address = address_at(copy, offset);
+  if (address >> 16 >= __builtin_wasm_memory_size(0)) return;
   if (address >= (uintptr_t)__builtin_frame_address(0) && address < (uintptr_t)&__global_base)
-    refuse(copy, field, " points into this task's stack");
-  if (address > task_heap && address >> 16 < __builtin_wasm_memory_size(0))
-    refuse(copy, field, " points into this task's heap (malloc, new or argv)");
+    refuse(copy.site, field, " points into this task's stack");
+  if (address > task_heap)
+    refuse(copy.site, field, " points into this task's heap (malloc, new or argv)");
+  if (address >= (uintptr_t)&quarry_first_data_ && !lent_site)
+    lent_site = copy.site, lent_field = field;
 }
 
 static void check_handle(Copy copy, size_t offset, const char *field) {
-  if (address_at(copy, offset)) refuse(copy, field, " is a handle of this task");
+  if (address_at(copy, offset)) refuse(copy.site, field, " is a handle of this task");
+}
+
+// Nothing says how far a pointer reaches, or where the pointers behind it lead. So all must be as
+// the constructors left it.
+void quarry_check_lent_(void) {
+  if (lent_site &&
+      (quarry_has_changed_(&quarry_first_data_, &quarry_last_data_) ||
+       quarry_has_changed_(&quarry_first_zero_, &quarry_last_zero_) ||
+       (task_heap != UINTPTR_MAX && quarry_has_changed_(&__heap_base, (char *)task_heap))))
+    refuse(lent_site, lent_field, " points into global data, and this task has made changes there");
 }
 
 static void check_site(Copy copy);
 
-quarry_value quarry_checked_bytes_(const char *site, const void *bytes, size_t size) {
-  Copy copy = {site, (const char *)bytes, size};
+quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
+                                   size_t size) {
+  Copy copy = {site, function, (const char *)bytes, size};
   check_site(copy);
   return (quarry_bytes)(bytes, size);
 }

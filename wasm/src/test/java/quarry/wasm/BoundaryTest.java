@@ -1,0 +1,48 @@
+package quarry.wasm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A state or a value leaves its task as the program means it, or the task fails and says why. */
+class BoundaryTest {
+  @TempDir Path folder;
+
+  /** After each line {@code === FILE: END} comes a program whose end contains that text. */
+  static Stream<Arguments> programs() throws Exception {
+    return Stream.of(Files.readString(Tools.JOBS.resolve("boundary.txt")).split("(?m)^=== ", -1))
+        .skip(1)
+        .map(program -> Arguments.of((Object[]) program.split(": |\n", 3)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("programs")
+  void itEndsAsItShould(String file, String end, String source) throws Exception {
+    assertThat(endOf(file, source)).contains(end);
+  }
+
+  @Test
+  @ExpectedToFail("nothing tells a task's scratch data from what it means for another")
+  void aGlobalThatAnotherTaskSetIsSeenOrRefused() throws Exception {
+    String source =
+        """
+        static int limit;
+        static quarry_step task(const int *n) { return quarry_done(quarry_int(*n + limit)); }
+        quarry_step quarry_main(int c, char **v) { limit = 40 + c; return quarry_forward(task, &c); }
+        """;
+    assertThat(endOf("global.c", source)).isNotEqualTo("1");
+  }
+
+  private String endOf(String file, String source) throws Exception {
+    String start = file.endsWith(".rs") ? "use quarry::*;\n" : "#include <quarry.h>\n";
+    return Tools.endOf(Files.writeString(folder.resolve(file), start + source));
+  }
+}
