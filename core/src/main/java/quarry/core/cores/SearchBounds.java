@@ -76,6 +76,8 @@ public final class SearchBounds {
     }
     Lead lead = report.getLead();
     if (isNews(lead) && lead.getRank() < Double.POSITIVE_INFINITY) {
+      // One with no proof is only there to be shown.
+      own.values().removeIf(it -> it.getProof().isEmpty() && own.size() >= MAX_SEARCHES);
       own.putLast(lead.getSearch(), lead);
       news |= !lead.getProof().isEmpty();
       if (own.size() > MAX_SEARCHES) {

@@ -43,6 +43,15 @@ class LeadsTest {
   }
 
   @Test
+  void searchesThatHaveEndedPushOutNoLead() {
+    report(order(), lead(50, "best"));
+    for (int search = 100; search < 200; search++) {
+      report(order(), lead(1, "").toBuilder().setSearch(search).build());
+    }
+    assertThat(leads.toTell()).containsExactly(lead(50, "best"));
+  }
+
+  @Test
   void aFloodLeavesAnOrderSmall() {
     for (int i = 0; i < 1000; i++) {
       leads.hear(peer(i), List.of(lead(i, "x".repeat(30_000)), lead(i, "y".repeat(30_000))));

@@ -45,6 +45,7 @@ final class Bounding {
   private final Calls calls;
   private final SearchTask task;
   private final SearchTask.Explore goal;
+  private final Hash search;
   private final long name;
   private final Incumbent incumbent;
   private final Descent descent;
@@ -57,10 +58,10 @@ final class Bounding {
     calls = step.calls;
     task = step.task;
     this.goal = goal;
-    Hash search =
+    search =
         step.named()
             .add(task.getStart())
-            .add(goal.toBuilder().clearFrom().clearTo().clearPart().build())
+            .add(goal.toBuilder().clearFrom().clearTo().clearPart().clearBest().build())
             .hash();
     name = search.a();
     incumbent = step.engine.incumbents().of(search);
@@ -87,6 +88,9 @@ final class Bounding {
   }
 
   StepReport.Builder explore(StepOrder order) {
+    if (goal.hasBest()) {
+      weigh(Best.claimed(goal.getBest()));
+    }
     Best before = incumbent.get();
     hear(order.getLeadsList());
     // Weighing leads is no part of the step, whose check has only the host's fuel.
@@ -104,6 +108,11 @@ final class Bounding {
     if (best != null) {
       lead.setRank(best.cost()).setProof(best.leaf().toByteString()).setText(best.text());
     }
+    if (!goal.getPart() && cut.getRestCount() == 0 && before == null) {
+      // A search of one step must not take the place of one that still needs its best leaf.
+      engine.incumbents().forget(search);
+      lead.clearProof();
+    }
     // A checker follows the path of the cut's leaf too, and may know a little less than this host.
     long spareFuel = order.hasMaxFuel() || best == null ? 0 : calls.fuel + 2 * best.fuel();
     return report.setFuel(calls.fuel + spareFuel).setTasks(calls.visits);
@@ -114,11 +123,13 @@ final class Bounding {
         .filter(lead -> lead.getSearch() == name)
         .flatMap(Bounding::claimIn)
         .sorted(Comparator.comparingDouble(Best::cost))
-        .forEach(claim -> {
-          if (claim.beats(incumbent.get())) {
-            isReal(claim);
-          }
-        });
+        .forEach(this::weigh);
+  }
+
+  private void weigh(Best claim) {
+    if (claim.beats(incumbent.get())) {
+      isReal(claim);
+    }
   }
 
   private static Stream<Best> claimIn(Lead lead) {
@@ -211,6 +222,9 @@ final class Bounding {
     for (int i = 0; i < parts; i++) {
       SearchTask.Explore.Builder part =
           goal.toBuilder().setPart(true).clearFrom().addAllFrom(cut.getRest(i).getChoicesList());
+      if (cut.hasBest()) {
+        part.setBest(cut.getBest());
+      }
       if (i + 1 < parts) {
         part.clearTo().addAllTo(cut.getRest(i + 1).getChoicesList());
       }

@@ -6,7 +6,7 @@ import quarry.model.Hash;
 
 /** The best leaves of the latest searches by branch and bound. */
 public final class Incumbents {
-  private static final int MAX_SEARCHES = 64;
+  private static final int MAX_SEARCHES = 4096;
 
   private final Map<Hash, Incumbent> bySearch = new LinkedHashMap<>(4, 0.75f, true);
 
@@ -15,5 +15,9 @@ public final class Incumbents {
       bySearch.remove(bySearch.keySet().iterator().next());
     }
     return bySearch.computeIfAbsent(search, _ -> new Incumbent());
+  }
+
+  synchronized void forget(Hash search) {
+    bySearch.remove(search);
   }
 }

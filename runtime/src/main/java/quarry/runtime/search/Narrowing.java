@@ -52,7 +52,7 @@ final class Narrowing {
       round.setLeast(root.least).setMost(root.most).setProbed(true);
     } else if (!engine.hasInput()) {
       SearchTask.Probe asked = question();
-      StepReport.Builder trouble = takeAsDraw(asked, root, start);
+      StepReport.Builder trouble = takeAsDraw(asked, start);
       if (trouble != null) {
         return trouble;
       }
@@ -109,9 +109,9 @@ final class Narrowing {
   }
 
   /** Narrows the score by an endless probe. Gives the step's report if that is no draw. */
-  private StepReport.@Nullable Builder takeAsDraw(
-      SearchTask.Probe asked, Visit visit, Object start) {
+  private StepReport.@Nullable Builder takeAsDraw(SearchTask.Probe asked, Object start) {
     Probing.validate(asked);
+    Visit visit = new Visit(game, calls);
     Timer timer = new Timer(step, order);
     BooleanSupplier isSpent = timer.beginCircuit();
     CyclicProbe circuit =

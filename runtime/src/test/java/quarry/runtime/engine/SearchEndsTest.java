@@ -32,6 +32,7 @@ class SearchEndsTest {
           """
           WinAtOnce     | ---OO-XX- true | 100   | 100   | score 1 by cell 8, which really gets 1
           Closed        | 200 4          | 1     | 100   | Walk[row=4, column=2, cost=12]
+          StandPat      |                | 100   | 100   | 1 by circle
           Wilderness    | 1000           | 100   | 100   | 1
           Dawdle        |                | 100   | 100   | 1
           Deepening     | 20             | 20000 | 30000 | 2
