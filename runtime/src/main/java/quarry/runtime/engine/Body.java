@@ -60,6 +60,9 @@ record Body(byte kind, Parcel parcel) {
   /** The continuation that ends a {@link #LEND}. */
   static final byte TAKE_BACK = 22;
 
+  /** A continuation within an {@link OrderedAny}. */
+  static final byte WEIGH = 23;
+
   static final Rope PACKING = Rope.of(ByteString.copyFrom(new byte[] {PACK}));
 
   static Body parse(Rope rope) {

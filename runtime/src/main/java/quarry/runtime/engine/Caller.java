@@ -150,6 +150,9 @@ final class Caller {
       @Nullable Object code, byte use, int depth, @Nullable Object input, @Nullable Object owner) {
     if (code == null) {
       throw new Malformed("a task is null");
+    } else if (use == Body.RUN && codec.hasSharedTasks && code instanceof CheckedTask) {
+      ranJobTask = false;
+      return planner.planChecked(code, depth + 1);
     }
     Object step;
     Object given = use == Body.RUN || use == Body.SOLVE ? null : Held.open(input, taskCodec);
@@ -191,6 +194,10 @@ final class Caller {
       Object value = planner.holdValue(Held.open(input, taskCodec));
       return taskCodec.isLast() ? TopJoin.settled(input, value, planner) : value;
     }
+    if (use == Body.WEIGH) {
+      taskCodec.begin(((Body) call).parcel(), childDepth - 1);
+      return planner.holdValue(OrderedAny.weigh(Held.open(input, taskCodec)));
+    }
     if (use == Body.LEND) {
       return Lending.lend((Body) call, childDepth, planner);
     }
@@ -217,7 +224,7 @@ final class Caller {
     if (range.isOfTopJoin) {
       TopJoin.mark(gate);
     }
-    return gate;
+    return range.isOrdered ? OrderedAny.of(gate, planner) : gate;
   }
 
   private Node gateOf(Range range, int childDepth) {

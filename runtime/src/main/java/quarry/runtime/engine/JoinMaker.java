@@ -22,10 +22,10 @@ import quarry.wire.Vertex;
 /**
  * Calls the function of {@code Step.all(count, maker)}, with the effect of a plain loop.
  *
- * <p>A maker that holds nothing mutable is called in small batches, where the tasks run. Any other
- * makes its first batch at once. If that changed it, it goes on to make the rest in order; if not,
- * the rest can be made anywhere. Its batches grow with its size, so that unpacking it costs each
- * task little.
+ * <p>A wide join's maker that holds nothing mutable is called in small batches, where the tasks
+ * run. Any other makes its first batch at once. If that changed it, it goes on to make the rest in
+ * order; if not, the rest can be made anywhere. Its batches grow with its size, so that unpacking
+ * it costs each task little.
  */
 final class JoinMaker {
   private static final int MIN_BATCH = 64;
@@ -68,7 +68,7 @@ final class JoinMaker {
 
   /** The gate for a join that a run returned. */
   static Node ofJoin(Vertex.Kind gate, Object maker, int count, Planner planner) {
-    if (cannotChange(maker, planner)) {
+    if (count > Cuts.FAN_OUT && cannotChange(maker, planner)) {
       Body body = planner.encode(maker, Body.RUN, Holders.Use.REPEATED);
       return planner.gate(
           new Range.Indexed(

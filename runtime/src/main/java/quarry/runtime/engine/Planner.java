@@ -49,6 +49,9 @@ final class Planner {
   /** The values among the steps, which may yet get marks. */
   private final List<Node> values = new ArrayList<>();
 
+  /** The continuations that wait for the step at hand. */
+  private final List<Object> readers = new ArrayList<>();
+
   private @Nullable Object rootStep;
 
   /** The run is a range's, which can hand out nothing that is not labelled already. */
@@ -91,6 +94,7 @@ final class Planner {
     nodes = 0;
     reuses = 0;
     rootStep = step;
+    readers.clear();
     if (!waiters.isEmpty() || !values.isEmpty()) {
       waiters.clear();
       values.clear();
@@ -248,7 +252,7 @@ final class Planner {
     }
     IdentityHashMap<Object, Node> known = seen;
     if (known == null || step == null) {
-      return build(step);
+      return buildInOrder(step);
     }
     Node node = known.get(step);
     if (node == IN_PROGRESS) {
@@ -263,12 +267,28 @@ final class Planner {
     if (step instanceof Slot) {
       known.put(step, IN_PROGRESS);
     }
-    node = build(step);
+    node = buildInOrder(step);
     known.put(step, node);
     if (!scopes.containsKey(node)) {
       scopes.put(node, taskCodec.holders().scope());
     }
     return node;
+  }
+
+  /** With shared tasks, a task to the left may be a cycle that only a later one decides. */
+  private Node buildInOrder(@Nullable Object step) {
+    boolean isOrdered =
+        !readers.isEmpty()
+            && isAny(step)
+            && !codec.hasSharedTasks
+            && taskCodec.maySeeAWrite(readers, step);
+    return isOrdered ? OrderedAny.of(build(step), this) : build(step);
+  }
+
+  private static boolean isAny(@Nullable Object step) {
+    return (step instanceof Form.Fork<?> fork && fork.gate == Form.Gate.ANY)
+        || (step instanceof Form.Indexed<?> indexed && indexed.gate == Form.Gate.ANY)
+        || (step instanceof Form.Formula<?> formula && formula.gate == Form.Gate.ANY);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -280,7 +300,9 @@ final class Planner {
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
       Holders.Scope scope = step == rootStep ? null : taskCodec.holders().enter();
+      readers.add(then.continuation);
       Node input = node(then.input);
+      readers.removeLast();
       input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);
@@ -384,13 +406,27 @@ final class Planner {
         && task instanceof JobRecord record
         && codec.mayGiveBack(record)) {
       return Lending.ofTask(task, this);
-    } else if (task instanceof CheckedTask) {
-      Body body = encode(task, Body.CHECKED, Holders.Use.UNLABELLED);
-      // Both its solver and its check carry it.
-      add(body.size() - taskCodec.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
-      return body;
+    } else if (task instanceof CheckedTask && !(task instanceof SharedTask)) {
+      return holdChecked(task);
     }
     return hold(task, Body.RUN);
+  }
+
+  /**
+   * A task that is both shared and checked is a shared task, which spawns itself as a checked one.
+   */
+  Node planChecked(Object task, int childDepth) {
+    start(childDepth);
+    Node node = new Node(Vertex.Kind.SPAWN, new Object[] {holdChecked(task)}, depth);
+    node.spawnedBytes = frontierBytes();
+    return node;
+  }
+
+  private Body holdChecked(Object task) {
+    Body body = encode(task, Body.CHECKED, Holders.Use.UNLABELLED);
+    // Both its solver and its check carry it.
+    add(body.size() - taskCodec.repeatedBytes(), 2L * (body.parcel().namedSize() + VERTEX_BYTES));
+    return body;
   }
 
   private Object hold(@Nullable Object code, byte use) {

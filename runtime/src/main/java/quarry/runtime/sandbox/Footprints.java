@@ -2,7 +2,9 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +24,9 @@ import quarry.runtime.sandbox.support.Platform;
  * Finds the kinds of object that each record's code may write to, over the graph of possible calls.
  */
 final class Footprints {
+  /** Among the kinds: the code reads a static field that is not a final number or string. */
+  static final Class<?> STATIC_READ = Readable.class;
+
   private final Reach reach;
   private final Callees callees;
 
@@ -96,8 +101,19 @@ final class Footprints {
         visit(method, call);
       } else if (element instanceof Instruction store && changesAnObject(store)) {
         by(method).add(store.opcode() == Opcode.PUTSTATIC ? Class.class : Object.class);
+      } else if (element instanceof FieldInstruction load && readsStaticState(load)) {
+        by(method).add(STATIC_READ);
       }
     }
+  }
+
+  private boolean readsStaticState(FieldInstruction load) {
+    boolean isFixed =
+        load.typeSymbol().isPrimitive() || load.typeSymbol().equals(ConstantDescs.CD_String);
+    return load.opcode() == Opcode.GETSTATIC
+        && reach.checker.check(load) instanceof Checker.OwnField(JobClass.Field field)
+        && !field.isPerTask()
+        && !(isFixed && field.is(AccessFlag.FINAL));
   }
 
   private boolean changesAnObject(Instruction store) {

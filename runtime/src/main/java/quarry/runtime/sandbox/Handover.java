@@ -78,6 +78,13 @@ public final class Handover {
     return code.assumesTheWorst || !Collections.disjoint(arraysWrittenBy(record), staticKinds);
   }
 
+  /** Whether a continuation of this class may read static state that a write could be aimed at. */
+  public boolean mayReadStatics(Class<?> type) {
+    return code.assumesTheWorst
+        || !code.written.containsKey(type.getName())
+        || arraysWrittenBy(type).contains(Footprints.STATIC_READ);
+  }
+
   /** Where a record or a lambda stands, like {@code Job.java:12}. */
   public String lineOf(Class<?> record) {
     return code.lines.getOrDefault(record.getName(), "an unknown line");

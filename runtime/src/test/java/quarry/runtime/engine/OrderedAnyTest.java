@@ -1,0 +1,97 @@
+package quarry.runtime.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.runtime.job.TestJobs;
+import quarry.runtime.oracle.Runs;
+
+/** A true task of an {@code any} does not hide a write that a continuation would have seen. */
+class OrderedAnyTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Step.any(10, i -> new Try(i, 3, 0, 7, found))",
+        "Step.any(5000, i -> new Try(i, 2100, 40, 4900, found))",
+        "Step.any(java.util.stream.IntStream.range(0, 100).mapToObj(i -> new Try(i, 40, 1, 90, found)).toList())",
+        "Step.anyOf(List.of(Step.forward(new Try(3, 3, -9, 7, found)), Step.done(true)))",
+      })
+  void aWriteToTheLeftOfTheTrueTaskFailsTheJoin(String join) throws Exception {
+    assertThat(end("return " + join + ".then(yes -> Step.done(\"\" + found[0]));"))
+        .contains("a task changes an array");
+  }
+
+  @Test
+  void soDoesAWriteToStaticData() throws Exception {
+    assertThat(
+            end(
+                """
+                return Step.any(9, i -> () -> Step.done(i == 3 ? SEEN.add(i) : i == 7))
+                    .then(yes -> Step.done("" + SEEN));
+                """))
+        .contains("read-only");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 3000})
+  void aTrueTaskStillOutweighsAnExceptionAndALaterWrite(int count) throws Exception {
+    assertThat(
+            end(
+                """
+                Slot<Boolean> slot = new Slot<>("slot");
+                Step.any(%d, i -> new Try(i, %<d - 1, 1, %<d - 2, found)).to(slot);
+                return Step.both(slot, slot, (a, b) -> Step.done("gives " + a + b + found[0]));
+                """
+                    .formatted(count)))
+        .contains("gives truetrue-1");
+  }
+
+  @Test
+  void withNoTrueTaskItIsFalseOrTheLeftmostFailure() throws Exception {
+    String join =
+        "return Step.any(200, i -> new Try(i, -1, %d, -1, found)).then(b -> Step.done(\"gives \" + b + found[0]));";
+    assertThat(end(join.formatted(-9))).contains("gives false-1");
+    assertThat(end(join.formatted(127))).contains("at 127");
+  }
+
+  @Test
+  @ExpectedToFail("a join knows only the continuations of its own task")
+  void aWriteThatOnlyAnOuterTaskReadsIsNotHiddenEither() throws Exception {
+    assertThat(
+            end(
+                """
+                Task<Boolean> search = () -> Step.any(10, i -> new Try(i, 3, -9, 7, found));
+                return Step.forward(search).then(yes -> Step.done("" + found[0]));
+                """))
+        .contains("a task changes an array");
+  }
+
+  private static String end(String body) throws Exception {
+    String job =
+        """
+        public record Job() implements Task<String> {
+          static final List<Integer> SEEN = new ArrayList<>();
+
+          record Try(int i, int writes, int throwsAt, int isTrue, int[] found) implements Task<Boolean> {
+            public Step<Boolean> run() {
+              if (i == writes) found[0] = i;
+              if (i == throwsAt || i == throwsAt + 1) throw new IllegalStateException("at " + i);
+              return Step.done(i == writes || i == isTrue);
+            }
+          }
+
+          public Step<String> run() {
+            int[] found = {-1};
+            %s
+          }
+        }
+        """
+            .formatted(body);
+    Runs runs = Runs.of(TestJobs.source(job).jar(), Runs.Ways.MANY);
+    assertThat(runs.otherwise()).isEmpty();
+    return runs.underRun().toString();
+  }
+}
