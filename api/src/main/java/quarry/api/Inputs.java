@@ -70,7 +70,8 @@ public final class Inputs {
 
   /**
    * A copy of another job's value ({@code --input-result NAME=JOB}). This job needs records and
-   * enums of the same names and components as those in it.
+   * enums of the same names and components as those in it. A value with a lambda or an anonymous
+   * class fails the task, since only its own job has that code.
    */
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Only the caller knows it.
   public static <T> T result(String name) {

@@ -45,6 +45,11 @@ public final class Codec {
     return new Decoder(schema, style, Parcel.of(bytes), 0, new RunState(schema)).readWhole();
   }
 
+  /** The same for the value of another job. */
+  public @Nullable Object decodeResult(ByteString bytes) {
+    return ResultDecoder.read(schema, bytes);
+  }
+
   /** The same for bytes that a liar may have made, which must be the value's only encoding. */
   public @Nullable Object decodeUntrusted(ByteString bytes, Style style) {
     RunState run = new RunState(schema);

@@ -37,6 +37,9 @@ final class Encoder {
   /** Each counts towards the limit on nesting, so a longer chain of sublists is cut. */
   private static final int MAX_PARENTS = 32;
 
+  /** Ends the text that stands for an object which only its own job has. */
+  static final String NO_FACE = ", which has no plain form)";
+
   private final Schema schema;
   private final Style style;
   private final RunState run;
@@ -212,7 +215,11 @@ final class Encoder {
     int from = out.size();
     long wholeFrom = out.wholeSize();
     if (constant >= 0 && needsFace(value)) {
+      // Another job must not take the face for the object.
+      out.tag(Tag.FACED, 0);
       face(value);
+      written.skip();
+      noFace(value);
     } else if (constant >= 0 && isLiveEntry(value)) {
       parts(new AbstractMap.SimpleImmutableEntry<>((Map.Entry<?, ?>) value));
     } else {
@@ -458,10 +465,7 @@ final class Encoder {
 
   /** Tasks get the object itself. Only a reader without the job gets this text. */
   private void noFace(Object value) {
-    parts(
-        Kind.TEXT,
-        value,
-        List.of("(" + Hints.objectOf(stableName(value)) + ", which has no plain form)"));
+    parts(Kind.TEXT, value, List.of("(" + Hints.objectOf(stableName(value)) + NO_FACE));
   }
 
   private void elements(Object whole, List<@Nullable Object> parts, Class<?> declared) {

@@ -15,7 +15,6 @@ import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.codec.Codec;
-import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.StepStopped;
@@ -140,12 +139,12 @@ public final class JobInputs implements Inputs.Source {
 
   @Override
   public long size(String name) {
-    return find(name).getSize();
+    return findFile(name).getSize();
   }
 
   @Override
   public ByteBuffer bytes(String name) {
-    InputFile file = find(name);
+    InputFile file = findFile(name);
     // Inputs that all fit the cache are copied only once or twice, however often they are read.
     boolean isCopied = tree.getBytes() > InputCache.WHOLE_FILES_BYTES;
     charge(isCopied ? file.getSize() / BYTES_PER_FUEL : 0);
@@ -154,7 +153,7 @@ public final class JobInputs implements Inputs.Source {
 
   @Override
   public ByteBuffer bytes(String name, long offset, int length) {
-    InputFile file = find(name);
+    InputFile file = findFile(name);
     requireRange(file, offset, offset + length);
     charge(length / BYTES_PER_FUEL);
     return ByteBuffer.wrap(read(file, offset, lengthOf(file, length))).asReadOnlyBuffer();
@@ -162,14 +161,14 @@ public final class JobInputs implements Inputs.Source {
 
   @Override
   public String text(String name) {
-    InputFile file = find(name);
+    InputFile file = findFile(name);
     charge(file.getSize());
     return ByteOrderMark.strip(utf8(file, UnsafeByteOperations.unsafeWrap(whole(file))));
   }
 
   @Override
   public List<String> lines(String name, long from, long to) {
-    InputFile file = find(name);
+    InputFile file = findFile(name);
     requireRange(file, from, to);
     charge(to - from);
     // With the byte before it, which says whether a line begins at the range's start.
@@ -200,7 +199,7 @@ public final class JobInputs implements Inputs.Source {
     }
     charge(file.getSize());
     try {
-      return codec.decode(UnsafeByteOperations.unsafeWrap(whole(file)), Style.VALUE);
+      return codec.decodeResult(UnsafeByteOperations.unsafeWrap(whole(file)));
     } catch (Malformed e) {
       throw mistake(file, "cannot be read with this job's classes: " + e.getMessage());
     }
@@ -221,6 +220,17 @@ public final class JobInputs implements Inputs.Source {
       reader.read(start, bytes, filled);
       return bytes;
     });
+  }
+
+  private InputFile findFile(String name) {
+    InputFile file = find(name);
+    if (file.getIsResult()) {
+      throw mistake(
+          file,
+          "is the result of a job, and not a file: read it with Inputs.result in Java, or save it"
+              + " as a file and give that with --input");
+    }
+    return file;
   }
 
   private InputFile find(String name) {
@@ -256,14 +266,20 @@ public final class JobInputs implements Inputs.Source {
   }
 
   private static boolean isMidLine(ByteString bytes) {
-    return !bytes.isEmpty() && bytes.byteAt(bytes.size() - 1) != '\n';
+    return !bytes.isEmpty() && !endsLine(bytes.byteAt(bytes.size() - 1));
   }
 
-  /** With its line feed, if it has one. */
+  private static boolean endsLine(byte last) {
+    return last == '\n' || last == '\r';
+  }
+
+  /** With its line end, if it has one. */
   private static ByteString firstLine(ByteString bytes) {
     for (int i = 0; i < bytes.size(); i++) {
-      if (bytes.byteAt(i) == '\n') {
-        return bytes.substring(0, i + 1);
+      if (endsLine(bytes.byteAt(i))) {
+        boolean isPair =
+            bytes.byteAt(i) == '\r' && i + 1 < bytes.size() && bytes.byteAt(i + 1) == '\n';
+        return bytes.substring(0, i + (isPair ? 2 : 1));
       }
     }
     return bytes;

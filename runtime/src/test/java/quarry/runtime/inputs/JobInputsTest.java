@@ -143,6 +143,14 @@ class JobInputsTest {
   }
 
   @Test
+  void aLineMayEndWithABareCarriageReturn() throws Exception {
+    ByteString bytes = ByteString.copyFromUtf8("1\r2\r3\r4\r");
+    JobInputs inputs = JobInputs.unmetered(pack(new InputPacker().add("t", bytes)));
+    assertThat(inputs.lines("t", 0, 3)).containsExactly("1", "2");
+    assertThat(inputs.lines("t", 3, 8)).containsExactly("3", "4");
+  }
+
+  @Test
   void aScanIsFetchedAheadAndWastesLessThanAFifth() throws Exception {
     InputData data = pack(new InputPacker().add("data", noise(1, 60 << 20)));
     read(

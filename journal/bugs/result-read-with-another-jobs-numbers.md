@@ -1,0 +1,17 @@
+# A result's strings and lambdas became those of the job that read it
+
+**How it showed.** Two labels "malignant" counted as four in a job that read them with `--input-result`. A set's comparator became another lambda of the reader's.
+
+**Found by** a model testing Java values.
+
+**Cause.** A value names each literal and static object by its number in its own job, and a lambda by its place. The reader looked both up in its own code.
+
+**Fix.** `ResultDecoder` builds each constant from the contents that follow its number, which results of 0.4.0 have too. It refuses lambdas, anonymous classes, static objects with no contents, and trees that the reader orders otherwise.
+
+Plain copies would have silently broken `node == LEAF` in a job that reads its own earlier result. So `Namesakes` gives the reader's constant if exactly one has that class and those contents, and refuses if several do.
+
+A static view, such as a static map's `keySet()`, is now marked and refused. In a result of 0.4.0 nothing tells it from a list or map, so it is read as the one that `quarry result` prints.
+
+**Test.** `EarlierResultTest`.
+
+**Cost.** A result with a lambda is refused even by the same source. One with such constants is decoded twice.

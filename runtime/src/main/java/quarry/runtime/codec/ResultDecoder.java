@@ -1,0 +1,77 @@
+package quarry.runtime.codec;
+
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quarry.model.Malformed;
+import quarry.runtime.sandbox.support.AddedNames;
+
+/**
+ * Reads the value of another job. That job numbered its constants, lambdas and anonymous classes by
+ * their places in its own code, so those numbers mean nothing here.
+ */
+final class ResultDecoder extends Decoder {
+  private static final Pattern ANONYMOUS = Pattern.compile("\\$\\d+(\\$|\\[|$)");
+
+  private final Schema schema;
+
+  /** What stands for each of the other job's constants, by its number there. */
+  private final Map<Integer, Object> constants;
+
+  private ResultDecoder(Schema schema, ByteString bytes, Map<Integer, Object> constants) {
+    super(schema, Style.VALUE, Parcel.of(bytes), 0, new RunState(schema));
+    this.schema = schema;
+    this.constants = constants;
+  }
+
+  /** Throws {@link Malformed}. */
+  static @Nullable Object read(Schema schema, ByteString bytes) {
+    Map<Integer, Object> copies = new LinkedHashMap<>();
+    Object value = new ResultDecoder(schema, bytes, copies).readWhole();
+    // An object has its fields only at the value's end, too late to put another in its place.
+    Map<Integer, Object> own = new Namesakes(schema).of(copies);
+    return own.isEmpty() ? value : new ResultDecoder(schema, bytes, own).readWhole();
+  }
+
+  @Override
+  Object namedConstant(int number, @Nullable Object contents) {
+    Malformed.unless(
+        !(contents instanceof StringBuilder text && text.toString().endsWith(Encoder.NO_FACE)),
+        "it holds a static object or view that only its own job has: let that job give a copy");
+    return constants.computeIfAbsent(number, _ -> Objects.requireNonNull(contents));
+  }
+
+  @Override
+  Object namedRecord(String descriptor) {
+    mustHaveClassOf(descriptor);
+    return super.namedRecord(descriptor);
+  }
+
+  @Override
+  Object namedObject(String descriptor, int hashCode) {
+    mustHaveClassOf(descriptor);
+    return super.namedObject(descriptor, hashCode);
+  }
+
+  @Override
+  Object parts(Kind kind, List<@Nullable Object> parts) {
+    mustBeInOrder(
+        kind, parts, "it holds a sorted set, map or queue that this job orders otherwise");
+    return super.parts(kind, parts);
+  }
+
+  private void mustHaveClassOf(String descriptor) {
+    String name = descriptor.split(";", 2)[0];
+    if (name.contains(AddedNames.LAMBDA) || ANONYMOUS.matcher(name).find()) {
+      throw new Malformed(
+          "it holds a lambda or an anonymous class, which only its own job can run: use a record"
+              + " that both jobs declare");
+    } else if (!schema.hasClass(name)) {
+      throw new Malformed("it holds a " + name + ", which this job must declare and use");
+    }
+  }
+}

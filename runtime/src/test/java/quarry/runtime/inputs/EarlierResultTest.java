@@ -1,0 +1,173 @@
+package quarry.runtime.inputs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.model.Hash;
+import quarry.model.Rope;
+import quarry.model.inputs.InputPacker;
+import quarry.runtime.job.JobFlags;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
+import quarry.wire.Outcome;
+
+/** A job's value means the same in a job with other code, or that job fails and says why. */
+class EarlierResultTest {
+  private static final String TREE =
+      """
+      record Tree(Tree left, Tree right) {
+        static final Tree LEAF = new Tree(null, null);
+        int leaves() { return this == LEAF ? 1 : left == null ? 0 : left.leaves() + right.leaves(); }
+      }
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void literalsKeepTheirText() throws Exception {
+    Outcome labels = give("", "List.of(\"malignant\", \"benign\", \"benign\", \"malignant\")");
+    assertThat(answer(labels, "", "List<String>", "\"got \" + it + \"other\".length()"))
+        .isEqualTo("got [malignant, benign, benign, malignant]5");
+  }
+
+  @Test
+  void staticDataOfTheSameSourceKeepsItsContents() throws Exception {
+    Outcome table = give("static final int[] T = {1, 2};", "List.of(T, T)");
+    assertThat(
+            answer(
+                table,
+                "static final int[] T = {3, 4};",
+                "List<int[]>",
+                "Arrays.toString(it.get(0)) + (it.get(0) == it.get(1)) + T[0]"))
+        .isEqualTo("[1, 2]true3");
+  }
+
+  @Test
+  void aSentinelThatBothJobsDeclareIsStillItself() throws Exception {
+    Outcome tree = give(TREE, "new Tree(Tree.LEAF, new Tree(Tree.LEAF, new Tree(null, null)))");
+    assertThat(answer(tree, TREE, "Tree", "\"one\".length() * \"more\".length() + it.leaves()"))
+        .isEqualTo(14);
+  }
+
+  @Test
+  void staticObjectsWithCyclesAreFoundInTheReadersTables() throws Exception {
+    String cities =
+        """
+        static class City { String name; City next; City(String name) { this.name = name; } }
+        static final List<City> ALL = List.of(new City("a"), new City("b"));
+        static { ALL.get(0).next = ALL.get(1); ALL.get(1).next = ALL.get(0); }
+        """;
+    Outcome city = give(cities, "ALL.get(1)");
+    assertThat(answer(city, cities, "City", "\"at\".length() + it.next.name + ALL.indexOf(it)"))
+        .isEqualTo("2a1");
+  }
+
+  @Test
+  void sentinelsThatOnlyIdentityTellsApartAreRefused() throws Exception {
+    String marks = "static class Mark {} static final Mark %s = new Mark(), %s = new Mark();";
+    Outcome mark = give(marks.formatted("WIN", "LOSS"), "WIN");
+    assertThat(failure(mark, marks.formatted("LOSS", "WIN"), "Mark", "it == WIN"))
+        .contains("only its identity");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(a, b) -> %s",
+        "new Comparator<Integer>() { public int compare(Integer a, Integer b) { return %s; } }"
+      })
+  void codeThatIsNamedByItsPlaceIsRefused(String comparator) throws Exception {
+    String order = "static Comparator<Integer> order() { return " + comparator + "; }";
+    Outcome falling = give(order.formatted("b - a"), "order()");
+    assertThat(
+            failure(
+                falling,
+                order.formatted("a - b"),
+                "Comparator<Integer>",
+                "it.compare(1, 2) + order().compare(1, 1)"))
+        .contains("a lambda or an anonymous class");
+  }
+
+  @Test
+  void aTreeThatTheReaderOrdersOtherwiseIsRefused() throws Exception {
+    String key =
+        "record Key(int n) implements Comparable<Key> { public int compareTo(Key k) { return %s; } }";
+    Outcome set =
+        give(
+            key.formatted("n - k.n"), "new TreeSet<>(List.of(new Key(1), new Key(2), new Key(3)))");
+    assertThat(failure(set, key.formatted("k.n - n"), "Set<Key>", "it.contains(new Key(1))"))
+        .contains("orders otherwise");
+  }
+
+  @Test
+  void aStaticViewIsPrintedButNotTakenForAPlainCollection() throws Exception {
+    Outcome view =
+        give(
+            """
+            static final TreeMap<String, Integer> ALL = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            static { ALL.put("a", 1); }
+            static final Set<String> KEYS = ALL.keySet();
+            """,
+            "List.of(KEYS, KEYS)");
+    assertThat(TestJobs.answerOf(view)).hasToString("[[a], [a]]");
+    assertThat(failure(view, "", "List<Collection<String>>", "it.get(0).contains(\"A\")"))
+        .contains("let that job give a copy");
+  }
+
+  @Test
+  void aMissingClassIsNamed() throws Exception {
+    Outcome point = give("record Point(int x) {}", "new Point(1)");
+    assertThat(failure(point, "", "Object", "it")).contains("Job$Point");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"text(%s)", "size(%s)", "lines(%s, 0, 1)", "bytes(%s).get()"})
+  void aResultIsNotReadAsAFile(String call) throws Exception {
+    assertThat(failure(give("", "\"10\""), "", "Object", "Inputs." + call.formatted("\"it\"")))
+        .contains("is the result of a job");
+  }
+
+  private Outcome give(String members, String value) throws Exception {
+    return run(members, "return Step.done(" + value + ");", new InputPacker());
+  }
+
+  private Object answer(Outcome earlier, String members, String type, String value)
+      throws Exception {
+    return TestJobs.answerOf(read(earlier, members, type, value));
+  }
+
+  private String failure(Outcome earlier, String members, String type, String value)
+      throws Exception {
+    return read(earlier, members, type, value).getFailure().getMessage();
+  }
+
+  private Outcome read(Outcome earlier, String members, String type, String value)
+      throws Exception {
+    return run(
+        members,
+        "%s it = Inputs.result(\"it\"); return Step.done(%s);".formatted(type, value),
+        new InputPacker().addResult("it", new Hash(1, 2, 3, 4), Rope.of(earlier.getValue())));
+  }
+
+  private Outcome run(String members, String body, InputPacker inputs) throws Exception {
+    String text =
+        "import java.util.*; import quarry.api.*; public record Job() implements Task<Object> { %s public Step<Object> run() { %s } }"
+            .formatted(members, body);
+    JobPackage job =
+        JobPackage.prepare(
+            Files.writeString(folder.resolve("Job.java"), text),
+            List.of(),
+            inputs,
+            JobFlags.NONE,
+            folder.resolve("cache"),
+            InputPacker.Progress.NONE);
+    return SequentialRun.run(job, TestJobs.SILENT).outcome();
+  }
+}
