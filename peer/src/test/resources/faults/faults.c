@@ -8,19 +8,29 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 // In the order of DiskFaults.Spell.
 enum { ONCE, FOR_A_FEW_CALLS, FOR_GOOD, FOR_GOOD_ON_THAT_CALL };
-enum { FEW = 4, SHORT_READ = 0, HANG = -1 };
+enum { FEW = 4, SHORT_READ = 0, HANG = -1, BAD_SECTOR = -2, PAGE_BYTES = 4096 };
 
 static char folder[4096];
 static atomic_int armed, calls, first, spell, error;
 static const char *_Atomic first_name;
+static _Atomic ino_t bad_file;
+
+static ino_t inode_of(int fd, const char *path) {
+  struct stat status = {0};
+  syscall(SYS_newfstatat, fd, path, &status, AT_EMPTY_PATH);
+  return status.st_ino;
+}
 
 void faults_arm(const char *under, int call, int how, int code) {
   snprintf(folder, sizeof folder, "%s", under);
   calls = 0, first = call, spell = how, error = code, first_name = "";
+  bad_file = inode_of(AT_FDCWD, under);
   armed = 1;
 }
 
@@ -38,7 +48,17 @@ static int is_our_fd(int fd) {
   return armed && readlink(link, path, sizeof path - 1) > 0 && is_ours(path);
 }
 
+// The fault's "folder" is then a file, and its "call" the number of a page.
+static int meets_bad_sector(int fd, long bytes, long at) {
+  if (!armed || error != BAD_SECTOR || at / PAGE_BYTES > first || (at + bytes - 1) / PAGE_BYTES < first ||
+      inode_of(fd, "") != bad_file)
+    return 0;
+  errno = EIO;
+  return 1;
+}
+
 static int fails(const char *name, int by_path) {
+  if (error == BAD_SECTOR) return 0;
   // A folder that is gone leaves open files as they are.
   if ((error == ENOENT && !by_path) || (error == SHORT_READ && strcmp(name, "read") && strcmp(name, "pread64")))
     return 0;
@@ -63,6 +83,7 @@ static int fails(const char *name, int by_path) {
   long wrapped_##name(long a, long b, long c, long d, long e) __asm__(#name); \
   long wrapped_##name(long a, long b, long c, long d, long e) { \
     REAL(name); \
+    if (!strcmp(#name, "pread64") && meets_bad_sector(a, c, d)) return -1; \
     return (ours) && fails(#name, by_path) ? failed : real(a, b, c, d, e); \
   }
 #define WRAP_SLEEP(name) \

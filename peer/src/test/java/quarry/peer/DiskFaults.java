@@ -35,6 +35,9 @@ public final class DiskFaults {
 
   public static final int HANG = -1;
 
+  /** For a file in place of the folder, and a page's number in place of the call's. */
+  public static final int BAD_SECTOR = -2;
+
   private static final Map<String, Integer> ERRORS =
       new TreeMap<>(
           Map.of(

@@ -8,21 +8,24 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.sqlite.SQLiteErrorCode;
 import org.sqlite.SQLiteException;
 import quarry.peer.keys.Presence;
+import quarry.peer.keys.PrivateFiles;
 
 /**
  * Tells a damaged database from a disk that fails. SQLite cannot: it reports EIO, and a read that
  * ends early, as corruption. So its verdict is believed only if it repeats on fresh connections,
- * and every page can be read without it in between.
+ * and every page can be read without it in between, or all but the same few on a disk that takes
+ * writes.
  */
 final class Damage {
   /** Reads that fail at random, at the worst rate, pass one round in four. */
-  private static final int ROUNDS = 8;
+  private static final int ROUNDS = 16;
 
   private static final Set<SQLiteErrorCode> SIGNS =
       Set.of(
@@ -37,6 +40,11 @@ final class Damage {
   interface Examination {
     void run() throws IOException, SQLException;
   }
+
+  /** More unreadable pages than this are a failing disk, which may recover. */
+  private static final int MAX_BAD_PAGES = 32;
+
+  private record Page(Path file, long at) {}
 
   private Damage() {}
 
@@ -59,18 +67,25 @@ final class Damage {
    */
   static Optional<String> prove(Path file, Examination examination)
       throws IOException, SQLException {
+    List<Page> firstUnreadable = List.of();
     for (int round = 1; ; round++) {
       try {
         checkHeader(file);
         examination.run();
         return Optional.empty();
-      } catch (SQLException e) {
-        if (!mayExplain(e)) {
+      } catch (IOException | SQLException e) {
+        List<Page> unreadable = unreadablePages(file);
+        if (unreadable.isEmpty() && !(e instanceof SQLException verdict && mayExplain(verdict))) {
           throw e;
         }
-        readEveryPage(file);
-        if (round == ROUNDS) {
-          return Optional.of(String.valueOf(e.getMessage()));
+        firstUnreadable = round == 1 ? unreadable : firstUnreadable;
+        if (!unreadable.equals(firstUnreadable)) {
+          throw new IOException("reads of " + file + " fail now and then", e);
+        } else if (round == ROUNDS) {
+          return Optional.of(
+              unreadable.isEmpty()
+                  ? String.valueOf(e.getMessage())
+                  : "a sector of it cannot be read");
         }
       }
     }
@@ -91,17 +106,38 @@ final class Damage {
   }
 
   /** With the calls that SQLite makes, so that what fails for it fails here too. */
-  private static void readEveryPage(Path file) throws IOException {
+  private static List<Page> unreadablePages(Path file) throws IOException {
+    List<Page> unreadable = new ArrayList<>();
+    IOException failure = null;
+    long readable = 0;
     Path log = Database.logOf(file);
     ByteBuffer page = ByteBuffer.allocate(Database.PAGE_BYTES);
     for (Path each : Presence.exists(log, file) ? List.of(file, log) : List.of(file)) {
       try (FileChannel channel = FileChannel.open(each)) {
         for (long at = 0, size = channel.size(); at < size; at += page.position()) {
-          if (channel.read(page.clear(), at) <= 0) {
+          try {
+            channel.read(page.clear(), at);
+            readable++;
+          } catch (IOException e) {
+            failure = e;
+            unreadable.add(new Page(each, at));
+            page.position(page.limit());
+            if (unreadable.size() > MAX_BAD_PAGES) {
+              throw e;
+            }
+          }
+          if (page.position() == 0) {
             throw new EOFException("the disk gives only part of " + each);
           }
         }
       }
     }
+    if (failure != null && unreadable.size() >= readable) {
+      throw failure;
+    } else if (failure != null) {
+      // The rest may have come from memory, while the whole drive is away.
+      TrialWrite.make(file.resolveSibling(PrivateFiles.DRAFT_PREFIX + 0));
+    }
+    return unreadable;
   }
 }

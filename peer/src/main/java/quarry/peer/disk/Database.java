@@ -76,7 +76,7 @@ final class Database implements AutoCloseable {
 
   /** Makes the schema of a new file, and sets this connection up to write. */
   void prepareToWrite() throws SQLException {
-    long version = number("PRAGMA user_version");
+    long version = version();
     if (version < 0 || version > LAST_LIKELY_VERSION) {
       throw Damage.found("its version is " + version);
     }
@@ -98,9 +98,13 @@ final class Database implements AutoCloseable {
     execute("PRAGMA journal_size_limit = " + SPARE_PAGES * PAGE_BYTES);
   }
 
+  long version() throws SQLException {
+    return number("PRAGMA user_version");
+  }
+
   /** Raises the version in one transaction with the changes, so a failure leaves the old format. */
   void upgrade(List<Disk.Change> changes) throws SQLException {
-    long version = number("PRAGMA user_version");
+    long version = version();
     if (version == SCHEMA_VERSION && changes.isEmpty()) {
       return;
     }
@@ -119,7 +123,7 @@ final class Database implements AutoCloseable {
 
   /** Reads the whole file, and throws if any of it is damaged. */
   void check() throws SQLException {
-    long version = number("PRAGMA user_version");
+    long version = version();
     // This fails if a name in the schema is damaged.
     execute(
         "SELECT name, key, value" + (version < 2 ? "" : ", checksum") + " FROM entries LIMIT 0");

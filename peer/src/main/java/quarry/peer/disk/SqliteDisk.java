@@ -124,8 +124,23 @@ public final class SqliteDisk implements Disk, AutoCloseable {
           }
         };
     try {
+      LeftoverLog.separate(folder);
       // A peer would set a damaged one aside too.
       return Damage.prove(file, count).isPresent() ? 0 : rows.get();
+    } catch (SQLException e) {
+      throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The version of the database in a folder whose peer is not running, or 0 if it has none. */
+  public static long formatOf(Path folder) throws IOException {
+    Path file = folder.resolve(FILE_NAME);
+    if (!Presence.exists(file, folder)) {
+      return 0;
+    }
+    SqliteLibrary.load();
+    try (Database database = new Database(file, Database.Access.READING)) {
+      return database.version();
     } catch (SQLException e) {
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }

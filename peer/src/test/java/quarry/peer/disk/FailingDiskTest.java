@@ -44,7 +44,8 @@ public class FailingDiskTest {
         RestoredDatabase.class,
         Payloads.class,
         OldBlobs.class,
-        StaleHandles.class
+        StaleHandles.class,
+        BadSector.class
       })
   void nothingIsLostOrMistaken(Class<?> episode, @TempDir Path scratch) throws Exception {
     DiskFaults.run(episode, scratch);
@@ -261,6 +262,29 @@ public class FailingDiskTest {
       try (SqliteDisk disk = open(folder)) {
         assertThat(disk.keys("t")).containsExactly(KEY);
       }
+    }
+  }
+
+  /** A page that can never be read, on a disk that otherwise works, is damage like any other. */
+  public static final class BadSector implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      for (int page : List.of(0, 3)) {
+        try (SqliteDisk disk = open(folder)) {
+          assertThat(pledge(disk, "t", ByteString.copyFrom(BYTES))).isTrue();
+        }
+        DiskFaults.arm(
+            folder.resolve(SqliteDisk.FILE_NAME),
+            page,
+            DiskFaults.Spell.FOR_GOOD,
+            DiskFaults.BAD_SECTOR);
+        try (SqliteDisk disk = open(folder)) {
+          assertThat(disk.keys("t")).isEmpty();
+          assertThat(disk.lineage()).isNotZero();
+        }
+        DiskFaults.disarm();
+      }
+      assertThat(folder.resolve("damaged-2.db")).isNotEmptyFile();
     }
   }
 }

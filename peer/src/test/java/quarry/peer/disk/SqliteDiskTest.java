@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,5 +256,18 @@ class SqliteDiskTest {
     assertThat(write(new Change("t", key(1), MEGABYTE)))
         .succeedsWithin(Duration.ofSeconds(10))
         .isEqualTo(false);
+  }
+
+  @Test
+  void aDozenFalseVerdictsInARowProveNoDamage() throws Exception {
+    disk.close();
+    AtomicInteger rounds = new AtomicInteger();
+    Damage.Examination unlucky =
+        () -> {
+          if (rounds.incrementAndGet() <= 12) {
+            throw Damage.found("a read failed");
+          }
+        };
+    assertThat(Damage.prove(folder.resolve(SqliteDisk.FILE_NAME), unlucky)).isEmpty();
   }
 }
