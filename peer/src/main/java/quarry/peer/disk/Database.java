@@ -26,7 +26,7 @@ import quarry.core.kernel.Disk;
 final class Database implements AutoCloseable {
   static final int PAGE_BYTES = 4096;
 
-  private static final int SCHEMA_VERSION = 4;
+  static final int SCHEMA_VERSION = 4;
   private static final int LAST_LIKELY_VERSION = 31;
   private static final int SPARE_PAGES = 1024;
   private static final String SELECT_ROWS = "SELECT * FROM entries";

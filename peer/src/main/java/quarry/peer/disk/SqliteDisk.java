@@ -132,16 +132,22 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** The version of the database in a folder whose peer is not running, or 0 if it has none. */
+  /**
+   * The version of a folder's database. One that is earlier, damaged or missing counts as this
+   * release's.
+   */
   public static long formatOf(Path folder) throws IOException {
     Path file = folder.resolve(FILE_NAME);
     if (!Presence.exists(file, folder)) {
-      return 0;
+      return Database.SCHEMA_VERSION;
     }
     SqliteLibrary.load();
     try (Database database = new Database(file, Database.Access.READING)) {
-      return database.version();
+      return Math.max(database.version(), Database.SCHEMA_VERSION);
     } catch (SQLException e) {
+      if (Damage.mayExplain(e)) {
+        return Database.SCHEMA_VERSION;
+      }
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
   }

@@ -69,6 +69,7 @@ public final class Launcher {
     for (Optional<Version> next = releases.next(); next.isPresent(); next = releases.next()) {
       Version version = next.get();
       try {
+        releases.noteFormat(version);
         int status = run(version);
         // A release is not to blame if another peer has the profile.
         boolean stays = releases.isProven(version) || FolderLock.isHeld(releases.profile());
@@ -83,6 +84,14 @@ public final class Launcher {
       } catch (IOException e) {
         if (releases.isProven(version)) {
           throw e;
+        } else if (releases.hasRaisedFormat(version)) {
+          throw new IOException(
+              "release "
+                  + version
+                  + " did not come up ("
+                  + e.getMessage()
+                  + "), and no earlier one can read its database; start the peer again, or install a later release",
+              e);
         }
         releases.giveUp(version, String.valueOf(e.getMessage()));
       }

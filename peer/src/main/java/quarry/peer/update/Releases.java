@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 import quarry.peer.keys.Version;
@@ -27,6 +28,7 @@ import quarry.peer.volunteer.Platform;
 public record Releases(Path profile) {
   private static final String FOLDER_NAME = "releases";
   private static final String PROVEN_NAME = "proven";
+  private static final String FORMAT_NAME = "format-before";
   private static final String FAILURE_NAME = "failed.txt";
   private static final String DRAFT_NAME = "unpacking";
   private static final String ARCHIVE_NAME = "archive";
@@ -153,6 +155,21 @@ public record Releases(Path profile) {
         delete(entry);
       }
     }
+  }
+
+  /** Before a release first runs. */
+  void noteFormat(Version version) throws IOException {
+    Path note = home(version).resolve(FORMAT_NAME);
+    if (!isProven(version) && !Presence.exists(note, profile)) {
+      PrivateFiles.write(note, String.valueOf(SqliteDisk.formatOf(profile)));
+    }
+  }
+
+  /** Whether the release has left a database that the one before it would refuse. */
+  boolean hasRaisedFormat(Version version) throws IOException {
+    Path note = home(version).resolve(FORMAT_NAME);
+    return Presence.exists(note, profile)
+        && SqliteDisk.formatOf(profile) > Long.parseLong(PrivateFiles.read(note).strip());
   }
 
   void giveUp(Version version, String reason) throws IOException {

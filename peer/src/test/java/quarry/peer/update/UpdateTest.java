@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -55,6 +58,20 @@ class UpdateTest {
 
   private OptionalInt launch() throws Exception {
     return new Launcher(releases(), List.of("peer"), 3).runNewest();
+  }
+
+  @Test
+  void aReleaseThatHasRaisedTheFormatIsTriedAgainAndNotGivenUp() throws Exception {
+    Path later = dir.resolve("later.db");
+    try (Connection database = DriverManager.getConnection("jdbc:sqlite:" + later);
+        Statement sql = database.createStatement()) {
+      sql.execute("PRAGMA user_version = 30");
+    }
+    unpack(NEXT, NEXT, "cp " + later + " ../../peer.db; exit 1");
+    for (int start = 0; start < 2; start++) {
+      assertThatThrownBy(this::launch).hasMessageContaining("no earlier one can read");
+      assertThat(releases().next()).contains(NEXT);
+    }
   }
 
   private Profile join(Cooperative cooperative, int days) throws IOException {
