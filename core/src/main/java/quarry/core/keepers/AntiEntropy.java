@@ -193,7 +193,17 @@ final class AntiEntropy {
     Hash id = Hash.from(theirs.getJobId());
     Entry entry = recordStore.find(id);
     if (entry == null && hasExpired(theirs)) {
-      return null;
+      return expiry(id);
+    }
+    if (entry != null && entry.hasEnded() && theirs.getExpired()) {
+      long leftMs = recordStore.leftMs(entry);
+      if (leftMs < 0) {
+        entry.noteExpired(from);
+      } else if (leftMs
+          < Math.min(2 * WORTH_WRITING_MS, keeperContext.charter().getRetentionMs() / 100)) {
+        // The holders' dates of an end differ a little, which is not worth a new copy.
+        return null;
+      }
     }
     if (theirs.getHolding() == Holding.NONE && recordStore.isSuperseded(id, theirs.getRank())) {
       return refusal(id, theirs.getRank()).toBuilder().setSuperseded(true).build();
@@ -222,6 +232,10 @@ final class AntiEntropy {
 
   private static Item refusal(Hash id, int rank) {
     return Item.newBuilder().setJobId(id.bytes()).setRank(rank).setHolding(Holding.NONE).build();
+  }
+
+  static Item expiry(Hash id) {
+    return refusal(id, Chain.ENDED).toBuilder().setExpired(true).build();
   }
 
   /** Each new copy is kept for a while, so newcomers could hand such a record round for ever. */

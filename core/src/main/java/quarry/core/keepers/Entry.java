@@ -79,6 +79,9 @@ final class Entry {
   /** Those who have told this peer, as it left, that they have dropped a later record. */
   Set<PeerId> superseders = Set.of();
 
+  /** Those who have no copy, and whose dates agree with this peer's that its retention is over. */
+  Set<PeerId> expirers = Set.of();
+
   /** A digest of the peers that the last visit found unconfirmed. */
   long targets;
 
@@ -97,9 +100,17 @@ final class Entry {
   }
 
   void noteSuperseded(PeerId by) {
-    if (superseders.size() < KeeperContext.REACH) {
-      superseders = Stream.concat(superseders.stream(), Stream.of(by)).collect(Collectors.toSet());
-    }
+    superseders = with(superseders, by);
+  }
+
+  void noteExpired(PeerId by) {
+    expirers = with(expirers, by);
+  }
+
+  private static Set<PeerId> with(Set<PeerId> peers, PeerId more) {
+    return peers.size() < KeeperContext.REACH
+        ? Stream.concat(peers.stream(), Stream.of(more)).collect(Collectors.toSet())
+        : peers;
   }
 
   boolean hasEnded() {

@@ -38,6 +38,7 @@ final class JobListIndex {
 
   private final KeeperContext keeperContext;
   private final Disk disk;
+  private final Ages ages;
   private final Map<OwnerId, Integer> rowsByOwner = new HashMap<>();
 
   /** The date of the newest job that a list has lost for lack of room. */
@@ -47,7 +48,8 @@ final class JobListIndex {
   private int rows;
   private long nextSweepMs = Long.MIN_VALUE;
 
-  JobListIndex(KeeperContext keeperContext) {
+  JobListIndex(KeeperContext keeperContext, Ages ages) {
+    this.ages = ages;
     this.keeperContext = keeperContext;
     this.disk = keeperContext.env().disk();
   }
@@ -110,7 +112,7 @@ final class JobListIndex {
     Write write = new Write(rankOf(listing), new ArrayList<>(List.of(stored)));
     writing.put(id, write);
     StoredListing row =
-        StoredListing.newBuilder().setListing(listing).setStoredMs(keeperContext.wallMs()).build();
+        StoredListing.newBuilder().setListing(listing).setStoredMs(ages.dateMs()).build();
     disk.write(
         List.of(new Disk.Change(TABLE, key(owner, id), row.toByteString())),
         written -> {
@@ -164,7 +166,7 @@ final class JobListIndex {
     List<Disk.Change> deletions = new ArrayList<>();
     for (ByteString key : disk.keys(TABLE)) {
       StoredListing row = read(key);
-      if (row == null || ageMs(row) > retentionMs()) {
+      if (row == null || ages.since(row.getStoredMs()) > retentionMs()) {
         deletions.add(new Disk.Change(TABLE, key, null));
       } else {
         count(OwnerId.from(key.substring(0, Hash.BYTES)), 1);

@@ -80,7 +80,7 @@ public final class Keepers {
     keeperContext = new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots);
     SeatTokens tokens = new SeatTokens(keeperContext);
     recordStore = new RecordStore(keeperContext, tokens);
-    jobListIndex = new JobListIndex(keeperContext);
+    jobListIndex = new JobListIndex(keeperContext, recordStore.ages);
     valuePins = new ValuePins(keeperContext, recordStore);
     inputs = new InputShares(keeperContext, recordStore, valuePins);
     admission = new Admission(keeperContext, recordStore, valuePins, inputs, tokens, keeperLimits);

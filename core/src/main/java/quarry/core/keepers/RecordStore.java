@@ -22,6 +22,7 @@ import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
+import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.RecordNote;
 import quarry.wire.Votes;
 
@@ -35,6 +36,7 @@ final class RecordStore {
   private static final String VOTES = "keeper_votes_1";
   private static final long REST_AFTER_FAILURE_MS = 30_000;
 
+  final Ages ages;
   private final KeeperContext keeperContext;
   private final Disk disk;
   private final SeatTokens seatTokens;
@@ -50,6 +52,7 @@ final class RecordStore {
     this.disk = keeperContext.env().disk();
     this.seatTokens = seatTokens;
     tombstones = new Tombstones(disk);
+    ages = new Ages(keeperContext);
   }
 
   /** A damaged row counts as missing: other keepers have it. */
@@ -84,6 +87,8 @@ final class RecordStore {
     if (entries.size() < keys.size()) {
       seatTokens.renameDisk();
     }
+    ages.start(
+        entries.values().stream().mapToLong(it -> it.sinceMs).max().orElse(keeperContext.wallMs()));
   }
 
   @Nullable Entry find(Hash id) {
@@ -94,9 +99,23 @@ final class RecordStore {
     return entry.equals(entries.get(entry.id));
   }
 
-  /** Counted from its end, or from when this peer learned of its committee. */
+  /**
+   * Counted from its end, or from when this peer learned of its committee. A peer that has not seen
+   * the time pass needs the word of others.
+   */
   boolean hasOutlivedRetention(Entry entry) {
-    return keeperContext.wallMs() - entry.sinceMs > keeperContext.charter().getRetentionMs();
+    if (ages.since(entry.sinceMs) > keeperContext.charter().getRetentionMs()) {
+      return true;
+    }
+    return entry.expirers.size()
+            >= Math.clamp(keeperContext.members().size() - 1L, 1, keeperContext.survivors())
+        && leftMs(entry) < 0
+        && entry.holders.saying(said -> said != Holding.NONE).isEmpty();
+  }
+
+  /** Of its retention, by the date alone, on which nothing may be destroyed. */
+  long leftMs(Entry entry) {
+    return keeperContext.charter().getRetentionMs() - (keeperContext.wallMs() - entry.sinceMs);
   }
 
   /** 0 if the job is unknown. */

@@ -211,7 +211,13 @@ final class ReplicaRepair {
     if (mayBeAwaited(entry)) {
       entry.awaitedUntilMs = seatTokens.horizonMs();
     }
-    if (mayForget && recordStore.hasOutlivedRetention(entry) && nowMs >= entry.awaitedUntilMs) {
+    if (recordStore.hasOutlivedRetention(entry) && mayForget && nowMs >= entry.awaitedUntilMs) {
+      if (entry.hasEnded()) {
+        // If this peer's clocks are wrong, the others must stop counting its copy.
+        RecordPlacement others = RecordPlacement.of(keeperContext, entry, Holding.WHOLE);
+        offer(offers, others.confirmed(), AntiEntropy.expiry(entry.id));
+        offer(offers, others.awaited(entry), AntiEntropy.expiry(entry.id));
+      }
       seatManager.forget(entry);
       return;
     }

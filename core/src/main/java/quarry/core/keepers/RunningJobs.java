@@ -100,7 +100,6 @@ final class RunningJobs {
   private boolean mayGoOnAlone(Entry entry, CommitteeSeat committeeSeat) {
     return !entry.onTrial
         && !committeeSeat.isSaidToBeOver()
-        && (entry.isAskedFor
-            || (committeeSeat.hasSeenQuorum() && !recordStore.hasOutlivedRetention(entry)));
+        && (entry.isAskedFor || (committeeSeat.hasSeenQuorum() && recordStore.leftMs(entry) >= 0));
   }
 }

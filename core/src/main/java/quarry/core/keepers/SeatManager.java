@@ -543,7 +543,7 @@ final class SeatManager implements CommitteeSeat.Holder {
   private int tick(CommitteeSeat tenure) {
     Hash id = tenure.chain().id();
     Entry entry = tenure.equals(tenures.get(id)) ? recordStore.find(id) : null;
-    if (entry != null && tenure.isSuperseded() && recordStore.hasOutlivedRetention(entry)) {
+    if (entry != null && tenure.isSuperseded() && recordStore.leftMs(entry) < 0) {
       // Until then, peers still hold the signed decision, and only that counts.
       keeperContext.env().monitor().event("keepers_superseded", entry.id.toString());
       forget(entry, entry.rank + 2);
