@@ -12,6 +12,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.PayloadDisk.Written;
+import quarry.core.kernel.Repeater;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.payloads.Pins;
@@ -43,13 +44,19 @@ public final class BlobStore implements Blobs {
   /** The least recently used come first. */
   private final Map<Hash, JobChunks> holdings = new LinkedHashMap<>();
 
-  private boolean sweeping;
+  private final Repeater sweeps;
 
   /** Before the payloads start. */
   public BlobStore(Env env, PayloadStore payloads) {
     this.env = env;
     this.payloads = payloads;
     pins = payloads.pins(TABLE);
+    sweeps =
+        new Repeater(
+            env.clock(),
+            () -> UPLOAD_MS / 4,
+            () -> holdings.values().stream().anyMatch(this::isUploading),
+            () -> List.copyOf(holdings.values()).forEach(this::dropIfIdle));
   }
 
   /** The listener hears of each kept job that loses a chunk. */
@@ -277,28 +284,12 @@ public final class BlobStore implements Blobs {
     JobChunks holding = holdingOf(job);
     holding.uploadingUntilMs = env.clock().nowMs() + UPLOAD_MS;
     trimUploads(MAX_UPLOAD_BYTES, MAX_UPLOADS);
-    sweepLater();
+    sweeps.keepGoing();
     return holding;
   }
 
   private boolean isUploading(JobChunks holding) {
     return env.clock().nowMs() < holding.uploadingUntilMs;
-  }
-
-  private void sweepLater() {
-    if (!sweeping) {
-      sweeping = true;
-      env.clock()
-          .after(
-              UPLOAD_MS / 4,
-              () -> {
-                sweeping = false;
-                List.copyOf(holdings.values()).forEach(this::dropIfIdle);
-                if (holdings.values().stream().anyMatch(this::isUploading)) {
-                  sweepLater();
-                }
-              });
-    }
   }
 
   private void trimUploads(long maxBytes, int maxJobs) {

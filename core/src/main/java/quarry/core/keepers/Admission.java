@@ -178,6 +178,11 @@ final class Admission {
     }
     Load mine = recordStore.loadOf(researcher);
     Load all = sharedLoad();
+    if (mine.bytes() >= keeperLimits.perResearcher().bytes()
+        || all.bytes() >= keeperLimits.perKeeper().bytes()) {
+      mine = mine.less(inputs.repeatedBytes(researcher::equals, true));
+      all = all.less(inputs.repeatedBytes(_ -> true, true));
+    }
 
     if (mine.runningJobs() >= times * keeperLimits.perResearcher().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "you have too many unfinished jobs");

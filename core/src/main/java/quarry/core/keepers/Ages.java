@@ -96,7 +96,7 @@ final class Ages {
       leaps.replaceAll(it -> new Leap(it.fromMs, Math.min(it.toMs, wallMs), it.seenAtMs));
       leaps.removeIf(it -> it.lengthMs() <= 0);
     }
-leaps.removeIf(it -> !isNew(it) && it.lengthMs() <= believedMs());
+    leaps.removeIf(it -> !isNew(it) && it.lengthMs() <= believedMs());
     if (Math.abs(wallMs - storedWallMs) > Math.max(LEAST_LEAP_MS, believedMs() / BELIEVED_PART)) {
       store();
     }
@@ -113,9 +113,9 @@ leaps.removeIf(it -> !isNew(it) && it.lengthMs() <= believedMs());
     keeperContext.env().disk().write(List.of(change), _ -> {});
   }
 
-private boolean isNew(Leap leap) {
-return lastNowMs - leap.seenAtMs < Math.min(PROBATION_MS, believedMs());
-}
+  private boolean isNew(Leap leap) {
+    return lastNowMs - leap.seenAtMs < Math.min(PROBATION_MS, believedMs());
+  }
 
   private long believedMs() {
     return keeperContext.charter().getRetentionMs() / BELIEVED_PART;

@@ -200,7 +200,7 @@ final class AntiEntropy {
       if (leftMs < 0) {
         entry.noteExpired(from);
       } else if (leftMs
-          < Math.min(2 * WORTH_WRITING_MS, keeperContext.charter().getRetentionMs() / 100)) {
+          < Math.min(2 * WORTH_WRITING_MS, keeperContext.charter().getRetentionMs() / 10)) {
         // The holders' dates of an end differ a little, which is not worth a new copy.
         return null;
       }

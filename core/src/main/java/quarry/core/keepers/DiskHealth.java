@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Repeater;
@@ -31,12 +32,22 @@ final class DiskHealth {
 
   private static final int MAX_WAITING = 4096;
 
+  /**
+   * After its second failure, a disk rests for this long, and twice as long after each further one.
+   */
+  private static final long FIRST_REST_MS = 30_000;
+
+  private static final int MAX_REST_DOUBLINGS = 7;
+  private static final long FORGIVEN_MS = FIRST_REST_MS << (MAX_REST_DOUBLINGS + 1);
+
   private final Env env;
   private final Trial tables;
   private final Trial payloads;
   private BooleanSupplier hasSeats = () -> false;
   private final Repeater ticker;
   private boolean isFailing;
+  private int relapses;
+  private @Nullable Long recoveredMs;
 
   DiskHealth(Env env) {
     this.env = env;
@@ -60,6 +71,14 @@ final class DiskHealth {
   /** Whether the database or the payloads' folder refuses writes, or hangs. */
   boolean isFailing() {
     return isFailing;
+  }
+
+  /** Whether it has failed again and again, and too lately to be worth a hand-over of its own. */
+  boolean isResting() {
+    return relapses > 0
+        && recoveredMs != null
+        && env.clock().nowMs() - recoveredMs
+            < FIRST_REST_MS << Math.min(relapses - 1, MAX_REST_DOUBLINGS);
   }
 
   /**
@@ -99,11 +118,14 @@ final class DiskHealth {
     isFailing = !isFailing;
     env.monitor().gauge(Keepers.DISK_FAILING, isFailing ? 1 : 0);
     if (isFailing) {
+      boolean isRelapse = recoveredMs != null && env.clock().nowMs() - recoveredMs < FORGIVEN_MS;
+      relapses = isRelapse ? relapses + 1 : 0;
       String trouble = failing.isHung() ? "has not answered in 15 s" : "takes no writes";
       env.monitor()
           .event(
               "disk_writes_failed", "it keeps no jobs, since its " + failing.name + " " + trouble);
     } else {
+      recoveredMs = env.clock().nowMs();
       env.monitor().event("disk_writes_resumed", "it keeps jobs again");
     }
   }

@@ -1,6 +1,7 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,6 +32,12 @@ final class Entry {
 
   /** Unix milliseconds: when this peer's token in the first committee lapses, or 0. */
   final long owedUntilMs;
+
+  /** The code and inputs of an ended job, which count in {@link #bytes} and may be others' too. */
+  List<RecordStore.Data> data = List.of();
+
+  /** Until this one is written, a restart would find a record that needs the job's files. */
+  boolean replacesKeptFiles;
 
   long sinceMs;
   ByteString nextToken;

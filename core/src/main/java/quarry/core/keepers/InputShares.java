@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +31,7 @@ import quarry.model.Malformed;
 import quarry.model.PayloadHash;
 import quarry.model.inputs.InputIndex;
 import quarry.wire.Busy;
+import quarry.wire.InputTree;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Payload;
 import quarry.wire.SegmentMessage;
@@ -55,6 +59,9 @@ final class InputShares {
   /** A share comes in once, goes out once to other keepers, and about once to the job's steps. */
   private static final int TRAFFIC_PER_BYTE = 3;
 
+  /** Each job that repeats a chunk lists it again, which takes memory. */
+  private static final int BYTES_PER_LISTED = 16;
+
   private static final class Kept {
     final InputShare share;
 
@@ -65,9 +72,14 @@ final class InputShares {
     final Map<Integer, Set<PeerId>> offers = new HashMap<>();
 
     final Map<Integer, Long> awaySinceMs = new HashMap<>();
+
+    /** Ended jobs of the same researcher with the same inputs, which count on this copy. */
+    final SequencedSet<Hash> twins = new LinkedHashSet<>();
+
     long leasedUntilMs = Long.MIN_VALUE;
     long repairAtMs = Long.MIN_VALUE;
     int failedRepairs;
+    InputShare.@Nullable Selection dueAfterEnd;
     private long countedBytes;
 
     Kept(InputShare share, long bytes) {
@@ -87,12 +99,19 @@ final class InputShares {
     }
   }
 
+  private record Inputs(OwnerId owner, InputTree tree) {
+    static Inputs of(Job job) {
+      return new Inputs(job.owner(), job.body().getInputTree());
+    }
+  }
+
   final UploadLoad uploadLoad;
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final ValuePins valuePins;
   private final Pins pins;
   private final Map<Hash, Kept> jobs = new LinkedHashMap<>();
+  private final Map<Hash, Kept> keptForTwins = new HashMap<>();
   private Predicate<Hash> isNeeded = _ -> true;
   private long spareTrafficBytes = Long.MAX_VALUE;
   private final Repeater reviews;
@@ -113,11 +132,21 @@ final class InputShares {
   void start(Predicate<Hash> isNeeded) {
     this.isNeeded = isNeeded;
     keeperContext.env().monitor().watchInvariants(this::checkInvariants);
-    for (Entry entry : recordStore.entries().values()) {
-      if (isNeeded.test(entry.id)) {
-        Chain chain = chainOf(entry);
-        if (chain.job().inputBytes() > 0) {
-          repair(open(chain), chain);
+    Map<Inputs, Kept> ended = new HashMap<>();
+    for (Entry entry :
+        recordStore.entries().values().stream()
+            .filter(it -> isNeeded.test(it.id))
+            .sorted(Comparator.comparing(it -> !pins.has(it.id)))
+            .toList()) {
+      Chain chain = chainOf(entry);
+      Kept twin =
+          isKeptWhole(chain) && !pins.has(entry.id) ? ended.get(Inputs.of(chain.job())) : null;
+      if (twin != null) {
+        addTwin(twin, entry.id);
+      } else if (chain.job().inputBytes() > 0) {
+        repair(open(chain), chain);
+        if (isKeptWhole(chain)) {
+          ended.put(Inputs.of(chain.job()), open(chain));
         }
       }
     }
@@ -134,8 +163,13 @@ final class InputShares {
     if (shareBytes <= 0) {
       return null;
     }
-    long allBytes = roomBytesOf(_ -> true);
-    long ownBytes = roomBytesOf(researcher::equals);
+    if (hindrance(shareBytes, roomBytesOf(_ -> true), roomBytesOf(researcher::equals)) == null) {
+      return null;
+    }
+    return hindrance(shareBytes, storedBytesOf(_ -> true), storedBytesOf(researcher::equals));
+  }
+
+  private @Nullable Busy hindrance(long shareBytes, long allBytes, long ownBytes) {
     // A fifth stays for running jobs' data.
     long roomBytes = (keeperContext.env().payloadDisk().roomBytes() - valuePins.bytes()) / 5 * 4;
     if (shareBytes > roomBytes - allBytes) {
@@ -154,6 +188,30 @@ final class InputShares {
           Busy.Cause.DISK_FULL, "the job's inputs would use up its keepers' traffic for today");
     }
     return null;
+  }
+
+  /**
+   * How much less the inputs of these researchers' ended jobs take than their sizes add up to. It
+   * reads all their pins.
+   *
+   * @param ofRecords leaves out what the records' loads do not count: equal inputs, and large ones
+   */
+  long repeatedBytes(Predicate<OwnerId> whose, boolean ofRecords) {
+    Map<OwnerId, Set<Payload>> seen = new HashMap<>();
+    Set<Inputs> counted = new HashSet<>();
+    long bytes = 0;
+    for (Kept kept : jobs.values()) {
+      Job job = kept.share.job;
+      if (whose.test(job.owner())
+          && hasEnded(job.id())
+          && (!ofRecords || (job.inputBytes() <= MAX_ENDED_BYTES && counted.add(Inputs.of(job))))) {
+        Set<Payload> own = seen.computeIfAbsent(job.owner(), _ -> new HashSet<>());
+        for (Payload chunk : pins.of(job.id())) {
+          bytes += own.add(chunk) ? 0 : chunk.getSize();
+        }
+      }
+    }
+    return bytes - bytes / BYTES_PER_LISTED;
   }
 
   /** Whether an upload leaves this peer half of its traffic. Its owner's may use most of it. */
@@ -181,23 +239,101 @@ final class InputShares {
     }
   }
 
-  /** The same for a job that has ended. Of larger inputs, each keeper keeps only what it has. */
+  /** The same for a job that has ended. */
   void keepEnded(Chain chain, List<PeerId> sources, Consumer<Blobs.Result> done) {
-    if (chain.hasEnded() && isKeptWhole(chain.job())) {
-      demand(open(chain), chain, InputShare.Selection.ALL, sources, done);
-    } else {
+    if (!chain.hasEnded() || chain.job().inputBytes() == 0) {
       done.accept(Blobs.Result.STORED);
+      return;
+    }
+    Kept kept = Optional.ofNullable(keptForTwins.get(chain.id())).orElseGet(() -> open(chain));
+    if (lacksRoom(kept, chain)) {
+      done.accept(Blobs.Result.DISK_FULL);
+    } else {
+      demand(kept, chain, dueAfterEnd(kept), sources, done);
     }
   }
 
-  /** Whether a share of the ended job is here that has yet to become all of its inputs. */
+  /** Whether some of the ended job's inputs that belong here have yet to come. */
   boolean lacksEnded(Hash id) {
-    Kept kept = jobs.get(id);
-    return kept != null && isKeptWhole(kept.share.job) && !kept.share.has(InputShare.Selection.ALL);
+    Kept kept = keptForTwins.getOrDefault(id, jobs.get(id));
+    return kept != null && !kept.share.has(dueAfterEnd(kept));
   }
 
-  static boolean isKeptWhole(Job ended) {
-    return ended.inputBytes() > 0 && ended.inputBytes() <= MAX_ENDED_BYTES;
+  /**
+   * Of large inputs, the job's last keepers keep their shares, and other holders all. So no more
+   * holders lack a segment than keepers did.
+   */
+  private boolean isKeptWhole(Chain chain) {
+    return chain.hasEnded()
+        && (chain.job().inputBytes() <= MAX_ENDED_BYTES || ownSeat(chain).isEmpty());
+  }
+
+  private InputShare.Selection dueAfterEnd(Kept kept) {
+    if (kept.dueAfterEnd == null) {
+      Chain chain = chainOf(requireNonNull(recordStore.find(kept.share.job.id())));
+      kept.dueAfterEnd =
+          isKeptWhole(chain)
+              ? InputShare.Selection.ALL
+              : sharesOf(chain, ownSeat(chain), new BitSet());
+    }
+    return kept.dueAfterEnd;
+  }
+
+  /** Large inputs of an ended job get only the room and traffic that a new job's would. */
+  private boolean lacksRoom(Kept kept, Chain chain) {
+    long missingBytes = chain.job().inputBytes() - kept.share.keptBytes();
+    return isKeptWhole(chain)
+        && chain.job().inputBytes() > MAX_ENDED_BYTES
+        && !pins.has(kept.share.job.id())
+        && hindrance(missingBytes, storedBytesOf(_ -> true), 0) != null;
+  }
+
+  private boolean hasEnded(Hash id) {
+    return recordStore.rank(id) == Chain.ENDED;
+  }
+
+  /** A sweep may fail thousands of times with one input, and one list of its chunks is enough. */
+  private void mergeTwins() {
+    Map<Inputs, Kept> firsts = new HashMap<>();
+    for (Kept kept : List.copyOf(jobs.values())) {
+      Job job = kept.share.job;
+      Entry entry = recordStore.find(job.id());
+      if (entry != null
+          && entry.hasEnded()
+          && entry.durable
+          && entry.keepsBlobs
+          && kept.share.isIdle()
+          && kept.share.has(InputShare.Selection.ALL)
+          && dueAfterEnd(kept).equals(InputShare.Selection.ALL)) {
+        Kept first = firsts.putIfAbsent(Inputs.of(job), kept);
+        if (first != null) {
+          kept.twins.forEach(twin -> addTwin(first, twin));
+          addTwin(first, job.id());
+          jobs.remove(job.id());
+          kept.share.close();
+        }
+      }
+    }
+  }
+
+  private void addTwin(Kept kept, Hash twin) {
+    kept.twins.add(twin);
+    keptForTwins.put(twin, kept);
+  }
+
+  /** The latest twin takes the pins over, since it is likely to stay longest. */
+  private void passToTwin(Kept kept) {
+    Hash id = kept.twins.removeLast();
+    keptForTwins.remove(id);
+    Chain chain = chainOf(requireNonNull(recordStore.find(id)));
+    Kept heir = open(chain);
+    kept.twins.forEach(twin -> addTwin(heir, twin));
+    pins.retain(id, pins.of(kept.share.job.id()));
+    repair(heir, chain);
+  }
+
+  private long storedBytesOf(Predicate<OwnerId> whose) {
+    return roomBytesOf(whose) - repeatedBytes(whose, false);
   }
 
   /** About how much a newcomer to the job's committee has yet to copy. */
@@ -210,6 +346,9 @@ final class InputShares {
 
   /** Lets the job's inputs go, unless its record or an upload needs them. */
   void tidy(Hash id) {
+    if (!isNeeded.test(id)) {
+      Optional.ofNullable(keptForTwins.remove(id)).ifPresent(it -> it.twins.remove(id));
+    }
     Kept kept = jobs.get(id);
     Entry entry = recordStore.find(id);
     boolean isPastUpload = entry != null && entry.rank > 1;
@@ -217,6 +356,9 @@ final class InputShares {
         && !isNeeded.test(id)
         && (isPastUpload || keeperContext.nowMs() >= kept.leasedUntilMs)) {
       jobs.remove(id);
+      if (!kept.twins.isEmpty()) {
+        passToTwin(kept);
+      }
       kept.share.close();
     }
   }
@@ -343,7 +485,10 @@ final class InputShares {
     Kept kept =
         jobs.computeIfAbsent(
             chain.id(),
-            _ -> new Kept(new InputShare(keeperContext, pins, chain.job()), shareBytes(chain)));
+            _ ->
+                new Kept(
+                    new InputShare(keeperContext, pins, chain.job()),
+                    chain.hasEnded() ? 0 : shareBytes(chain)));
     reviews.keepGoing();
     return kept;
   }
@@ -373,6 +518,7 @@ final class InputShares {
 
   private void review() {
     List.copyOf(jobs.keySet()).forEach(this::tidy);
+    mergeTwins();
     releaseStrayPins();
     for (Kept kept : jobs.values()) {
       Entry entry = recordStore.find(kept.share.job.id());
@@ -392,10 +538,13 @@ final class InputShares {
   /** Fetches what was damaged, and stands in for seats that have been away with no heir. */
   private void repair(Kept kept, Chain chain) {
     InputShare.Selection due =
-        chain.hasEnded() && isKeptWhole(chain.job())
-            ? InputShare.Selection.ALL
+        chain.hasEnded()
+            ? dueAfterEnd(kept)
             : sharesOf(chain, ownSeat(chain), longAway(kept, chain));
-    if (!kept.share.isIdle() || keeperContext.nowMs() < kept.repairAtMs || kept.share.has(due)) {
+    if (!kept.share.isIdle()
+        || keeperContext.nowMs() < kept.repairAtMs
+        || kept.share.has(due)
+        || lacksRoom(kept, chain)) {
       return;
     }
     demand(

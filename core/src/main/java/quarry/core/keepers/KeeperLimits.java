@@ -19,6 +19,10 @@ public record KeeperLimits(Load perResearcher, Load perKeeper) {
           Math.min(bytes, limit.bytes));
     }
 
+    Load less(long fewerBytes) {
+      return new Load(runningJobs, records, bytes - fewerBytes);
+    }
+
     Load plus(Load other, int times) {
       return new Load(
           runningJobs + times * other.runningJobs,

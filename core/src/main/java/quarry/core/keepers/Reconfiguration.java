@@ -296,6 +296,7 @@ final class Reconfiguration {
               .setValueBytes(keeperFailureDetector.neededBytes())
               .setSeats(seatsToShare(lost))
               .setOnlyIfFast(reserves.contains(guest))
+              .setOnlyVacancies(lost.stream().allMatch(committee::isVacant))
               .setIsNew(lost.stream().allMatch(turnedAway));
         }
         keeperContext.send(guest, KeepersMessage.newBuilder().setInvite(invite));

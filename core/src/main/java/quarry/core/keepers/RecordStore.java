@@ -20,10 +20,12 @@ import quarry.core.kernel.Env;
 import quarry.model.Hash;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
+import quarry.model.PayloadHash;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.RecordNote;
+import quarry.wire.Submission;
 import quarry.wire.Votes;
 
 /**
@@ -36,6 +38,12 @@ final class RecordStore {
   private static final String VOTES = "keeper_votes_1";
   private static final long REST_AFTER_FAILURE_MS = 30_000;
 
+  /** Each job that repeats some code lists its chunks again, which takes memory. */
+  private static final int CODE_PER_LIST = 64;
+
+  /** Stored once, however many of a researcher's jobs have it. Each repeat saves so many bytes. */
+  record Data(OwnerId owner, Hash name, long savedBytes) {}
+
   final Ages ages;
   private final KeeperContext keeperContext;
   private final Disk disk;
@@ -44,6 +52,7 @@ final class RecordStore {
   private final NavigableMap<Hash, Entry> entries = new TreeMap<>();
   private final Map<OwnerId, Load> loads = new HashMap<>();
   private final Map<OwnerId, Long> heapBytesByOwner = new HashMap<>();
+  private final Map<Data, Integer> uses = new HashMap<>();
   private long heapBytes;
   private @Nullable Long failedAtMs;
 
@@ -77,6 +86,8 @@ final class RecordStore {
           entry.durable = true;
           if (!entry.hasEnded()) {
             entry.chain = Chain.verify(record(entry), keeperContext.signatures());
+          } else if (entry.keepsBlobs) {
+            entry.data = dataOf(entry.owner, record(entry).getSubmission().getBody());
           }
           replace(entry.id, entry);
         }
@@ -209,8 +220,27 @@ final class RecordStore {
     Entry entry = new Entry(note, seatTokens.horizonMs());
     entry.chain = chain;
     entry.seat = chain.committee().seatOf(keeperContext.self());
+    if (keepsBlobs && chain.hasEnded()) {
+      entry.data = dataOf(entry.owner, chain.job().body());
+    }
+    Entry old = entries.get(entry.id);
+    entry.replacesKeptFiles =
+        old != null && (old.keepsBlobs || old.isPromised() || old.replacesKeptFiles);
     replace(entry.id, entry);
     return entry;
+  }
+
+  private static List<Data> dataOf(OwnerId owner, Submission.Body job) {
+    long codeBytes = job.getCode().getSize();
+    return List.of(
+        new Data(
+            owner,
+            PayloadHash.ofChunk(job.getCode().toByteString()),
+            codeBytes - codeBytes / CODE_PER_LIST),
+        new Data(
+            owner,
+            PayloadHash.ofChunk(job.getInputTree().toByteString()),
+            Math.min(job.getInputTree().getBytes(), InputShares.MAX_ENDED_BYTES)));
   }
 
   /** Writes the record, and replaces the votes of any earlier committee. */
@@ -224,6 +254,7 @@ final class RecordStore {
         changes,
         written -> {
           entry.durable |= written;
+          entry.replacesKeptFiles &= !written;
           failedAtMs = written ? null : keeperContext.nowMs();
           if (written && entry.hasEnded()) {
             entry.chain = null;
@@ -313,7 +344,13 @@ final class RecordStore {
     heapBytes += times * entry.heapBytes();
     heapBytesByOwner.merge(
         entry.owner, times * entry.heapBytes(), (a, b) -> a + b == 0 ? null : a + b);
-    loads.put(entry.owner, loadOf(entry.owner).plus(entry.load(), times));
+    Load load = entry.load();
+    for (Data data : entry.data) {
+      int others = uses.getOrDefault(data, 0) + Math.min(0, times);
+      uses.merge(data, times, (a, b) -> a + b == 0 ? null : a + b);
+      load = load.less(others > 0 ? data.savedBytes() : 0);
+    }
+    loads.put(entry.owner, loadOf(entry.owner).plus(load, times));
     loads.remove(entry.owner, Load.NONE);
   }
 }

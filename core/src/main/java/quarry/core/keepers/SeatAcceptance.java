@@ -54,7 +54,9 @@ final class SeatAcceptance {
     boolean able =
         entry.keepsBlobs
             ? seatManager.tenure(id) != null
-            : hasRoom(chain.job(), invite) && inputs.canInherit(chain);
+            : hasRoom(chain.job(), invite)
+                && inputs.canInherit(chain)
+                && !(invite.getOnlyVacancies() && keeperContext.disk().isResting());
     // One that is going takes no new seat, but may have to keep its own.
     if (able && !entry.accepting && (!admission.isLeaving() || seatManager.tenure(id) != null)) {
       entry.onTrial = false;

@@ -161,7 +161,8 @@ final class SeatManager implements CommitteeSeat.Holder {
 
   boolean needsBlobs(Hash id) {
     Entry entry = recordStore.find(id);
-    return entry != null && (entry.keepsBlobs || entry.isPromised() || standIn.has(id));
+    return entry != null
+        && (entry.keepsBlobs || entry.replacesKeptFiles || entry.isPromised() || standIn.has(id));
   }
 
   /** It stays true through a hand-over in which this peer keeps its seat. */
@@ -326,6 +327,11 @@ final class SeatManager implements CommitteeSeat.Holder {
     if (valuePins.has(entry.id, payloads)) {
       write.accept(true);
       return;
+    }
+    if (entry.replacesKeptFiles && !valuePins.hasRoom(chain.job(), ValuePins.bytesOf(payloads))) {
+      // Else the end would wait for ever for the room of files that it frees.
+      entry.replacesKeptFiles = false;
+      releaseBlobs(chain.job());
     }
     valuePins.put(
         chain.job(), payloads, ValuePins.Purpose.COPY, sources(entry, chain, source), write);

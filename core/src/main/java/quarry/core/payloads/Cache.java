@@ -157,10 +157,10 @@ final class Cache implements PayloadDisk.Listener {
     }
   }
 
-  /** Files outrank values, and may take all that the owner's limit leaves. */
+  /** Files outrank cached values, and may take all that held ones leave of the owner's limit. */
   boolean hasRoomFor(Entry entry) {
     return entry.isFile
-        ? claimedFileBytes + entry.payload.getSize() <= env.disk().freeBytes()
+        ? claimedBytes + entry.payload.getSize() <= env.disk().freeBytes()
         : claimedBytes + entry.payload.getSize() <= disk.roomBytes();
   }
 

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
 import quarry.sim.faults.DiskFault;
@@ -127,7 +126,6 @@ class BadDisksTest {
   }
 
   @Test
-  @ExpectedToFail("on six members, the spare seat is vacated and filled again at every relapse")
   void aDiskThatKeepsRelapsingCostsFewHandOvers() {
     Bench bench = new Bench(1, 6).start();
     Chain job = bench.save();
@@ -139,6 +137,10 @@ class BadDisksTest {
       bench.world.runFor(10_000);
     }
     assertThat(bench.seated(job.id()).epoch()).isLessThan(20);
+    // The rest does not keep it out when it is needed.
+    bench.keepersOf(job).getLast().machine.powerOff();
+    Station rested = bench.keepersOf(job).getFirst();
+    assertThat(bench.world.runUntil(() -> rested.sitsIn(bench.seated(job.id())), 30_000)).isTrue();
   }
 
   /** A trial would hang, and be noticed. */

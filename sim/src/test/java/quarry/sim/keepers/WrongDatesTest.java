@@ -44,8 +44,8 @@ class WrongDatesTest {
   void aCopyThatIsDroppedBecauseBothOfAMachinesClocksLeapIsReplaced() {
     Hash job = resultOfAnHourAgo(0);
     Station wrong = bench.stations.getFirst();
-wrong.machine.leapClock(ERROR_MS);
-wrong.machine.shiftWallClock(ERROR_MS);
+    wrong.machine.leapClock(ERROR_MS);
+    wrong.machine.shiftWallClock(ERROR_MS);
     assertThat(bench.world.runUntil(() -> !wrong.holds(job), 10_000)).isTrue();
     Station spare = bench.join();
     bench.world.runFor(60_000);
