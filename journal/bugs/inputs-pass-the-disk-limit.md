@@ -12,5 +12,6 @@
 
 **Cost.** An input that a keeper has already for another job counts again.
 
-**What stays.** Saved work outranks the limit: a hand-over, a worker's copy of an input, or jobs that are offered seats at the same moment can pass it. A lowered limit drops no saved job or result.
-A tighter quota on the database would have stopped hand-overs and votes, and a refusal after signing would leave half-saved jobs.
+**Hand-overs and workers' copies** passed the limit in the same way. Each chunk of a file now needs room beside all that the peer holds, so a peer without room declines, and the next is asked (`RoomTest.anHeirWhoseResultsLeaveNoRoomStaysWithinItsLimit`). Jobs that are offered seats at the same moment may be refused after signing.
+
+**What stays.** A lowered limit drops no saved job or result.
