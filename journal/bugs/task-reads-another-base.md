@@ -6,7 +6,7 @@
 
 **Cause.** The header asked only whether the call would compile, and then passed the address of the whole state.
 
-**Fix.** The task fails if the conversion would move the pointer. Copying only the base was rejected, since a task may cast back.
+**Fix.** The base's offset travels with the whole state. Copying only the base was rejected, since a task may cast back.
 
 **Test.** `BoundaryTest`, `second-base.cpp`.
 

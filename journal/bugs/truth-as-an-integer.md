@@ -6,7 +6,7 @@
 
 **Cause.** A module's values have no types, and a join counts all but true as false.
 
-**Fix.** A task or continuation whose value goes to an `any` is marked so, and fails if it gives anything but a bool or none. A continuation after each task would have halved the limit on depth.
+**Fix.** A task or continuation whose value goes to an `any` is marked so, so that 0 and 1 become bools, and any other value but none fails. A continuation after each task would have halved the limit on depth.
 
 **Test.** `BoundaryTest`, `truth-as-int.c`.
 

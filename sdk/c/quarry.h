@@ -157,24 +157,24 @@ template <typename Pointee, typename Given> size_t quarry_size_() {
   return sizeof(typename quarry_state_<Pointee, Given>::type);
 }
 
-// A task gets the address of its whole state, whatever type it takes.
-template <typename Taken, typename State> void quarry_takes_(quarry_step (*)(Taken *), State *state) {
-  if ((const void *)(Taken *)state != (const void *)state)
-    quarry_fail("a task takes a base class that is not its state's first: convert the pointer to it");
+// Where the base class that a task takes lies within its state.
+template <typename Taken, typename State>
+size_t quarry_offset_(quarry_step (*)(Taken *), State *state) {
+  return (uintptr_t)(Taken *)state - (uintptr_t)state;
 }
 template <typename Taken, typename State>
-void quarry_takes_(quarry_step (*)(quarry_value, Taken *), State *state) {
-  quarry_takes_((quarry_step(*)(Taken *))0, state);
+size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
+  return quarry_offset_((quarry_step(*)(Taken *))0, state);
 }
 }
 #define QUARRY_SIZE_(state) quarry_size_<__typeof__(*state), __typeof__(state)>()
 #define QUARRY_IS_ARRAY_(state) __is_array(__typeof__(state))
 // Any address shows a base's offset, and this one does not evaluate the state again.
-#define QUARRY_TAKES_(function, state) quarry_takes_(function, (__typeof__(*state) *)4096)
+#define QUARRY_OFFSET_(function, state) quarry_offset_(function, (__typeof__(*state) *)4096)
 #else
 #define QUARRY_SIZE_(state) (QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
 #define QUARRY_IS_ARRAY_(state) !__builtin_types_compatible_p(__typeof__(state), __typeof__(&*state))
-#define QUARRY_TAKES_(function, state) (void)0
+#define QUARRY_OFFSET_(function, state) 0
 #endif
 
 // A pointer to a number may be an array's, of which only the first would be copied.
@@ -185,13 +185,21 @@ static inline void quarry_has_size_(bool is_array, int kind, const char *source)
                 "or write &*pointer if there is one");
 }
 
+// The whole state travels, since the task may cast its base class back.
+static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) {
+  if (!offset) return bytes;
+  quarry_value both[] = {bytes, quarry_int(offset)};
+  return quarry_list(both, 2);
+}
+
 #define QUARRY_CHECKED_(function, args) \
   ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
 #define QUARRY_CALL_(function, args, ...) \
   (quarry_has_size_(QUARRY_IS_ARRAY_((__VA_ARGS__)), __builtin_classify_type(*(__VA_ARGS__)), \
                     #__VA_ARGS__), \
-   QUARRY_TAKES_(function, (__VA_ARGS__)), QUARRY_CHECKED_(function, args)), \
-      quarry_bytes((__VA_ARGS__), (QUARRY_SIZE_((__VA_ARGS__))))
+   QUARRY_CHECKED_(function, args)), \
+      quarry_at_offset_(quarry_bytes((__VA_ARGS__), (QUARRY_SIZE_((__VA_ARGS__)))), \
+                        QUARRY_OFFSET_(function, (__VA_ARGS__)))
 
 // Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if
 // any has pointers, it links code that fails a task whose pointers no other task could follow.
@@ -223,8 +231,10 @@ static inline quarry_step quarry_end_(quarry_step step) {
   return step;
 }
 
-// A type's alignment divides its size.
 static inline void *quarry_state_of_(quarry_value state) {
+  if (quarry_is_list(state))
+    return (char *)quarry_state_of_(quarry_at(state, 0)) + quarry_as_int(quarry_at(state, 1));
+  // A type's alignment divides its size.
   size_t size = quarry_copy(state, NULL, 0), alignment = (size | 4096) & -(size | 4096);
   char *own = (char *)quarry_allocate_(size + alignment);
   own += -(uintptr_t)own & (alignment - 1);

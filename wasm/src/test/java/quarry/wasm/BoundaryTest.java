@@ -16,7 +16,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BoundaryTest {
   @TempDir Path folder;
 
-  /** After each line {@code === FILE: END} comes a program whose end contains that text. */
+  /**
+   * After each line {@code === FILE: END} comes a program that gives that value, or fails with
+   * those words.
+   */
   static Stream<Arguments> programs() throws Exception {
     return Stream.of(Files.readString(Tools.JOBS.resolve("boundary.txt")).split("(?m)^=== ", -1))
         .skip(1)
@@ -26,7 +29,8 @@ class BoundaryTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("programs")
   void itEndsAsItShould(String file, String end, String source) throws Exception {
-    assertThat(endOf(file, source)).contains(end);
+    boolean isValue = !end.contains(" ") || end.startsWith("[");
+    assertThat(endOf(file, source)).matches(it -> isValue ? it.equals(end) : it.contains(end), end);
   }
 
   @Test

@@ -47,7 +47,7 @@ final class Watch {
                     ? running.get()
                     : Names.ofComponent(one.holder, one.component))
                 + " that another task holds too, and that task would not see the change: change a"
-                + " copy of it, and return the data as the task's value. A view holds its whole"
+                + " copy of what is shared, and return the data as the task's value. A view holds its whole"
                 + " collection, a lambda all that it captures, and a waiter all of a slot's value");
       }
     }

@@ -29,6 +29,8 @@ public record Call(String function, Object state) implements Task<Object> {
   /** The function and the state of a continuation, and the step that it waits for. */
   public static final int THEN = 5;
 
+  private static final String NO_TRUTH = "a task of quarry_any must give a bool, 0, 1 or none";
+
   private record Then(String function, Object state) implements Continuation<Object, Object> {
     @Override
     public Step<Object> resume(Object input) {
@@ -61,15 +63,23 @@ public record Call(String function, Object state) implements Task<Object> {
     return stepOf(ForeignCode.callCurrent(function, state, null), false);
   }
 
+  /** C's comparisons give integers. */
+  private static Object truthOf(Object value) {
+    if (value instanceof Long number && (number == 0 || number == 1)) {
+      return number == 1;
+    } else if (value instanceof Boolean || value instanceof Optional) {
+      return value;
+    }
+    throw new IllegalArgumentException(NO_TRUTH);
+  }
+
   @SuppressWarnings({"unchecked", "rawtypes"}) // A module's values have no static types.
   private static Step<Object> stepOf(Object[] parts, boolean isTest) {
     int kind = (Integer) parts[0];
-    if (isTest
-        && (kind == ALL
-            || (kind == DONE && !(parts[1] instanceof Boolean || parts[1] instanceof Optional)))) {
-      throw new IllegalArgumentException("a task of quarry_any must give a quarry_bool");
+    if (isTest && kind == ALL) {
+      throw new IllegalArgumentException(NO_TRUTH);
     } else if (kind == DONE) {
-      return Step.done(parts[1]);
+      return Step.done(isTest ? truthOf(parts[1]) : parts[1]);
     } else if (kind == THEN) {
       String next = (String) parts[1];
       return stepOf((Object[]) parts[3], false)
