@@ -30,8 +30,14 @@ public final class Join {
     /** A vertex that was ready and has no outcome is no longer needed. */
     default void needless(int vertex) {}
 
-    /** Whether values of this size may go into a list or a task. If not, that vertex stays open. */
-    default boolean mayCopy(long bytes) {
+    /**
+     * Whether values may go into a list or a task. If not, that vertex stays open until {@link
+     * Join#resume}.
+     *
+     * @param bytes their size
+     * @param heapBytes about what that would allocate, which is less where their bytes are shared
+     */
+    default boolean mayCopy(long bytes, long heapBytes) {
       return true;
     }
   }
@@ -63,6 +69,7 @@ public final class Join {
   private final int[] passed;
 
   private final BitSet started = new BitSet();
+  private final BitSet refused = new BitSet(0);
 
   /** The last tuple that was picked from. All of its picks are decided in a row. */
   private int pickedVertex = -1;
@@ -126,6 +133,31 @@ public final class Join {
     List<Integer> fired = new ArrayList<>();
     settle(vertex, outcome, fired);
     start(fired);
+  }
+
+  /** Whether a vertex is open only because the listener has refused it. */
+  public boolean isHeldUp() {
+    return !refused.isEmpty() && refused.stream().anyMatch(this::isOpen);
+  }
+
+  /** Asks again about the vertices that were refused, from the left, until one is refused again. */
+  public void resume() {
+    for (int v = refused.nextSetBit(0); v >= 0; v = refused.nextSetBit(v + 1)) {
+      refused.clear(v);
+      List<Integer> fired = new ArrayList<>();
+      if (hasTask(vertex(v))) {
+        fired.add(v);
+      } else if (isOpen(v)) {
+        Outcome decided = decide(v, v);
+        if (decided != null) {
+          settle(v, decided, fired);
+        }
+      }
+      start(fired);
+      if (refused.get(v)) {
+        return;
+      }
+    }
   }
 
   /**
@@ -220,7 +252,7 @@ public final class Join {
       if (isOpen(v)) {
         Task task = vertex(v).getTask();
         boolean waited = vertex(v).getKind() != Vertex.Kind.SPAWN;
-        if (!waited || mayCopyInputs(vertex(v))) {
+        if (!waited || mayCopyInputs(v)) {
           started.set(v);
           listener.ready(v, waited ? fired(task, input(vertex(v), 0)) : task);
         }
@@ -257,7 +289,7 @@ public final class Join {
               || (gate.getProofreads() && Values.isTiny(Rope.parse(input.getValue()).size()));
       return passes ? input : null;
     } else if (gate.getKind() == Vertex.Kind.PICK) {
-      return pick(gate);
+      return pick(v);
     }
     Outcome news = outcomes[arrived];
     if (gate.getKind() == Vertex.Kind.ANY && news != null && is(news, Values.TRUE)) {
@@ -272,23 +304,25 @@ public final class Join {
         return gate.getTopPartsCount() > 0 && next.hasFailure() ? failedAtTop(v, next) : next;
       }
     }
-    return mayCopyInputs(gate) ? whenAllPassed(gate) : null;
+    return mayCopyInputs(v) ? whenAllPassed(gate) : null;
   }
 
   private @Nullable Outcome failedAtTop(int v, Outcome failed) {
     Vertex gate = vertex(v);
     List<Outcome> before = IntStream.range(0, passed[v]).mapToObj(i -> input(gate, i)).toList();
     long bytes = before.stream().mapToLong(Outcome::getSerializedSize).sum();
-    if (!listener.mayCopy(bytes + failed.getSerializedSize())) {
+    bytes += failed.getSerializedSize();
+    if (!mayCopy(v, bytes, bytes)) {
       return null;
     }
     List<Rope> values = before.stream().map(it -> Rope.parse(it.getValue())).toList();
     return TopJoins.failed(gate.getKind(), gate.getTopPartsList(), values, failed);
   }
 
-  private @Nullable Outcome pick(Vertex gate) {
+  private @Nullable Outcome pick(int v) {
+    Vertex gate = vertex(v);
     if (pickedVertex != gate.getInputs(0)) {
-      if (!mayCopyInputs(gate)) {
+      if (!mayCopyInputs(v)) {
         return null;
       }
       pickedVertex = gate.getInputs(0);
@@ -299,12 +333,28 @@ public final class Join {
         : failure("mistake", "a tile did not give all of its outputs");
   }
 
-  private boolean mayCopyInputs(Vertex vertex) {
+  private boolean mayCopyInputs(int v) {
+    Vertex vertex = vertex(v);
     long bytes = 0;
+    long heapBytes = 0;
     for (int i = 0; i < vertex.getInputsCount(); i++) {
-      bytes += input(vertex, i).getSerializedSize();
+      Outcome input = input(vertex, i);
+      bytes += input.getSerializedSize();
+      heapBytes +=
+          (long) Integer.BYTES * input.getPayloadsCount()
+              + switch (vertex.getKind()) {
+                case TUPLE, PICK -> input.getSerializedSize();
+                case ALL, CONCAT, ATTEMPT -> Rope.bytesToList(input.getValue());
+                default -> 0;
+              };
     }
-    return listener.mayCopy(bytes);
+    return mayCopy(v, bytes, heapBytes);
+  }
+
+  private boolean mayCopy(int v, long bytes, long heapBytes) {
+    boolean may = listener.mayCopy(bytes, heapBytes);
+    refused.set(v, !may);
+    return may;
   }
 
   private static boolean decides(Vertex.Kind kind, Outcome input) {

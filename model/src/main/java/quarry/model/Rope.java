@@ -25,6 +25,13 @@ public final class Rope {
   private static final byte SPLICED = (byte) 0xFF;
   private static final int PIECE_HEADER_BYTES = 1 + Integer.BYTES;
   private static final long MAX_BYTES = 1 << 30;
+
+  /** Literals of this size are shared, since thousands of lists may hold the same ones. */
+  private static final int SHARED_BYTES = 256;
+
+  /** What joins two stretches that are not copied. */
+  private static final int LINK_BYTES = 32;
+
   private static final List<Role> ROLES = List.of(Role.values());
 
   /** None is empty, and no two literal ones are neighbours. */
@@ -120,7 +127,12 @@ public final class Rope {
       int most = role == Role.LITERAL ? in.remaining() : Piece.MAX_BYTES;
       Malformed.unless(size > 0 && size <= most && rope.size <= MAX_BYTES, "a piece is too large");
       if (role == Role.LITERAL) {
-        rope.add(ByteString.copyFrom(in, size));
+        int from = wire.size() - in.remaining();
+        rope.add(
+            size < SHARED_BYTES
+                ? ByteString.copyFrom(in.duplicate(), size)
+                : wire.substring(from, from + size));
+        in.position(in.position() + size);
       } else {
         Malformed.unless(in.remaining() >= Hash.BYTES, "a piece's hash is cut short");
         Payload.Builder name = Payload.newBuilder().setHash(ByteString.copyFrom(in, Hash.BYTES));
@@ -172,14 +184,37 @@ public final class Rope {
     if (isLiteral()) {
       return head();
     }
-    int bytes = pieces.stream().mapToInt(it -> it.isLiteral() ? it.size : Hash.BYTES).sum();
-    ByteBuffer out = ByteBuffer.allocate(1 + bytes + PIECE_HEADER_BYTES * pieces.size());
-    out.put(SPLICED);
+    int bytes = 1 + PIECE_HEADER_BYTES * pieces.size();
+    for (Piece piece : pieces) {
+      bytes += !piece.isLiteral() ? Hash.BYTES : piece.size < SHARED_BYTES ? piece.size : 0;
+    }
+    List<ByteString> stretches = new ArrayList<>();
+    ByteBuffer out = ByteBuffer.allocate(bytes).put(SPLICED);
     for (Piece piece : pieces) {
       out.put((byte) piece.role.ordinal()).putInt(piece.size);
-      (piece.isLiteral() ? piece.bytes() : piece.name().getHash()).copyTo(out);
+      if (piece.isLiteral() && piece.size >= SHARED_BYTES) {
+        stretches.add(ByteString.copyFrom(out.flip()));
+        stretches.add(piece.bytes());
+        out.clear();
+      } else {
+        (piece.isLiteral() ? piece.bytes() : piece.name().getHash()).copyTo(out);
+      }
     }
-    return ByteString.copyFrom(out.flip());
+    stretches.add(ByteString.copyFrom(out.flip()));
+    return ByteString.copyFrom(stretches);
+  }
+
+  /** About the most heap that it takes to put the value into a list. */
+  static long bytesToList(ByteString wire) {
+    return LINK_BYTES
+        + (namesPayloads(wire)
+            ? parse(wire).pieces.stream().mapToLong(Rope::bytesToList).sum()
+            : wire.size() < SHARED_BYTES ? wire.size() : 0);
+  }
+
+  private static int bytesToList(Piece piece) {
+    return PIECE_HEADER_BYTES
+        + (piece.isLiteral() ? Math.min(piece.size, SHARED_BYTES) : Hash.BYTES);
   }
 
   public Rope slice(int from, int to) {

@@ -51,6 +51,11 @@ public final class Checker {
   /** A dissent on an item this short always calls a panel, and on a longer one only by chance. */
   private static final long CHEAP_MICROS = 1_000_000;
 
+  /** A batch's joins may take this much, whatever the others' do. */
+  private static final long ASSURED_JOIN_BYTES = 256 << 10;
+
+  private static final int MAX_REMEMBERED_BYTES = 1 << 20;
+
   /** Hears of each answer on which this peer agrees with its host, with both votes. */
   public interface Listener {
     void agreed(Job job, PeerId host, CheckItem item, Fact fact);
@@ -313,6 +318,7 @@ public final class Checker {
     final long order;
 
     long microsLeft;
+    long joinBytes;
     long usedMicros;
     long longestMicros;
 
@@ -511,6 +517,19 @@ public final class Checker {
           && delayMs() > Timings.CHECK_SLACK_MS + microsLeft / 1000;
     }
 
+    /** A batch that does not fit is refused, so that its host asks again and redoes nothing. */
+    @Override
+    public boolean mayHold(Evaluation evaluation, long more) {
+      joinBytes += more;
+      if (isOpen()
+          && joinBytes > ASSURED_JOIN_BYTES
+          && batches.values().stream().mapToLong(it -> it.joinBytes).sum()
+              > Evaluation.MAX_JOIN_BYTES) {
+        refuse();
+      }
+      return isOpen();
+    }
+
     @Override
     public boolean isOwnerServed() {
       return stepsOf(owner) > 0;
@@ -524,7 +543,9 @@ public final class Checker {
     @Override
     public void found(Evaluation evaluation, @Nullable Fact fact) {
       microsLeft -= evaluation.claimedMicros;
-      if (fact != null && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS) {
+      if (fact != null
+          && evaluation.cpuMicros >= Timings.LONG_CHECK_MICROS
+          && fact.getSerializedSize() <= MAX_REMEMBERED_BYTES) {
         longAnswers.put(nameOf(evaluation), new Answer(fact, evaluation.cpuMicros));
       }
       found.put(evaluation, Optional.ofNullable(fact));

@@ -6,8 +6,10 @@ import quarry.core.cores.QueuedStep;
 import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.RemainingGraph;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
+import quarry.core.kernel.Network;
 import quarry.core.kernel.Timings;
 import quarry.core.payloads.Payloads;
 import quarry.model.Malformed;
@@ -34,9 +36,15 @@ final class Evaluation implements QueuedStep.Errand {
       return false;
     }
 
+    /** Whether a join may take so much more of this peer's heap. If not, nothing is found. */
+    boolean mayHold(Evaluation evaluation, long bytes);
+
     /** Takes the unsigned fact, or null if it could not be found. */
     void found(Evaluation evaluation, @Nullable Fact fact);
   }
+
+  /** What the joins of all checks on a peer may take. It is more than one holder's can. */
+  static final long MAX_JOIN_BYTES = 160 << 20;
 
   final CheckItem item;
 
@@ -45,6 +53,7 @@ final class Evaluation implements QueuedStep.Errand {
 
   long cpuMicros;
   long bytesFetched;
+  long joinBytes;
   @Nullable QueuedStep turn;
 
   /** What this machine could not get, if that is why nothing was found. */
@@ -70,7 +79,7 @@ final class Evaluation implements QueuedStep.Errand {
             item.getFuel(),
             (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * OwnEvidence.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
-    derivation.limitCopies(room);
+    derivation.limitCopies(room, this::mayHold);
     Items.verify(job, item, signatures).forEach(derivation::know);
   }
 
@@ -85,11 +94,22 @@ final class Evaluation implements QueuedStep.Errand {
       return;
     }
     if (next == null) {
-      batch.found(this, derivation.result());
+      Fact fact = derivation.result();
+      // No honest host asks for a graph that it could not pass on, and hashing it takes a copy.
+      boolean fits =
+          fact == null || RemainingGraph.bytesOf(fact.getGraph()) <= Network.MAX_MESSAGE_BYTES;
+      batch.found(this, fits ? fact : null);
     } else {
       order = next.setMaxFuel(fuelLeft).build();
       queue();
     }
+  }
+
+  private boolean mayHold(long bytes) {
+    boolean may = batch.mayHold(this, bytes);
+    joinBytes += may ? bytes : 0;
+    trouble = may ? trouble : "its joins need more memory than a checker had free";
+    return may;
   }
 
   void queue() {

@@ -3,8 +3,8 @@ package quarry.core.facts;
 import quarry.core.job.Job;
 
 /**
- * How many bytes of values may still be copied by the joins of graphs that one member alone vouches
- * for, as at f = 0. A few hundred bytes of graph can double a value thirty times.
+ * How many bytes of values may still be copied, in a check, by the joins of graphs that one member
+ * alone vouches for, as at f = 0. A few hundred bytes of graph can double a value thirty times.
  */
 public final class CopyRoom {
   private static final long MAX_BYTES = 64 << 20;
@@ -15,11 +15,6 @@ public final class CopyRoom {
 
   private CopyRoom(long bytes) {
     this.bytes = bytes;
-  }
-
-  /** For all that a peer holds of one job. */
-  public static CopyRoom ofHolder() {
-    return new CopyRoom(MAX_BYTES);
   }
 
   /** For items to check that came in so many bytes. */

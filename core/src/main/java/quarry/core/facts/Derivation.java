@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
+import quarry.core.job.TaskIds;
 import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Malformed;
@@ -46,9 +48,14 @@ public final class Derivation {
   /** The joins that were left open, each of which waits only for the next. */
   private final ArrayDeque<Join> tails = new ArrayDeque<>();
 
+  /** The given facts that no task has led to yet. */
+  private final Set<Hash> unreached = new HashSet<>();
+
+  private final TaskIds reached = new TaskIds();
   private final Hash taskId;
   private boolean resolvedAny;
   private @Nullable CopyRoom room;
+  private LongPredicate heap = _ -> true;
 
   public Derivation(
       Job job, Task task, List<CheckItem.Step> steps, List<CheckItem.Witness> witnesses) {
@@ -63,9 +70,11 @@ public final class Derivation {
   }
 
   /**
-   * {@link #advance} then throws if graphs that may be a cheat's copy more than there is room for.
+   * {@link #advance} then throws if graphs that may be a cheat's copy more than there is room for,
+   * or if {@code heap} refuses the bytes that a join is about to allocate.
    */
-  public void limitCopies(CopyRoom room) {
+  public void limitCopies(CopyRoom room, LongPredicate heap) {
+    this.heap = heap;
     this.room = room;
   }
 
@@ -79,8 +88,11 @@ public final class Derivation {
 
   void know(Fact fact, boolean isVouched) {
     Hash id = Hash.from(fact.getTaskId());
-    if (known.putIfAbsent(id, fact) == null && isVouched) {
-      vouched.add(id);
+    if (known.putIfAbsent(id, fact) == null) {
+      unreached.add(id);
+      if (isVouched) {
+        vouched.add(id);
+      }
     }
   }
 
@@ -100,6 +112,7 @@ public final class Derivation {
         proceed(frame, frame.join);
         continue;
       }
+      unreached.remove(frame.id);
       Fact fact = known.get(frame.id);
       CheckItem.Step step = fact == null ? cuts.remove(frame.id.a()) : null;
       if (step != null) {
@@ -132,7 +145,7 @@ public final class Derivation {
     }
     boolean asSpawned = tails.size() == 1 && !resolvedAny;
     return result
-        .setGraph(asSpawned ? fact.getGraph() : RemainingGraph.of(List.copyOf(tails)))
+        .setGraph(asSpawned ? fact.getGraph() : RemainingGraph.of(job, List.copyOf(tails)))
         .build();
   }
 
@@ -149,6 +162,11 @@ public final class Derivation {
     } else if (stack.pop().isTail) {
       tails.addFirst(join);
     }
+  }
+
+  /** Such a task stays in the graph whatever its ID, which saves hashing its input. */
+  private boolean isSurelyUnknown(Task task) {
+    return unreached.isEmpty() && cuts.isEmpty() && reached.isSurelyNew(task);
   }
 
   private void settle(Outcome outcome) {
@@ -180,7 +198,8 @@ public final class Derivation {
       this.vertex = vertex;
       this.isTail = isTail;
       this.isWitness = isWitness;
-      id = job.taskId(task);
+      id = Objects.requireNonNullElseGet(reached.find(task), () -> job.taskId(task));
+      reached.add(task, id);
     }
 
     void open(Graph graph) {
@@ -206,6 +225,9 @@ public final class Derivation {
         return toTry.removeFirst();
       }
       Map.Entry<Integer, Task> next = ready.pollFirstEntry();
+      while (next != null && isSurelyUnknown(next.getValue())) {
+        next = ready.pollFirstEntry();
+      }
       if (next == null) {
         return null;
       }
@@ -224,10 +246,11 @@ public final class Derivation {
     }
 
     @Override
-    public boolean mayCopy(long bytes) {
+    public boolean mayCopy(long bytes, long heapBytes) {
       // An open vertex would make another answer than the host's, and so convict it.
       Malformed.unless(
           room == null || !unproven.contains(id) || room.take(bytes), "a graph copies too much");
+      Malformed.unless(heap.test(heapBytes), "a graph's joins take too much memory");
       return true;
     }
   }

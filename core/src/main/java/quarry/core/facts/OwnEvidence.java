@@ -33,9 +33,17 @@ public final class OwnEvidence implements Evidence.Sound {
 
   private static final long VALUE_BYTES_PER_MICRO = 25;
 
+  private static final int LARGE_INPUT_BYTES = 16 << 10;
+
   /** A step that ran here. */
   private record Step(
-      Fact result, ByteString cut, ByteString advice, long fuel, long cpuMicros, boolean vouched) {}
+      Fact result,
+      ByteString cut,
+      ByteString advice,
+      long fuel,
+      long cpuMicros,
+      boolean vouched,
+      long inputBytes) {}
 
   private final Task task;
   private final Fact claim;
@@ -59,8 +67,14 @@ public final class OwnEvidence implements Evidence.Sound {
             report.getAdvice(),
             report.getFuel(),
             report.getCpuMicros(),
-            report.getVouched()));
+            report.getVouched(),
+            largeInputBytes(task)));
     return result.hasOutcome() ? new OwnEvidence(task, result, parts) : parts.derive(job, task);
+  }
+
+  /** The size of an input that is in place, if it is large enough to add to a check's time. */
+  public static long largeInputBytes(Task task) {
+    return task.getInput().size() > LARGE_INPUT_BYTES ? task.getInput().size() : 0;
   }
 
   @Override
@@ -187,6 +201,7 @@ public final class OwnEvidence implements Evidence.Sound {
         steps.put(id, step);
         cpuMicros += step.cpuMicros();
         bytes += step.advice().size();
+        valueBytes += step.inputBytes();
       }
     }
 

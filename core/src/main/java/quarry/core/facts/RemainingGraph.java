@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.model.Join;
 import quarry.wire.Graph;
+import quarry.wire.GraphOrBuilder;
 import quarry.wire.Outcome;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -15,7 +19,15 @@ public final class RemainingGraph {
   /** A failure keeps fewer entries of its path than this, so more would change nothing. */
   private static final int MAX_PATH = 256;
 
+  /** Past this, lists are left unmade if that is smaller: many may hold the same values. */
+  private static final long MAX_PLAIN_BYTES = 4 << 20;
+
   private RemainingGraph() {}
+
+  /** About its size in a message. Its values may share bytes, so that may not fit an int. */
+  public static long bytesOf(GraphOrBuilder graph) {
+    return graph.getVerticesList().stream().mapToLong(it -> 4L + it.getSerializedSize()).sum();
+  }
 
   /** Whether the vertex's task gives the graph its result, and is no check. */
   public static boolean isTail(Graph graph, int vertex) {
@@ -46,8 +58,12 @@ public final class RemainingGraph {
   }
 
   /** A graph with the result of the first join. Each but the last waits only for the next. */
-  static Graph of(List<Join> tails) {
-    Graph.Builder rest = unresolved(tails.getLast());
+  static Graph of(Job job, List<Join> tails) {
+    Graph.Builder rest = unresolved(tails.getLast(), false);
+    if (bytesOf(rest) > MAX_PLAIN_BYTES && !Runtimes.isOfProtocol4(job.runtime())) {
+      Graph.Builder unmade = unresolved(tails.getLast(), true);
+      rest = bytesOf(unmade) < bytesOf(rest) ? unmade : rest;
+    }
     List<String> path = new ArrayList<>();
     tails.forEach(join -> path.addAll(join.graph().getVerticesList().getLast().getPathList()));
     rest.getVerticesBuilder(rest.getVerticesCount() - 1)
@@ -56,13 +72,23 @@ public final class RemainingGraph {
     return rest.build();
   }
 
-  private static Graph.Builder unresolved(Join join) {
+  /** The outcome that takes the vertex's place, if any. */
+  private static @Nullable Outcome replacement(Join join, int v, boolean keepsLists) {
+    Outcome outcome = join.outcome(v);
+    return switch (join.graph().getVertices(v).getKind()) {
+      case ALL, CONCAT, ATTEMPT, TUPLE ->
+          keepsLists && outcome != null && outcome.hasValue() ? null : outcome;
+      default -> outcome;
+    };
+  }
+
+  private static Graph.Builder unresolved(Join join, boolean keepsLists) {
     Graph graph = join.graph();
     int size = graph.getVerticesCount();
     BitSet needed = new BitSet();
     needed.set(size - 1);
     for (int v = size - 1; v >= 0; v = needed.previousSetBit(v - 1)) {
-      if (join.outcome(v) == null) {
+      if (replacement(join, v, keepsLists) == null) {
         graph.getVertices(v).getInputsList().forEach(needed::set);
       }
     }
@@ -70,7 +96,7 @@ public final class RemainingGraph {
     int[] places = new int[size];
     for (int v = needed.nextSetBit(0); v >= 0; v = needed.nextSetBit(v + 1)) {
       places[v] = rest.getVerticesCount();
-      Outcome outcome = join.outcome(v);
+      Outcome outcome = replacement(join, v, keepsLists);
       Vertex.Builder vertex =
           outcome == null
               ? graph.getVertices(v).toBuilder()

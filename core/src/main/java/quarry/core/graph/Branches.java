@@ -4,20 +4,25 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.job.TaskIds;
 import quarry.core.tiles.Tile;
+import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.wire.Graph;
+import quarry.wire.Outcome;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
 
@@ -25,8 +30,14 @@ import quarry.wire.Vertex;
 final class Branches implements Join.Listener {
   private static final int FIRST_INPUTS_AT_ONCE = 3;
 
-  /** What a vertex takes on the heap, beside its bytes. */
-  private static final int VERTEX_BYTES = 300;
+  /** A task with a larger input would fit neither a worker's pipe nor a check. */
+  private static final long MAX_VALUE_BYTES = 47 << 20;
+
+  /** Folding makes each list once more. */
+  private static final int COPIES = 2;
+
+  /** What a finished task's node and certificate take, beside its value. */
+  private static final int RESULT_BYTES = 1024;
 
   final Node node;
   final Join join;
@@ -51,10 +62,21 @@ final class Branches implements Join.Listener {
   /** The vertex that last kept the node from being folded, where the next attempt starts. */
   int blocker;
 
-  /** Whether its join has stopped, since it would copy more than its room allows. */
-  boolean isOutOfRoom;
+  /** Whether one other member alone may have made it up, as at f = 0. */
+  final boolean isUnproven;
 
-  private final @Nullable CopyRoom room;
+  /** Whether what is left of it, with its values, is too large for a check. */
+  boolean isUncheckable;
+
+  final GraphMemory.Share memory;
+
+  /** The IDs of its tasks, which are often equal. */
+  final TaskIds ids = new TaskIds();
+
+  // While it takes the place of another graph: the tasks that have nodes in that one.
+  private @Nullable TaskIds earlierIds;
+  private Set<ByteString> earlierBodies = Set.of();
+
   private final Graph graph;
   private final @Nullable Edge[] edges;
 
@@ -70,11 +92,14 @@ final class Branches implements Join.Listener {
   /** Ready tasks that get their nodes later, so that a huge graph costs little at any one time. */
   private final BitSet deferred = new BitSet();
 
+  /** Those of them that have waited, with their inputs. */
+  private final Map<Integer, Task> fired = new HashMap<>();
+
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
-  Branches(Node node, Evidence spawn, Path path, @Nullable CopyRoom room) {
-    this.room = room;
+  Branches(Node node, Evidence spawn, Path path, GraphMemory heap, boolean isUnproven) {
+    this.isUnproven = isUnproven;
     this.node = node;
     this.spawn = spawn;
     this.path = path;
@@ -96,7 +121,13 @@ final class Branches implements Join.Listener {
     hasAny = any;
     isInTurn = any && graph.getVerticesList().getLast().getInTurn();
     hasFirst = first;
-    join = new Join(graph, this);
+    memory = heap.new Share(graph);
+    try {
+      join = new Join(graph, this);
+    } catch (Malformed e) {
+      memory.release();
+      throw e;
+    }
     certain.set(last());
     spread(certain, kind -> kind != Vertex.Kind.ANY && kind != Vertex.Kind.CHECK);
     ofCertainAny.or(certain);
@@ -109,9 +140,25 @@ final class Branches implements Join.Listener {
     return graph;
   }
 
-  /** About what such a graph takes on the heap while it is open. */
-  static long heapBytes(Graph graph) {
-    return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
+  /** Null once that is done. */
+  void replace(@Nullable Branches old) {
+    earlierIds = old == null ? null : old.ids;
+    earlierBodies =
+        old == null
+            ? Set.of()
+            : old.edges().stream().map(it -> it.child.task.getBody()).collect(Collectors.toSet());
+  }
+
+  @Nullable Hash knownId(Task task) {
+    Hash id = ids.find(task);
+    return id != null || earlierIds == null ? id : earlierIds.find(task);
+  }
+
+  /** Whether the graph that it is replacing may have a node for the task, which is to live on. */
+  boolean mayHaveHad(Task task) {
+    return earlierIds != null
+        && earlierBodies.contains(task.getBody())
+        && !earlierIds.isSurelyNew(task);
   }
 
   int last() {
@@ -155,8 +202,16 @@ final class Branches implements Join.Listener {
     return readied.size();
   }
 
-  void defer(int vertex) {
+  void defer(int vertex, Task task) {
     deferred.set(vertex);
+    if (graph.getVertices(vertex).getKind() != Vertex.Kind.SPAWN) {
+      fired.put(vertex, task);
+    }
+  }
+
+  /** The task of a vertex that {@link #takeDeferred} has given. */
+  Task takeTask(int vertex) {
+    return Objects.requireNonNullElse(fired.remove(vertex), graph.getVertices(vertex).getTask());
   }
 
   int deferred() {
@@ -290,9 +345,15 @@ final class Branches implements Join.Listener {
   }
 
   @Override
-  public boolean mayCopy(long bytes) {
-    isOutOfRoom = isOutOfRoom || (room != null && !room.take(bytes));
-    return !isOutOfRoom;
+  public boolean mayCopy(long bytes, long heapBytes) {
+    return bytes <= MAX_VALUE_BYTES && memory.take(COPIES * heapBytes);
+  }
+
+  /** An open child's outcome is counted with its own graph. */
+  void resolve(Edge edge, Outcome outcome) {
+    boolean isCounted = edge.child.isOpen() || edge.child.parents.getFirst() != edge;
+    memory.add(isCounted ? 0 : RESULT_BYTES + (long) outcome.getSerializedSize());
+    join.resolve(edge.vertex, outcome);
   }
 
   /** Adds the inputs of the vertices of these kinds, and theirs in turn. */

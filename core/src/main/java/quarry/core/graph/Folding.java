@@ -7,13 +7,22 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.RemainingGraph;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
+import quarry.core.kernel.Network;
 import quarry.core.kernel.Timings;
 
 /** Gathers the sound evidence below a node into one claim about it, so that the rest can go. */
 public final class Folding {
   /** One claim's certificates must fit in a message with room to spare. */
   private static final long MAX_BYTES = 4 << 20;
+
+  /** A claim's holder and its checker each hash the inputs of its tasks in one go. */
+  private static final long MAX_INPUT_BYTES = 128 << 20;
+
+  /** The next claim carries the smaller graph, and its own certificates. */
+  private static final long MAX_GRAPH_BYTES = Network.MAX_MESSAGE_BYTES - 2 * MAX_BYTES;
 
   private static final long MIN_COMPACTED_BYTES = 256 << 10;
   private static final int MIN_COMPACTED_LINKS = 8;
@@ -24,6 +33,7 @@ public final class Folding {
   private final Predicate<Node> isAsked;
   private final OwnEvidence.Parts parts = new OwnEvidence.Parts();
   private long ownWeight;
+  private long inputBytesLeft;
 
   /** What the settled tasks take in their graphs. */
   private long freedBytes;
@@ -31,13 +41,15 @@ public final class Folding {
   /** What the first spawn takes, which only the runtime limits. The cap is on all the rest. */
   private long spawnBytes = -1;
 
-  private Folding(Predicate<Node> isAsked) {
+  private Folding(Job job, Predicate<Node> isAsked) {
+    // By the older rules a smaller graph would hold all the inputs that are left.
+    inputBytesLeft = Runtimes.isOfProtocol4(job.runtime()) ? Long.MAX_VALUE : MAX_INPUT_BYTES;
     this.isAsked = isAsked;
   }
 
   /** The outcome of a joined node, if all that it rests on is certified, or own and small. */
   static @Nullable OwnEvidence outcome(Job job, Branches branches, Predicate<Node> isAsked) {
-    Folding folding = new Folding(isAsked);
+    Folding folding = new Folding(job, isAsked);
     for (int i = 0; i <= branches.last(); i++) {
       Edge edge = branches.edge((branches.blocker + i) % (branches.last() + 1));
       if (edge != null && !folding.isSettled(edge)) {
@@ -63,11 +75,12 @@ public final class Folding {
     if (top.branches == null
         || top.sound() == null
         || !top.wanted
+        || top.branches.isUncheckable
         || isAsked.test(top)
         || !mayPay(top.branches)) {
       return null;
     }
-    Folding folding = new Folding(isAsked);
+    Folding folding = new Folding(job, isAsked);
     int links = 0;
     Branches last = top.branches;
     for (Branches next = last; next != null; next = folding.tail(last)) {
@@ -87,6 +100,11 @@ public final class Folding {
       return null;
     }
     OwnEvidence ownEvidence = folding.parts.derive(job, top.task);
+    if (RemainingGraph.bytesOf(ownEvidence.fact().getGraph()) > MAX_GRAPH_BYTES) {
+      // With room for more facts, a later claim may leave less.
+      top.branches.isUncheckable = folding.isFull();
+      return null;
+    }
     return ownEvidence.fact().getGraph().equals(top.branches.graph())
         ? null
         : new Shortcut(ownEvidence, last.node);
@@ -96,7 +114,9 @@ public final class Folding {
   private static boolean mayPay(Branches branches) {
     Edge tail = branches.edge(branches.last());
     return branches.last() > MIN_COMPACTED_LINKS * MIN_COMPACTED_LINKS
-        || (tail != null && tail.child.isOpen());
+        || (tail != null && tail.child.isOpen())
+        || branches.edges().stream().mapToLong(it -> it.child.task.getInput().size()).sum()
+            > MAX_INPUT_BYTES;
   }
 
   /** What the last vertex has spawned, if all else in the graph is settled. */
@@ -113,7 +133,7 @@ public final class Folding {
   }
 
   private boolean isFull() {
-    return parts.bytes() - spawnBytes > MAX_BYTES;
+    return parts.bytes() - spawnBytes > MAX_BYTES || inputBytesLeft < 0;
   }
 
   private boolean isSettled(Edge edge) {
@@ -140,6 +160,9 @@ public final class Folding {
         parts.addWitness(branches.node.id, edge.vertex, check);
       } else if (edge.child.evidence instanceof Evidence.Sound sound && isSettled(edge)) {
         parts.add(sound);
+        if (edge.child.parents.getFirst() == edge) {
+          inputBytesLeft -= OwnEvidence.largeInputBytes(edge.child.task);
+        }
         freedBytes += edge.child.task.getBody().size();
         ownWeight += sound instanceof OwnEvidence ownEvidence ? ownEvidence.weight() : 0;
       }

@@ -215,6 +215,14 @@ public final class Node {
     return branches == null ? 0 : branches.deferred();
   }
 
+  /** Whether its graph cannot go on, for the memory that its values take. */
+  public boolean lacksMemory() {
+    return branches != null
+        && (branches.join.isHeldUp()
+            || branches.isUncheckable
+            || (branches.deferred() > 0 && !branches.memory.mayGrow()));
+  }
+
   public @Nullable Node child(int vertex) {
     Edge edge = branches == null ? null : branches.edge(vertex);
     return edge == null ? null : edge.child;

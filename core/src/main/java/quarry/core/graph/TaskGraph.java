@@ -1,10 +1,8 @@
 package quarry.core.graph;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +11,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.CopyRoom;
@@ -44,11 +43,14 @@ public final class TaskGraph {
 
   private static final int FEW_NODES = 4;
 
+  /** Each input is hashed, so of the tasks that fire together only so much is placed at once. */
+  private static final long MAX_FIRED_BYTES = 16 << 20;
+
   private final Job job;
   private final Clock clock;
 
   private final Search search = new Search();
-  private final CopyRoom room = CopyRoom.ofHolder();
+  private final GraphMemory memory;
   private final Map<Hash, Node> nodes = new LinkedHashMap<>();
 
   /** Changes go through a queue, since a graph may be far deeper than the stack. */
@@ -57,13 +59,18 @@ public final class TaskGraph {
   /** The graphs that have deferred tasks, the latest last. */
   private final SequencedSet<Branches> backlog = new LinkedHashSet<>();
 
+  private final Set<Branches> heldUp = new LinkedHashSet<>();
   private @Nullable Placer placer;
-  private long openBytes;
   private @Nullable Prover prover;
   private boolean draining;
   private long namedBytes;
 
-  public TaskGraph(Job job, Clock clock) {
+  /** What the waiting tasks count for that have been placed in the present run of changes. */
+  private long firedBytes;
+
+  /** {@code hasRoomFor} says whether its graphs may take so many more bytes of the heap. */
+  public TaskGraph(Job job, Clock clock, LongPredicate hasRoomFor) {
+    memory = new GraphMemory(hasRoomFor);
     this.job = job;
     this.clock = clock;
   }
@@ -79,12 +86,12 @@ public final class TaskGraph {
 
   /** About what its open graphs take on the heap. */
   public long openBytes() {
-    return openBytes;
+    return memory.bytes();
   }
 
   /** What opening this one would add. */
   public static long bytesToOpen(Graph graph) {
-    return Branches.heapBytes(graph);
+    return GraphMemory.bytesToOpen(graph);
   }
 
   /** Places up to so many of the tasks that were deferred, and says whether there were any. */
@@ -92,13 +99,15 @@ public final class TaskGraph {
     for (Branches branches : backlog.reversed()) {
       Node node = branches.node;
       List<Integer> vertices =
-          node.root.resting ? List.of() : branches.takeDeferred(count, orSpeculative);
+          node.root.resting || !branches.memory.mayGrow()
+              ? List.of()
+              : branches.takeDeferred(count, orSpeculative);
       if (!vertices.isEmpty() || branches.deferred() == 0) {
         if (branches.deferred() == 0) {
           backlog.remove(branches);
         }
         together(() -> {
-          vertices.forEach(v -> link(branches, v, branches.graph().getVertices(v).getTask()));
+          vertices.forEach(v -> linkOrDefer(branches, v, branches.takeTask(v)));
           if (!vertices.isEmpty()) {
             grow(branches);
           }
@@ -107,6 +116,18 @@ public final class TaskGraph {
       }
     }
     return false;
+  }
+
+  /** Lets the joins go on that have waited for memory, if there is some now. */
+  public void resumeJoins() {
+    for (Branches branches : List.copyOf(heldUp)) {
+      together(() -> {
+        if (heldUp.remove(branches)) {
+          branches.join.resume();
+          grow(branches);
+        }
+      });
+    }
   }
 
   public int size() {
@@ -167,6 +188,10 @@ public final class TaskGraph {
 
   /** Takes what this peer's step found, or a certified fact, from wherever it came. */
   public void accept(Node node, Evidence.Sound evidence) {
+    accept(node, evidence, evidence instanceof Certified && CopyRoom.isNeededIn(job));
+  }
+
+  private void accept(Node node, Evidence.Sound evidence, boolean isUnproven) {
     on(
         node,
         () -> {
@@ -182,7 +207,7 @@ public final class TaskGraph {
             offerProof(node);
             fold(node);
           } else {
-            open(node, evidence);
+            open(node, evidence, isUnproven);
           }
           observe(node);
         });
@@ -201,8 +226,12 @@ public final class TaskGraph {
         && !claim.fact().getGraph().equals(node.branches.graph())) {
       new Join(claim.fact().getGraph(), (_, task) -> left.add(task));
     }
-    if (left.stream().allMatch(task -> nodes.containsKey(job.taskId(task)))) {
-      accept(node, fact);
+    if (left.stream().allMatch(task -> nodes.containsKey(idOf(node.branches, task)))) {
+      boolean isOwn =
+          node.branches != null
+              && !node.branches.isUnproven
+              && claim.fact().getGraph().equals(fact.fact().getGraph());
+      accept(node, fact, !isOwn && CopyRoom.isNeededIn(job));
     } else {
       on(node, () -> fold(node));
     }
@@ -216,7 +245,7 @@ public final class TaskGraph {
           if (node.outcome != null || node.branches != null) {
             return;
           } else if (hint.fact().hasGraph()) {
-            open(node, hint);
+            open(node, hint, false);
           } else {
             placer().hinted(node, hint.fact().getOutcome());
             finish(node, hint.fact().getOutcome(), hint);
@@ -236,6 +265,7 @@ public final class TaskGraph {
           }
           if (node.branches != null) {
             node.branches.forgetDeferred();
+            heldUp.remove(node.branches);
           }
           node.outcome = null;
           node.evidence = null;
@@ -300,6 +330,7 @@ public final class TaskGraph {
     agenda.add(changes);
     if (!draining) {
       draining = true;
+      firedBytes = 0;
       try {
         while (!agenda.isEmpty()) {
           agenda.removeFirst().run();
@@ -327,13 +358,11 @@ public final class TaskGraph {
   }
 
   /** Opens a node. If it was open before, the children that the new graph needs again live on. */
-  private void open(Node node, Evidence spawn) {
+  private void open(Node node, Evidence spawn, boolean isUnproven) {
     Branches old = node.branches;
     Branches branches;
     try {
-      boolean isUnproven = spawn instanceof Certified && CopyRoom.isNeededIn(job);
-      branches =
-          new Branches(node, spawn, old == null ? node.path : old.path, isUnproven ? room : null);
+      branches = new Branches(node, spawn, old == null ? node.path : old.path, memory, isUnproven);
     } catch (Malformed e) {
       // Only more than f liars can certify such a graph. Running the step gives the real one.
       if (spawn instanceof Evidence.Sound) {
@@ -351,9 +380,11 @@ public final class TaskGraph {
     node.outcome = null;
     node.evidence = null;
     offerProof(node);
+    branches.replace(old);
     deferMost(branches, old);
     grow(branches);
     if (old != null) {
+      branches.replace(null);
       branches.takePathsOf(old);
       old.edges().forEach(this::unlink);
     }
@@ -368,19 +399,15 @@ public final class TaskGraph {
         || (old != null && branches.readied() <= MANY_NODES)) {
       return;
     }
-    Set<ByteString> had = new HashSet<>();
-    for (Edge edge : old == null ? List.<Edge>of() : old.edges()) {
-      had.add(edge.child.task.getBody());
-    }
     int linked = 0;
     for (var next = branches.takeReadied(); next != null; next = branches.takeReadied()) {
       boolean isSpawn = branches.graph().getVertices(next.getKey()).getKind() == Vertex.Kind.SPAWN;
-      if (!isSpawn
-          || linked++ < FEW_NODES
-          || (old != null && had.contains(next.getValue().getBody()))) {
+      if (!isSpawn) {
+        linkOrDefer(branches, next.getKey(), next.getValue());
+      } else if (linked++ < FEW_NODES || branches.mayHaveHad(next.getValue())) {
         link(branches, next.getKey(), next.getValue());
       } else {
-        branches.defer(next.getKey());
+        branches.defer(next.getKey(), next.getValue());
         backlog.add(branches);
       }
     }
@@ -388,21 +415,24 @@ public final class TaskGraph {
 
   private void setBranches(Node node, @Nullable Branches branches) {
     if (node.branches != null) {
-      openBytes -= Branches.heapBytes(node.branches.graph());
+      node.branches.memory.release();
+      heldUp.remove(node.branches);
       backlog.remove(node.branches);
     }
-    openBytes += branches == null ? 0 : Branches.heapBytes(branches.graph());
     node.branches = branches;
   }
 
   private void grow(Branches branches) {
     Node node = branches.node;
     for (var next = branches.takeReadied(); next != null; next = branches.takeReadied()) {
-      link(branches, next.getKey(), next.getValue());
+      linkOrDefer(branches, next.getKey(), next.getValue());
     }
-    if (branches.isOutOfRoom) {
-      on(node, () -> redoIfStillOpen(branches));
-      return;
+    if (branches.join.isHeldUp()) {
+      if (branches.isUnproven) {
+        on(node, () -> redoIfStillOpen(branches));
+        return;
+      }
+      heldUp.add(branches);
     }
     for (Edge edge = branches.takeNeedless(); edge != null; edge = branches.takeNeedless()) {
       edge.child.wasted(clock.nowMs());
@@ -427,17 +457,36 @@ public final class TaskGraph {
     finish(node, result, Evidence.Hinted.of(result, null));
   }
 
-  /** The step's own graph needs no room. */
+  /** A cheat's graph may never fit. Running the step gives the real one, which then waits. */
   private void redoIfStillOpen(Branches branches) {
     if (branches.node.branches == branches) {
       redo(branches.node);
     }
   }
 
+  private Hash idOf(@Nullable Branches branches, Task task) {
+    Hash known = branches == null ? null : branches.knownId(task);
+    return known != null ? known : job.taskId(task);
+  }
+
+  private void linkOrDefer(Branches branches, int vertex, Task task) {
+    if (branches.graph().getVertices(vertex).getKind() == Vertex.Kind.SPAWN) {
+      link(branches, vertex, task);
+    } else if ((firedBytes < MAX_FIRED_BYTES && branches.memory.mayGrow())
+        || branches.mayHaveHad(task)) {
+      firedBytes += Math.max(task.getInput().size(), MAX_FIRED_BYTES / MANY_NODES);
+      link(branches, vertex, task);
+    } else {
+      branches.defer(vertex, task);
+      backlog.add(branches);
+    }
+  }
+
   private void link(Branches branches, int vertex, Task task) {
     Node parent = branches.node;
     Vertex place = branches.graph().getVertices(vertex);
-    Hash id = job.taskId(task);
+    Hash id = idOf(branches, task);
+    branches.ids.add(task, id);
     Node known = nodes.get(id);
     Node child = known != null ? known : add(id, task, place.getKind(), _ -> parent.root);
     Edge edge = new Edge(branches, vertex, child);
@@ -480,7 +529,7 @@ public final class TaskGraph {
     if (edge.from.hasAny) {
       search.saw(outcome);
     }
-    edge.from.join.resolve(edge.vertex, outcome);
+    edge.from.resolve(edge, outcome);
   }
 
   private void settle(Node node, Evidence.Sound evidence) {
@@ -493,7 +542,6 @@ public final class TaskGraph {
     prover().withdraw(node);
     close(node);
     if (evidence instanceof Certified certified) {
-      room.paidFor(outcome.getSerializedSize());
       placer().certified(node, certified);
     }
     finish(node, outcome, evidence);
@@ -526,7 +574,7 @@ public final class TaskGraph {
         placer().overturned(edge.hinter);
         forgetHints(edge.from, edge.hinter);
       }
-      open(parent, edge.from.spawn);
+      open(parent, edge.from.spawn, edge.from.isUnproven);
     }
   }
 

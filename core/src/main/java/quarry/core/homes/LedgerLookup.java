@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
+import quarry.core.graph.TaskGraph;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Network;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Members;
@@ -42,6 +42,9 @@ public final class LedgerLookup {
 
   /** Of one peer's that wait to be read. */
   private static final int MAX_ANSWERS = 16;
+
+  /** Of the heap. Past it, only each peer's first answer is kept. */
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
 
   /** Above any that a home's copy can have. */
   private static final int HOLDER_RANK = 2 * FactStore.CREDIBLE_RANK;
@@ -77,12 +80,19 @@ public final class LedgerLookup {
   private static final class Answer {
     final PeerId from;
     final HomeMessage.Found found;
+    final long heapBytes;
     int ledger;
     int entry;
 
     Answer(PeerId from, HomeMessage.Found found) {
       this.from = from;
       this.found = found;
+      heapBytes =
+          found.getSerializedSize()
+              + found.getLedgersList().stream()
+                  .flatMap(it -> it.getEntriesList().stream())
+                  .mapToLong(it -> TaskGraph.bytesToOpen(it.getFact().getGraph()))
+                  .sum();
     }
   }
 
@@ -222,13 +232,15 @@ public final class LedgerLookup {
     if (!(fromHolder ? holders.containsKey(from) : homes.contains(from))) {
       return;
     }
-    long queuedBytes = found.getSerializedSize();
-    for (Answer answer : backlog) {
-      queuedBytes += answer.from.equals(from) ? answer.found.getSerializedSize() : 0;
-    }
-    if (queuedBytes <= Network.MAX_MESSAGE_BYTES
-        && backlog.stream().filter(it -> it.from.equals(from)).count() < MAX_ANSWERS) {
-      backlog.add(new Answer(from, found));
+    Answer answer = new Answer(from, found);
+    long earlier = backlog.stream().filter(it -> it.from.equals(from)).count();
+    long queuedBytes = answer.heapBytes + backlog.stream().mapToLong(it -> it.heapBytes).sum();
+    // A holder may be a home too, and its own ledger counts most.
+    boolean isFirst =
+        backlog.stream()
+            .noneMatch(it -> it.from.equals(from) && it.found.getFromHolder() == fromHolder);
+    if (isFirst || (queuedBytes <= MAX_QUEUED_BYTES && earlier < MAX_ANSWERS)) {
+      backlog.add(answer);
       if (backlog.size() == 1) {
         readOn();
       }
@@ -325,7 +337,8 @@ public final class LedgerLookup {
   private void learn(PeerId from, boolean fromHolder, Ledger ledger, Ledger.Entry entry) {
     boolean isNamed = holders.containsKey(PeerId.from(ledger.getWriter()));
 
-    int homesAgreeing = fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), entry));
+    int homesAgreeing =
+        fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), withoutGraph(entry)));
     boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
     int rank =
         fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
@@ -340,10 +353,17 @@ public final class LedgerLookup {
     Malformed.unless(
         !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
     if (credible && entry.getTask() != taskId.a()) {
-      notes.add(new Note(ledger, entry, fromHolder));
+      notes.add(new Note(ledger, withoutGraph(entry), fromHolder));
     } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
       rumours.put(entry.getTask(), PeerId.from(entry.getHolder()));
     }
+  }
+
+  /** Its votes tell it from any other, and a graph may take megabytes. */
+  private static Ledger.Entry withoutGraph(Ledger.Entry entry) {
+    return entry.getFact().hasGraph()
+        ? entry.toBuilder().setFact(entry.getFact().toBuilder().clearGraph()).build()
+        : entry;
   }
 
   private Certified verify(Ledger.Entry entry) {

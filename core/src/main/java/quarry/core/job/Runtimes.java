@@ -22,6 +22,11 @@ public final class Runtimes {
         : body.getRuntime();
   }
 
+  /** Whether peers of release 0.4.0 may run it, so that all its checks must go by their rules. */
+  public static boolean isOfProtocol4(String name) {
+    return name.equals("java-25.4") || name.equals("wasm-25.4");
+  }
+
   public static boolean isRetired(String name, Charter.Body charter) {
     return charter.getRetiredRuntimesList().contains(name);
   }

@@ -30,6 +30,9 @@ public final class Reports {
       if (place == null) {
         sum.setReady(sum.getReady() + (node.root() == root ? node.deferred() : 0));
         sum.setWaiting(sum.getWaiting() + (node.outcome() == null ? 1 : 0));
+        if (node.lacksMemory()) {
+          sum.setWaitReason(WaitReasons.forMemory(node));
+        }
         continue;
       } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {
         loans.add(Map.entry(node, place.loans.all().getLast()));

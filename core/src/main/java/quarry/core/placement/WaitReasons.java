@@ -17,6 +17,11 @@ public final class WaitReasons {
         : trouble;
   }
 
+  static String forMemory(Node node) {
+    return "task %s at depth %d is held: a peer has no memory for the values that its tasks wait for"
+        .formatted(node.id(), node.task().getDepth());
+  }
+
   private static String trouble(Place place) {
     if (place.state == Place.State.RUNNING || place.state == Place.State.LENT) {
       return place.retries.any()

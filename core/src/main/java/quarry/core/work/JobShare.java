@@ -55,7 +55,9 @@ final class JobShare {
             new FactStore(job, provenance),
             new Suspects(env, services.standing()),
             new StepTimes());
-    graph = new TaskGraph(job, env.clock());
+    graph =
+        new TaskGraph(
+            job, env.clock(), bytes -> services.scheduler().hasRoomForGraph(site.account(), bytes));
     placement =
         new Placement(
             site,
@@ -111,6 +113,7 @@ final class JobShare {
 
   void tick() {
     site.store().tick();
+    graph.resumeJoins();
     batcher.tick();
     placement.tick();
     wants.tick();

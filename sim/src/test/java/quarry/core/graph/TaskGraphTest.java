@@ -33,7 +33,7 @@ class TaskGraphTest {
   private final Script script = new Script();
   private final List<Task> placed = new ArrayList<>();
   private final List<PeerId> overturned = new ArrayList<>();
-  private final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
+  private final TaskGraph graph = new TaskGraph(script.job, script.env.clock(), _ -> true);
   private final Node top = start();
 
   @Test

@@ -22,7 +22,7 @@ import quarry.wire.Vertex;
 abstract class Stage implements Prover {
   final Script script = new Script();
   final JobContext site = newSite();
-  final TaskGraph graph = new TaskGraph(script.job, script.env.clock());
+  final TaskGraph graph = new TaskGraph(script.job, script.env.clock(), _ -> true);
   final Placement placement = new Placement(site, graph, (_, _) -> {});
 
   /** A step that waits for all these tasks. */

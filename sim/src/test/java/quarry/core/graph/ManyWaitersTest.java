@@ -1,0 +1,189 @@
+package quarry.core.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quarry.core.Script;
+import quarry.core.facts.Certified;
+import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.RemainingGraph;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.model.Piece;
+import quarry.model.Rope;
+import quarry.wire.Fact;
+import quarry.wire.Graph;
+import quarry.wire.Outcome;
+import quarry.wire.StepReport;
+import quarry.wire.Submission;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
+
+/** Each of many users waits for its own list of the same rows, whose values travel in place. */
+class ManyWaitersTest {
+  private static final Task TOP = Script.task("top", 0);
+  private static final Outcome ROW = Script.value("r".repeat(4000));
+  private static final Outcome SUM = Script.value("s");
+  private static final int ROWS = 32;
+
+  private final Script script = new Script();
+  private final List<Task> placed = new ArrayList<>();
+  private long roomBytes = Long.MAX_VALUE;
+  private Job job;
+  private TaskGraph graph;
+  private Node top;
+
+  @Test
+  void listsShareTheirRowsThoughTheyNameAPayload() {
+    start("java-25.5", 1, 4000);
+    Piece payload = new Piece(Piece.Role.STORED, 1, () -> ByteString.copyFromUtf8("p"), null);
+    ByteString row = new Rope.Builder().add(ROW.getValue()).add(payload).build().wire();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    finish(placed.removeFirst(), Outcome.newBuilder().setValue(row).build());
+    finishPlaced(ROW);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(128 << 20);
+    assertThat(placed).as("their inputs are hashed a few at a time").hasSizeBetween(1, 200);
+  }
+
+  @Test
+  void listsWaitForMemoryAndNothingRunsTwice() {
+    start("java-25.5", 1, 3000);
+    roomBytes = 3 * graph.openBytes();
+    int tasks = finishPlaced(ROW);
+    assertThat(graph.openBytes()).isLessThan(roomBytes);
+    tasks += finishAll();
+    assertThat(top.lacksMemory()).isTrue();
+
+    roomBytes = Long.MAX_VALUE;
+    graph.resumeJoins();
+    assertThat(tasks + finishAll()).isEqualTo(ROWS + 3000);
+    assertThat(top.outcome()).isNotNull();
+    graph.release(top.root(), false);
+    assertThat(graph.openBytes()).isZero();
+  }
+
+  @Test
+  void aShortcutHoldsEachRowOnce() {
+    start("java-25.5", 1, 4000);
+    assertThat(RemainingGraph.bytesOf(firstShortcut().fact().getGraph())).isLessThan(1 << 20);
+  }
+
+  @Test
+  void aShortcutThatEarlierPeersMayCheckHoldsEachList() {
+    start("java-25.4", 1, 800);
+    Graph left = firstShortcut().fact().getGraph();
+    assertThat(RemainingGraph.bytesOf(left)).isGreaterThan(4 << 20);
+    assertThat(left.getVerticesList().stream().filter(it -> it.getKind() == Vertex.Kind.ALL))
+        .hasSize(1);
+  }
+
+  @Test
+  void aPeerGoesOnFromItsOwnShortcutWithNoCollusion() {
+    start("java-25.5", 0, 1100);
+    OwnEvidence claim = firstShortcut();
+    graph.acceptProof(top, claim, script.certified(TOP, claim.fact().toBuilder()));
+    assertThat(placed.contains(TOP)).isFalse();
+    assertThat(finishAll()).isLessThan(1100);
+    assertThat(top.outcome()).isNotNull();
+  }
+
+  private void start(String runtime, int collusion, int users) {
+    Submission.Builder submission = script.job.submission().toBuilder();
+    submission.getBodyBuilder().setRuntime(runtime).setCollusion(collusion);
+    job = new Job(script.job.id(), script.job.owner(), submission.build(), script.job.scope());
+    graph = new TaskGraph(job, script.env.clock(), more -> graph.openBytes() + more <= roomBytes);
+    Stub stub = new Stub();
+    graph.start(stub, stub);
+    top = graph.hold(TOP, false, () -> {}).node();
+    graph.want(top);
+
+    Graph.Builder spawned = Graph.newBuilder();
+    List<Integer> rows = IntStream.range(0, ROWS).boxed().toList();
+    for (int row : rows) {
+      spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(Script.task("row" + row, 1));
+    }
+    Vertex.Builder sums = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
+    for (int user = 0; user < users; user++) {
+      int list = spawned.getVerticesCount();
+      spawned.addVerticesBuilder().setKind(Vertex.Kind.ALL).addAllInputs(rows);
+      Task task = Script.task("user" + user, 1);
+      spawned.addVerticesBuilder().setKind(Vertex.Kind.THEN).addInputs(list).setTask(task);
+      sums.addInputs(list + 1);
+    }
+    StepReport report = StepReport.newBuilder().setGraph(spawned.addVertices(sums)).build();
+    graph.accept(top, OwnEvidence.ofStep(job, top.id(), TOP, report));
+  }
+
+  private OwnEvidence firstShortcut() {
+    finishPlaced(ROW);
+    Folding.Shortcut shortcut = null;
+    while (shortcut == null) {
+      assertThat(finishPlaced(SUM)).isPositive();
+      graph.widen(100, true);
+      shortcut = Folding.compacted(job, top, _ -> false);
+    }
+    return shortcut.claim();
+  }
+
+  private int finishAll() {
+    int tasks = 0;
+    while (graph.widen(100, true) || !placed.isEmpty()) {
+      tasks += finishPlaced(SUM);
+    }
+    return tasks;
+  }
+
+  private int finishPlaced(Outcome outcome) {
+    List<Task> lot = List.copyOf(placed);
+    placed.clear();
+    lot.forEach(task -> finish(task, outcome));
+    return lot.size();
+  }
+
+  private void finish(Task task, Outcome outcome) {
+    Certified fact = script.certified(task, Fact.newBuilder().setOutcome(outcome));
+    graph.accept(graph.find(fact.taskId()), fact);
+  }
+
+  private final class Stub implements Placer, Prover {
+    @Override
+    public void place(Node node) {
+      placed.add(node.task());
+    }
+
+    @Override
+    public void overturned(PeerId hinter) {}
+
+    @Override
+    public boolean isAsked(Node node) {
+      return false;
+    }
+
+    @Override
+    public void review(Node node) {}
+
+    @Override
+    public void wanted(Node node) {}
+
+    @Override
+    public void withdraw(Node node, boolean handedOn) {}
+
+    @Override
+    public void withdraw(Node node) {}
+
+    @Override
+    public void certified(Node node, Certified outcome) {}
+
+    @Override
+    public void prove(Node node) {}
+  }
+}
