@@ -22,7 +22,8 @@ public record Preferences(
     boolean onBattery,
     boolean onMetered,
     boolean whenBusy,
-    boolean updates) {
+    boolean updates,
+    boolean unconfined) {
   public static final String FILE_NAME = "limits.txt";
 
   private static final String NONE = "none";
@@ -34,6 +35,11 @@ public record Preferences(
    * in use, and spare the steps that each stop drops. Neither gain was measured. They are off
    * because a volunteer gives only idle capacity (journal/volunteer.md). Turn the first on if the
    * battery does not matter, and the second if other programs keep a machine busy but can share it.
+   *
+   * <p>{@code unconfined} gains the cores of a machine whose system cannot confine a worker. It is
+   * off because a job that breaks the JVM would then have all the user's rights
+   * (journal/bugs/unconfined-by-default.md). Turn it on for a machine or a container that holds
+   * nothing of value.
    */
   public static Preferences volunteer(int machineCores) {
     return new Preferences(
@@ -44,7 +50,8 @@ public record Preferences(
         false,
         false,
         false,
-        true);
+        true,
+        false);
   }
 
   /** For this machine, before the file is read. {@code cores} is null unless it was given. */
@@ -63,7 +70,8 @@ public record Preferences(
         true,
         true,
         true,
-        true);
+        true,
+        false);
   }
 
   /** These, as changed by the folder's file if it has one. */
@@ -115,6 +123,7 @@ public record Preferences(
     values.put("on_metered", onMetered);
     values.put("when_busy", whenBusy);
     values.put("updates", updates);
+    values.put("unconfined", unconfined);
     return values;
   }
 
@@ -124,7 +133,15 @@ public record Preferences(
 
   private Preferences withCores(int cores) {
     return new Preferences(
-        cores, memoryMb, diskMb, trafficMbPerDay, onBattery, onMetered, whenBusy, updates);
+        cores,
+        memoryMb,
+        diskMb,
+        trafficMbPerDay,
+        onBattery,
+        onMetered,
+        whenBusy,
+        updates,
+        unconfined);
   }
 
   private Preferences with(Map<String, String> settings) {
@@ -145,7 +162,8 @@ public record Preferences(
         flag(values, "on_battery"),
         flag(values, "on_metered"),
         flag(values, "when_busy"),
-        flag(values, "updates"));
+        flag(values, "updates"),
+        flag(values, "unconfined"));
   }
 
   private static Map<String, String> saved(Path folder) throws IOException {

@@ -13,6 +13,7 @@ const WORDS = {
   on_metered: ["Work on metered networks", "Such as a phone’s hotspot"],
   when_busy: ["Work while I do", "Otherwise it makes way for you"],
   updates: ["Update by itself", "To releases that your operator signs"],
+  unconfined: ["Work without confinement", "Less safe: even if this system cannot confine jobs"],
 };
 
 /** What the user has changed and not yet saved, which no update overwrites. */

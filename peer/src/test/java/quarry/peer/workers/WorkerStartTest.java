@@ -1,8 +1,11 @@
 package quarry.peer.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.peer.volunteer.Preferences;
+import quarry.runtime.worker.Frames;
+import quarry.wire.FromWorker;
 
 /** Shell scripts stand in for workers that their confinement breaks. */
 class WorkerStartTest {
@@ -19,10 +25,44 @@ class WorkerStartTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"exit 1", "kill -KILL $$", "exec sleep 600"})
-  void aWorkerThatCannotStartConfinedOnTrialStartsFree(String fault) throws IOException {
-    WorkerStart start = new WorkerStart(profile, Duration.ofMillis(500));
-    assertThat(said(start, "[ -n \"$QUARRY_UNCONFINED\" ] || " + fault + "; echo free"))
-        .containsExactly("free");
+  void aWorkerThatCannotStartConfinedOnTrialStartsFreeOnlyIfItsOwnerAllows(String fault)
+      throws IOException {
+    String script = "[ -n \"$QUARRY_UNCONFINED\" ] || " + fault + "; echo free";
+    Duration trial = Duration.ofMillis(500);
+    assertThatThrownBy(() -> said(new WorkerStart(profile, trial), script))
+        .hasMessageContaining("unconfined=yes");
+    Preferences.change(profile, List.of("unconfined=yes"));
+    assertThat(said(new WorkerStart(profile, trial), script)).containsExactly("free");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "denied: reading files; not denied: the network, starting programs (asked for: a profile)",
+        "not tested: writing files (asked for: no seccomp (error 22); Landlock 3)"
+      })
+  void norDoesOneRunWhichTheSystemHasLeftUnconfined(String report) throws IOException {
+    assertThatThrownBy(() -> reportThrough(report)).hasMessageContaining("does not confine");
+    Preferences.change(profile, List.of("unconfined=yes"));
+    assertThat(reportThrough(report)).isEqualTo(report);
+  }
+
+  @Test
+  void theWeakerConfinementOfWindowsIsEnough() throws IOException {
+    String report =
+        "denied: writing files, starting programs; not denied: reading files, the network (asked for: low integrity)";
+    assertThat(reportThrough(report)).isEqualTo(report);
+  }
+
+  private String reportThrough(String report) throws IOException {
+    Path frame =
+        Files.write(
+            profile.resolve("frame"),
+            Frames.of(FromWorker.newBuilder().setConfinement(report).build()));
+    Process worker =
+        new WorkerStart(profile, null).start(new ProcessBuilder("cat", frame.toString()));
+    return FromWorker.parseFrom(Frames.read(new DataInputStream(worker.getInputStream())))
+        .getConfinement();
   }
 
   @Test
