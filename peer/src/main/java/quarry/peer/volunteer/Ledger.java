@@ -54,7 +54,7 @@ public final class Ledger {
     return given;
   }
 
-  /** The same workers, with every finished step entered here. */
+  /** The same workers, with every finished or cancelled step entered here. */
   public Workers metering(Workers workers) {
     return new ForwardingWorkers(workers) {
       @Override
@@ -75,7 +75,7 @@ public final class Ledger {
                 job,
                 order,
                 report -> {
-                  entry.setRunning(false);
+                  entry.end();
                   credit(entry.researcher, report);
                   done.accept(report);
                 });
@@ -98,7 +98,7 @@ public final class Ledger {
 
           @Override
           public void cancel() {
-            entry.setRunning(false);
+            credit(entry.researcher, StepReport.newBuilder().setCpuMicros(entry.end()).build());
             step.cancel();
           }
         };
@@ -119,6 +119,20 @@ public final class Ledger {
         .setTasks(totals.getTasks() + report.getTasks())
         .putCpuMicrosByResearcher(
             name, totals.getCpuMicrosByResearcherOrDefault(name, 0) + report.getCpuMicros());
+  }
+
+  /**
+   * Divides the workers' CPU time since the last tick among the running steps, which get a thread
+   * each. A cancelled step sends no report, and this stands in for it.
+   */
+  synchronized void observe(Instant now, double workerCores) {
+    long gapMs = now.toEpochMilli() - lastMs;
+    if (gapMs > 0 && gapMs <= LONGEST_TICK_MS) {
+      for (Entry entry : running) {
+        entry.observedMicros +=
+            Math.round(Math.min(1, workerCores / running.size()) * 1000 * (double) gapMs);
+      }
+    }
   }
 
   /** Brings the totals up to now. {@code bytes} is all traffic since the process started. */
@@ -163,14 +177,26 @@ public final class Ledger {
   /** One step, which may be cancelled after it has finished. */
   private final class Entry {
     private final String researcher;
+    private long observedMicros;
+    private boolean ended;
 
     Entry(String researcher) {
       this.researcher = researcher;
     }
 
+    /** Returns the CPU time that was observed, the first time, and then none. */
+    long end() {
+      synchronized (Ledger.this) {
+        long micros = ended ? 0 : observedMicros;
+        ended = true;
+        running.remove(this);
+        return micros;
+      }
+    }
+
     void setRunning(boolean now) {
       synchronized (Ledger.this) {
-        if (now) {
+        if (now && !ended) {
           running.add(this);
         } else {
           running.remove(this);

@@ -43,6 +43,7 @@ public final class Volunteer {
   public record Sensors(
       InstantSource clock,
       Supplier<Power> power,
+      DoubleSupplier workerCores,
       DoubleSupplier othersShare,
       BooleanSupplier inUse,
       BooleanSupplier metered,
@@ -51,6 +52,7 @@ public final class Volunteer {
       return new Sensors(
           InstantSource.system(),
           Power::now,
+          workerCores,
           new OtherPrograms(workerCores),
           new Polled(UserActivity::now),
           new Polled(MeteredNetwork::now),
@@ -157,6 +159,7 @@ public final class Volunteer {
     }
     profile.expiryWarning(now).ifPresent(next::addWarnings);
     ledger.runtimeWarning().ifPresent(next::addWarnings);
+    ledger.observe(now, sensors.workerCores().getAsDouble());
     next.addAllWarnings(connection.getWarningsList())
         .setConfinement(confinement)
         .setProcessId(ProcessHandle.current().pid())

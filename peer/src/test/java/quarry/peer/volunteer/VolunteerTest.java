@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ import quarry.peer.disk.PayloadFiles;
 import quarry.peer.keys.Profile;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.runtime.job.JobPackage;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Submission;
 import quarry.wire.VolunteerStatus;
@@ -49,7 +52,13 @@ class VolunteerTest {
   private void restart() throws IOException {
     Volunteer.Sensors sensors =
         new Volunteer.Sensors(
-            () -> now, () -> power, () -> othersShare, () -> inUse, () -> metered, _ -> shortage);
+            () -> now,
+            () -> power,
+            () -> 1.5,
+            () -> othersShare,
+            () -> inUse,
+            () -> metered,
+            _ -> shortage);
     volunteer = new Volunteer(profile, Preferences.volunteer(8), false, sensors);
     bytes = 0;
   }
@@ -238,6 +247,50 @@ class VolunteerTest {
     bytes = 15 << 20;
     assertThat(after(1).slots()).isZero();
     assertThat(savedReason()).contains("nearly used up");
+  }
+
+  @Test
+  void aCancelledStepCountsWithItsShareOfTheWorkersTime() {
+    List<Consumer<StepReport>> ends = new ArrayList<>();
+    Workers workers = volunteer.ledger().metering(new Endless(ends));
+    Job job = jobOf(Submission.Body.newBuilder());
+    Workers.Step finished = workers.run(job, StepOrder.getDefaultInstance(), _ -> {});
+    Workers.Step cancelled = workers.run(job, StepOrder.getDefaultInstance(), _ -> {});
+    after(4);
+    ends.getFirst().accept(StepReport.newBuilder().setCpuMicros(70).build());
+    after(2);
+    cancelled.setPaused(true);
+    after(9);
+    List.of(finished, cancelled, cancelled).forEach(Workers.Step::cancel);
+    after(1);
+    assertThat(volunteer.status().getTotals().getCpuMicros())
+        .isEqualTo(70 + 4 * 750_000 + 2_000_000);
+  }
+
+  /** Its steps end only when the test says so. */
+  private record Endless(List<Consumer<StepReport>> ends) implements Workers, Workers.Step {
+    @Override
+    public boolean canRun(Job job) {
+      return true;
+    }
+
+    @Override
+    public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+      ends.add(done);
+      return this;
+    }
+
+    @Override
+    public void forget(Job job) {}
+
+    @Override
+    public void setPaused(boolean paused) {}
+
+    @Override
+    public void hurry() {}
+
+    @Override
+    public void cancel() {}
   }
 
   @Test
