@@ -176,6 +176,17 @@ class CommandOrdersTest {
         .isOne();
   }
 
+  @Test
+  void aMemberWhoIsAwayWithTooManyOthersIsRevokedOnlyByForce() throws Exception {
+    runOnly(List.of(0));
+    await(
+        "the others are found gone",
+        () -> running.get(0).call(peer -> peer.membership().members().offline().size()) == 2);
+    assertThat(attempt("revoke", "peer1").expect(Exit.BUSY).err()).contains("does not answer");
+    assertThat(Cooperative.open(folder).charter().getBody().getRevokedList()).isEmpty();
+    run("revoke", "peer1", "--force");
+  }
+
   private Runnable command(Random random, boolean mayReplaceKey) {
     String member = "m" + random.nextInt(members.size());
     int shares = 1 + random.nextInt(9);

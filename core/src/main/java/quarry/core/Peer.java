@@ -118,6 +118,8 @@ public final class Peer {
       publications.serve(request.getPublish(), reply);
     } else if (request.hasListRivals() && env.trust().admits(client)) {
       operatorRequests.listRivals(reply);
+    } else if (request.getListPeers().getAway() && env.trust().admits(client)) {
+      reply.accept(OperatorRequests.listAway(membership.members()));
     } else if (request.hasGetRenewals() && env.trust().admits(client)) {
       operatorRequests.getRenewals(request.getGetRenewals(), reply);
     } else if (request.hasGetUsage() && env.trust().admits(client)) {

@@ -3,12 +3,14 @@ package quarry.peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.core.keepers.Keepers;
 import quarry.peer.client.FolderMemory;
@@ -37,6 +39,8 @@ public final class DataFolder {
   private static final Duration STOP_TIME = Duration.ofSeconds(40);
   private static final Duration POLL = Duration.ofMillis(100);
   private static final String START_FAILURE_NAME = "start-failed.txt";
+  private static final Pattern GENERATED_NAME =
+      Pattern.compile("[0-9a-f]{16}|([0-9a-f]{64}|campuses)\\.1|lock-\\d+|\\.draft\\d+");
   private static final List<String> PEER_FILE_NAMES =
       List.of(
           SqliteDisk.FILE_NAME,
@@ -84,7 +88,12 @@ public final class DataFolder {
 
   /** Has the peer pass on the jobs and results that it keeps. Throws unless it did. */
   public static void bequeath(Path folder) throws IOException, InterruptedException {
-    if (!FolderLock.isHeld(folder)) {
+    List<Path> aside = SetAside.files(folder);
+    if (!aside.isEmpty()) {
+      throw new IOException(
+          "%s was set aside and cannot be handed over, so this machine has not left. It may have the last copy of a result. Move such files to another folder and try again, or give them up with --force"
+              .formatted(aside.getFirst()));
+    } else if (!FolderLock.isHeld(folder)) {
       int kept = SqliteDisk.countRows(folder, Keepers.KEPT_TABLE);
       if (kept > 0) {
         throw new IOException(
@@ -126,6 +135,30 @@ public final class DataFolder {
     }
   }
 
+  /** Releases up to 0.4.0 also joined in folders that other users can read. */
+  public static void closeToOthers(Path folder) throws IOException {
+    List<Path> own = new ArrayList<>(SetAside.files(folder));
+    PEER_FILE_NAMES.forEach(name -> own.add(folder.resolve(name)));
+    own.add(folder.resolve(PayloadFiles.FOLDER_NAME));
+    for (Path path : own) {
+      try {
+        PrivateFiles.closeToOthers(path);
+      } catch (FileSystemException absentOrReadOnly) {
+        // A peer must start on a disk that takes no change.
+      }
+    }
+  }
+
+  /** A user may have a folder of the same name, if an earlier release joined beside it. */
+  private static boolean isOwn(String folderName, Path file) {
+    return switch (folderName) {
+      case PayloadFiles.FOLDER_NAME -> PayloadFiles.isOwn(file);
+      case FolderMemory.FOLDER_NAME, Stamps.FOLDER_NAME ->
+          GENERATED_NAME.matcher(String.valueOf(file.getFileName())).matches();
+      default -> !Files.isDirectory(file);
+    };
+  }
+
   /**
    * Deletes the profile and the peer's files by name, since the folder may also hold a user's own.
    * Returns the names of those. If there are none, the folder goes too, unless it is a mount point
@@ -149,9 +182,7 @@ public final class DataFolder {
       if (Files.isDirectory(inner)) {
         try (Stream<Path> files = Files.list(inner)) {
           for (Path file : files.toList()) {
-            if (name.equals(PayloadFiles.FOLDER_NAME)
-                ? PayloadFiles.isOwn(file)
-                : !Files.isDirectory(file)) {
+            if (isOwn(name, file)) {
               Files.delete(file);
             }
           }

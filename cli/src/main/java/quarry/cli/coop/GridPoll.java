@@ -6,14 +6,18 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
@@ -36,6 +40,7 @@ record GridPoll(GridOptions grid, Output output) {
   static final Duration ANSWER_TIME = Duration.ofSeconds(5);
 
   private static final int PEERS_ASKED = 64;
+  private static final int LISTS_ASKED = 16;
   private static final int ASKED_AT_ONCE = 64;
   private static final Duration CONFIRMING = Duration.ofSeconds(15);
 
@@ -54,30 +59,62 @@ record GridPoll(GridOptions grid, Output output) {
 
   boolean knowsMachine(ByteString key) throws IOException {
     return known().stream().anyMatch(it -> PeerId.from(key).equals(it.key()))
-        || online().stream().anyMatch(it -> it.getPeerKey().equals(key));
+        || Stream.concat(online().stream(), away().stream())
+            .anyMatch(it -> it.getPeerKey().equals(key));
   }
 
   ArrearsPoll arrears() {
     return new ArrearsPoll(this::keepers, this::arrearsOf);
   }
 
+  /** What the grid would lose with some machines. */
+  enum Loss {
+    NONE,
+    /** One keeps saying that a job or a result cannot do without it. */
+    CLAIMED,
+    /** One cannot be asked, and more members are away than the grid is sure to make up for. */
+    UNKNOWN
+  }
+
   /**
-   * Whether those online peers keep saying that a job or result cannot do without them. After other
-   * holders restart, a peer says so until they have confirmed their copies, which takes seconds.
+   * After other holders restart, a peer claims a loss until they have confirmed their copies, which
+   * takes seconds. Any {@code survived} members may vanish at once.
    */
-  boolean anyIsNeeded(Predicate<PeerListing> meant) throws IOException {
-    List<Keeper> peers = online().stream().filter(meant).map(ArrearsPoll::keeperOf).toList();
+  Loss lossWithout(Predicate<PeerListing> meant, int survived) throws IOException {
+    List<PeerListing> listed = online().stream().filter(meant).toList();
+    List<Keeper> peers = listed.stream().map(ArrearsPoll::keeperOf).toList();
     // A peer that falls silent has not taken its word back.
     Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
     Instant until = Instant.now().plus(CONFIRMING);
     while (said.values().stream().anyMatch(it -> it.getSole() != 0)) {
       if (Instant.now().isAfter(until)) {
-        return true;
+        return Loss.CLAIMED;
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       said.putAll(arrearsOf(peers));
     }
-    return false;
+    List<PeerListing> absent = new ArrayList<>(away());
+    listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
+    long members = absent.stream().map(PeerListing::getOwnerName).distinct().count();
+    return members > survived && absent.stream().anyMatch(meant) ? Loss.UNKNOWN : Loss.NONE;
+  }
+
+  private List<PeerListing> away() throws IOException {
+    var request =
+        ClientRequest.newBuilder().setListPeers(ClientRequest.ListPeers.newBuilder().setAway(true));
+    Question<Contact, ClientReply> question =
+        peer -> {
+          try (var connection = ClientConnection.open(grid.profile(output), peer, ANSWER_TIME)) {
+            return connection.call(request.build(), ANSWER_TIME);
+          }
+        };
+    // A peer of 0.4.0 answers with those who are online.
+    Set<ByteString> online =
+        online().stream().map(PeerListing::getPeerKey).collect(Collectors.toSet());
+    return ask(known().stream().limit(LISTS_ASKED).toList(), question).values().stream()
+        .flatMap(it -> it.getPeers().getListingsList().stream())
+        .filter(it -> !online.contains(it.getPeerKey()))
+        .toList();
   }
 
   private List<Keeper> keepers() throws IOException {

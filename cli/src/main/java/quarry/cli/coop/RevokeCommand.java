@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +19,7 @@ import quarry.model.Hash;
 import quarry.peer.keys.Cooperative;
 import quarry.wire.Charter;
 import quarry.wire.MemberCertificate;
+import quarry.wire.PeerListing;
 
 /** {@code quarry revoke}. */
 @Command(description = "Revoke a member or one machine, and tell the grid through your profile.")
@@ -69,16 +71,20 @@ public final class RevokeCommand implements Callable<Integer> {
     boolean isOfAMachine = !key.isEmpty() && owner.equals(name) && !cooperative.isRevoked(key);
     if (!force && isOfAMachine && !poll.knowsMachine(key)) {
       throw Problem.usage(
-          "nobody was revoked: no member, and no peer that is online or remembered, has that key. Check it, and add --force if its machine is off or runs no peer");
+          "nobody was revoked: the grid knows no member or peer with that key. Check it, and add --force if its machine is off or runs no peer");
     }
-    if (!force
-        && poll.anyIsNeeded(it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner))) {
+    Predicate<PeerListing> meant =
+        it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner);
+    int survived = cooperative.charter().getBody().getCrashedKeepers();
+    GridPoll.Loss loss = force ? GridPoll.Loss.NONE : poll.lossWithout(meant, survived);
+    if (loss != GridPoll.Loss.NONE) {
+      String why =
+          loss == GridPoll.Loss.CLAIMED
+              ? "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online"
+              : "has a machine that does not answer, and so many members are away that a job or a result may need it. Bring them online";
       throw new Problem(
           Exit.BUSY,
-          "nobody was revoked: "
-              + name
-              + " says that it has the last copy of a result, or that a job would have too few"
-              + " keepers without it. Bring members with room online and try again, or add --force");
+          "nobody was revoked: %s %s and try again, or add --force".formatted(name, why));
     }
     if (key.isEmpty()) {
       cooperative.revoke(name);

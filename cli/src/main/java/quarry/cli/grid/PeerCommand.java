@@ -184,6 +184,7 @@ public final class PeerCommand implements Callable<Integer> {
         Updater updater = Updater.start(daemon, workers);
         WebServer web = noHttp ? null : serve(daemon)) {
       DataFolder.clearStartFailure(folder);
+      DataFolder.closeToOthers(folder);
       if (first) {
         output.answer(
             Map.of("address", daemon.address().toString()),

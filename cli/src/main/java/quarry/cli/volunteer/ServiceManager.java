@@ -132,7 +132,7 @@ enum ServiceManager {
       <key>RunAtLoad</key><true/>
       <key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
       <key>ThrottleInterval</key><integer>30</integer>
-      <key>ExitTimeOut</key><integer>30</integer>
+      <key>ExitTimeOut</key><integer>60</integer>
       <key>ProcessType</key><string>Interactive</string>
     </dict>
     </plist>

@@ -10,24 +10,38 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.cli.Quarry;
 import quarry.cli.grid.PeerCommand;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
+import quarry.peer.DataFolder;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Invitation;
 import quarry.peer.keys.Profile;
+import quarry.peer.update.Launcher;
+import quarry.peer.update.Releases;
 import quarry.peer.volunteer.Platform;
 
 @Timeout(120)
@@ -97,6 +111,101 @@ class VolunteerCommandsTest {
     assertThat(quarry(0, "leave")).contains("thesis.txt");
     assertThat(thesis).hasContent("mine");
     assertThat(Profile.exists(profile.folder())).isFalse();
+  }
+
+  @Test
+  void norThoseInFoldersThatAreNamedLikeThePeers() throws IOException {
+    List<Path> mine =
+        Stream.of("seen/film.txt", "stamps/scan.png", "releases/91.0.0/Model.java")
+            .map(profile.folder()::resolve)
+            .toList();
+    for (Path file : mine) {
+      Files.createDirectories(file.resolveSibling(""));
+      Files.writeString(file, "mine");
+    }
+    assertThat(new Releases(profile.folder()).next()).isEmpty();
+    quarry(0, "leave");
+    assertThat(mine).allMatch(Files::exists);
+  }
+
+  @Test
+  void aDatabaseThatWasSetAsideIsGivenUpOnlyByForce() throws IOException {
+    Path aside = Files.writeString(profile.folder().resolve("damaged.db"), "a result");
+    assertThat(quarry(2, "leave")).contains("damaged.db", "--force");
+    assertThat(aside).exists();
+    quarry(0, "leave", "--force");
+    assertThat(profile.folder()).doesNotExist();
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void joiningTakesOnlyAVacantFolderAndClosesItToOthers() throws IOException {
+    Path documents = Files.createDirectory(folder.resolve("ann folder"));
+    Files.setPosixFilePermissions(documents, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path contacts = Files.writeString(documents.resolve("contacts.txt"), "mine");
+    assertThatThrownBy(() -> join("ann")).hasMessageContaining("such as contacts.txt");
+    assertThat(documents.toFile().list()).hasSize(1);
+    assertThat(contacts).hasContent("mine");
+    Files.delete(contacts);
+    // As after a join that was cut short.
+    Files.delete(Profile.keyFile(join("ann").folder()));
+    join("ann");
+    assertThat(modeOf(documents)).isEqualTo("rwx------");
+  }
+
+  @Test
+  @EnabledOnOs({OS.LINUX, OS.MAC})
+  void thePeersFilesInAnOpenFolderOfAnEarlierReleaseAreClosedToOthers() throws IOException {
+    Daemon.start(profile.folder(), OPTIONS).close();
+    DataFolder.closeToOthers(profile.folder());
+    for (String name : List.of("peer.db", "peer.log", "payloads")) {
+      assertThat(modeOf(profile.folder().resolve(name))).endsWith("------");
+    }
+  }
+
+  private static String modeOf(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
+  }
+
+  @Test
+  void aRevokedMachineIsNotToldThatItHasJoined() throws IOException {
+    cooperative.revoke(profile.identity().peer().key());
+    assertThatThrownBy(() -> join("volunteer")).hasMessageContaining("leave --force");
+  }
+
+  @Test
+  void joinsThatOverlapMakeOneKey() throws IOException {
+    Invitation invitation =
+        cooperative.invite("ann", "north", false, Instant.now().plusSeconds(3600));
+    CyclicBarrier together = new CyclicBarrier(4);
+    Callable<Object> join =
+        () -> {
+          together.await();
+          return invitation.join(folder.resolve("ann")).identity().peer();
+        };
+    List<Future<Object>> keys;
+    try (var threads = Executors.newCachedThreadPool()) {
+      keys = Stream.generate(() -> threads.submit(join)).limit(together.getParties()).toList();
+    }
+    assertThat(keys)
+        .map(Future::resultNow)
+        .containsOnly(Profile.open(folder.resolve("ann")).identity().peer());
+  }
+
+  @Test
+  void anInvisibleCharacterMakesNoSecondMember() {
+    assertThatThrownBy(() -> cooperative.invite("volun\u200bteer", "north", false, Instant.now()))
+        .hasMessageContaining("invited before");
+  }
+
+  @Test
+  void launchdWaitsForTheHandOver() {
+    Matcher limit =
+        Pattern.compile("ExitTimeOut\\D+(\\d+)")
+            .matcher(ServiceManager.LAUNCHD.definition("a", List.of("b")));
+    assertThat(limit.results().map(it -> Integer.parseInt(it.group(1))))
+        .singleElement()
+        .matches(it -> it > Launcher.STOP_SECONDS);
   }
 
   @Test

@@ -61,9 +61,17 @@ public final class Invitation {
     if (expires.isBefore(Instant.now())) {
       throw new IOException("the invitation expired at " + expires + "; ask for a new one");
     }
+    PrivateFiles.createFolder(folder);
+    if (!Presence.exists(Profile.keyFile(folder), folder)) {
+      Profile.requireVacant(folder);
+      PrivateFiles.closeToOthers(folder);
+    }
+    return FileTurn.take(folder, Profile.JOIN_LOCK_NAME, () -> joinInTurn(folder));
+  }
+
+  private Profile joinInTurn(Path folder) throws IOException {
     Set<Contact> contacts =
         new LinkedHashSet<>(content.getContactsList().stream().map(Contact::parse).toList());
-    PrivateFiles.createFolder(folder);
     if (!Presence.exists(Profile.keyFile(folder), folder)) {
       Ed25519Key key = Ed25519Key.generate();
       MachineFile machine =
@@ -87,6 +95,12 @@ public final class Invitation {
               + "; use another folder, or `quarry leave` first, with --force if that membership was revoked");
     }
     old.adopt(charter());
+    if (old.trust().isRevoked(old.identity())) {
+      throw new IOException(
+          "the key in "
+              + folder
+              + " was revoked. If the operator agrees, run `quarry leave --force`, and then join again");
+    }
     contacts.addAll(old.contacts());
     MachineFile machine = certify(old.machine().toBuilder(), old.identity().peer().key());
     return Profile.create(folder, machine, old.charter(), List.copyOf(contacts));

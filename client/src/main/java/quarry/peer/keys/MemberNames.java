@@ -8,10 +8,12 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The names of a cooperative's members. A second spelling of one would be a second vote. */
 public final class MemberNames {
   private static final int MAX_LENGTH = 100;
+  private static final Pattern UNSEEN = Pattern.compile("[\\p{Z}\\p{Cf}]");
 
   private final Set<String> exact = new HashSet<>();
   private final Map<String, String> byFolded = new HashMap<>();
@@ -48,8 +50,7 @@ public final class MemberNames {
   }
 
   private static String folded(String name) {
-    return Normalizer.normalize(name, Normalizer.Form.NFKC)
-        .toLowerCase(Locale.ROOT)
-        .replace(" ", "");
+    String plain = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+    return UNSEEN.matcher(plain).replaceAll("");
   }
 }

@@ -11,7 +11,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import quarry.runtime.codec.ByteOrderMark;
@@ -32,8 +34,16 @@ public final class PrivateFiles {
       return;
     }
     Files.createDirectories(folder);
-    if (isPosix(folder)) {
-      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    closeToOthers(folder);
+  }
+
+  /** Leaves a file or a folder only its owner's permissions. */
+  public static void closeToOthers(Path path) throws IOException {
+    if (isPosix(path)) {
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(path);
+      if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+        Files.setPosixFilePermissions(path, permissions);
+      }
     }
   }
 

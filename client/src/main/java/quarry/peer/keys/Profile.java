@@ -1,13 +1,18 @@
 package quarry.peer.keys;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
@@ -24,12 +29,16 @@ public final class Profile {
   private static final String MACHINE_NAME = "machine.key";
   private static final String CHARTER_NAME = "charter";
   private static final String CONTACTS_NAME = "contacts.txt";
-  public static final List<String> FILE_NAMES = List.of(MACHINE_NAME, CHARTER_NAME, CONTACTS_NAME);
+  static final String JOIN_LOCK_NAME = ".join.lock";
+  public static final List<String> FILE_NAMES =
+      List.of(MACHINE_NAME, CHARTER_NAME, CONTACTS_NAME, JOIN_LOCK_NAME);
 
   private static final MessageFile<MachineFile> MACHINE =
       new MessageFile<>("machine", MachineFile.parser());
   private static final MessageFile<Charter> CHARTER =
       new MessageFile<>("charter", Charter.parser());
+  private static final Pattern NO_USERS_FILE =
+      Pattern.compile("\\.draft\\d+|\\.join\\.lock|lost\\+found|\\.DS_Store|desktop\\.ini|@eaDir");
   private static final Duration EXPIRY_NOTICE = Duration.ofDays(30);
   private static final int SIGNATURES_REMEMBERED = 4096;
 
@@ -82,6 +91,27 @@ public final class Profile {
   public void requirePresent() throws IOException {
     if (!exists(folder)) {
       throw new IOException("the profile in " + folder + " is gone");
+    }
+  }
+
+  /**
+   * A peer overwrites and deletes files by their names, so it shares no folder with a user's. What
+   * file systems and file managers put into every folder is no user's, nor is a half-made profile.
+   */
+  static void requireVacant(Path folder) throws IOException {
+    Set<String> names = new TreeSet<>();
+    try (Stream<Path> files = Files.list(folder)) {
+      files.forEach(it -> names.add(String.valueOf(it.getFileName())));
+    }
+    names.removeIf(NO_USERS_FILE.asMatchPredicate());
+    if (names.contains(CHARTER_NAME)
+        && CHARTER.readIfSound(folder.resolve(CHARTER_NAME), folder).isPresent()) {
+      FILE_NAMES.forEach(names::remove);
+    }
+    if (!names.isEmpty()) {
+      throw new IOException(
+          "%s holds other files, such as %s, and a profile needs a folder of its own. Move them away, or name a new folder with --profile"
+              .formatted(folder, names.iterator().next()));
     }
   }
 

@@ -3,6 +3,8 @@ package quarry.core.operator;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Bulletins;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.core.members.Membership;
 import quarry.wire.ClientReply;
 import quarry.wire.GetRenewals;
@@ -24,6 +26,16 @@ public final class OperatorRequests {
     this.env = env;
     this.bulletins = bulletins;
     this.publications = publications;
+  }
+
+  public static ClientReply listAway(Members members) {
+    ClientReply.Peers.Builder away = ClientReply.Peers.newBuilder();
+    for (Member peer : members.offline()) {
+      away.addListingsBuilder()
+          .setPeerKey(peer.peer().bytes())
+          .setOwnerName(peer.identity().ownerName());
+    }
+    return ClientReply.newBuilder().setPeers(away).build();
   }
 
   public void listRivals(Consumer<ClientReply> reply) {

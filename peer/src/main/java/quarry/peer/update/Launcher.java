@@ -25,7 +25,9 @@ public final class Launcher {
 
   private static final String CHILD_VARIABLE = "QUARRY_LAUNCHED";
   private static final int TRIAL_SECONDS = 300;
-  private static final int STOP_SECONDS = 40;
+
+  /** How long a peer gets to hand over and end. */
+  public static final int STOP_SECONDS = 40;
 
   private final Releases releases;
   private final List<String> arguments;
@@ -107,29 +109,35 @@ public final class Launcher {
             .redirectInput(ProcessBuilder.Redirect.PIPE);
     command.environment().put(CHILD_VARIABLE, "1");
     Process child = command.start();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(child)));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(child, STOP_SECONDS)));
     // Waits are counted, and not the clock, so that a sleep does not use up the trial.
     for (int seconds = 0; seconds < trialSeconds && child.isAlive(); seconds++) {
       child.waitFor(1, TimeUnit.SECONDS);
     }
     if (child.isAlive() && !releases.isProven(version)) {
-      List<ProcessHandle> all =
-          Stream.concat(Stream.of(child.toHandle()), child.descendants()).toList();
-      all.forEach(ProcessHandle::destroyForcibly);
-      all.forEach(it -> it.onExit().completeOnTimeout(it, 5, TimeUnit.SECONDS).join());
+      kill(child);
       throw new IOException("it did not join the grid and start a worker in time");
     }
     return child.waitFor();
   }
 
+  private static void kill(Process child) {
+    List<ProcessHandle> all =
+        Stream.concat(Stream.of(child.toHandle()), child.descendants()).toList();
+    all.forEach(ProcessHandle::destroyForcibly);
+    all.forEach(it -> it.onExit().completeOnTimeout(it, 5, TimeUnit.SECONDS).join());
+  }
+
   /** By a file, since Windows has no signal that lets a process hand over. */
-  private void stop(Process child) {
+  void stop(Process child, int patienceSeconds) {
     stopping = true;
     try {
-      for (int seconds = 0; seconds < STOP_SECONDS && child.isAlive(); seconds++) {
+      for (int seconds = 0; seconds < patienceSeconds && child.isAlive(); seconds++) {
         new Controls(releases.profile()).requestStop();
         child.waitFor(1, TimeUnit.SECONDS);
       }
+      // One that hangs may never come to follow its parent.
+      kill(child);
     } catch (IOException | InterruptedException e) {
       child.destroy();
     }

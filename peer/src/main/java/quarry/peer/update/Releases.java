@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,10 +199,16 @@ public record Releases(Path profile) {
     return folder().resolve(version.toString());
   }
 
+  /** A user's own folder may be named like a version too, but has no {@code quarry} command. */
+  private static boolean isUsers(Path entry) {
+    return Version.parse(nameOf(entry)).isPresent()
+        && Stream.of("bin/quarry", "bin/quarry.cmd").map(entry::resolve).noneMatch(Files::exists);
+  }
+
   private List<Path> entries() throws IOException {
     try (Stream<Path> entries =
         Files.isDirectory(folder()) ? Files.list(folder()) : Stream.empty()) {
-      return entries.toList();
+      return entries.filter(it -> !isUsers(it)).toList();
     }
   }
 
@@ -220,7 +227,9 @@ public record Releases(Path profile) {
       if (!process.waitFor(COMMAND_MINUTES, TimeUnit.MINUTES)) {
         throw new IOException(command.command().getFirst() + " does not end");
       }
-      String said = new String(process.getInputStream().readNBytes(1000), UTF_8).strip();
+      InputStream words =
+          command.redirectErrorStream() ? process.getInputStream() : process.getErrorStream();
+      String said = new String(words.readNBytes(1000), UTF_8).strip();
       if (process.exitValue() != 0) {
         throw new IOException(command.command().getFirst() + " failed: " + said);
       }

@@ -104,6 +104,21 @@ class UpdateTest {
   }
 
   @Test
+  void aReleaseThatIgnoresItsStopIsKilled() throws Exception {
+    Files.createDirectories(releases().profile());
+    Process hung = new ProcessBuilder("sleep", "30").start();
+    new Launcher(releases(), List.of()).stop(hung, 1);
+    assertThat(hung.waitFor(Duration.ofSeconds(10))).isTrue();
+  }
+
+  @Test
+  void aCutArchiveIsRefusedWithTheReason() {
+    assertThatThrownBy(
+            () -> releases().unpack(NEXT, out -> out.write(new byte[] {0x1f, (byte) 0x8b, 8})))
+        .hasMessageFindingMatch("tar failed: \\S");
+  }
+
+  @Test
   void aSecondStartDoesNotGiveUpTheReleaseThatIsOnTrial() throws Exception {
     unpack(NEXT, NEXT, "exit 2");
     try (var _ = FolderLock.acquire(releases().profile())) {
