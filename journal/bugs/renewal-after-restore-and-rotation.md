@@ -6,8 +6,8 @@
 
 **Cause.** A rotation keeps the keys of the members on record. Any other name gets a key from the new root.
 
-**Fix.** None. A key from the old root is known to whoever stole that root, and the copy cannot tell a forgotten member from a new one. Inviting such members again before the rotation records them. Afterwards they must leave and join again.
+**Fix.** In part. `rotate` first learns the members in the grid's renewals, and refuses while a member whom it does not know has a peer online. That leaves those with neither. A key from the old root is known to whoever stole that root, and the copy cannot tell a forgotten member from a new one. Inviting such members again before the rotation records them. Afterwards they must leave and join again.
 
-**Test.** `RotationTest.aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited` is expected to fail.
+**Test.** `CommandOrdersTest.anOldCopyRotatesOnlyOnceItKnowsTheMembersWhoAreOnline`. `RotationTest.aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited` is expected to fail.
 
 **Cost.** Such a researcher no longer lists or cancels the jobs of the old key. Their IDs still give their results.

@@ -8,10 +8,11 @@
 
 **Fix.** After its wait, `revoke` asks the member's own peers whether they have the last copy of a result, or a seat that a quorum needs. If so it refuses, as `leave` does, unless it is given `--force`.
 That holds for a first revocation too, and from any copy of the folder.
+It also refuses if a listed machine of the member's cannot be asked, while more members are away than the grid promises to survive.
 
-**Tests.** `FoldersTest.theOnlyKeeperOfAJobIsRevokedOnlyByForce`, and three in `ArrearsTest`.
+**Tests.** `FoldersTest.theOnlyKeeperOfAJobIsRevokedOnlyByForce`, `CommandOrdersTest.aMemberWhoIsAwayWithTooManyOthersIsRevokedOnlyByForce`, and three in `ArrearsTest`.
 
-**Cost.** A member can claim to be needed, and then takes `--force`. One that is listed and silent delays its revocation by 14 s, and is then revoked. With one or two members, whoever keeps anything takes `--force`.
+**Cost.** A member can claim to be needed, and then takes `--force`. One that is listed and silent delays its revocation by 14 s. In a large grid, where many are always away, a member whose listed machine is off takes `--force`. With one or two members, whoever keeps anything takes `--force`.
 Revocations can still bring a result down to one copy, and a job to a bare quorum.
 
 **What failed.** Waiting whenever a seat has no heir was not tried: on a grid with no spare member, every second revocation would take ten minutes.

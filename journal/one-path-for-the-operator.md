@@ -1,0 +1,23 @@
+# One path for the operator's commands
+
+A restore or an overlap could undo [a revocation](bugs/renew-unrevokes.md), [a renewal](bugs/renewals-withdrawn.md) or [a change of the release key](bugs/old-release-key-returns.md).
+Each command had opened the folder, decided, and only then locked it and asked the grid.
+
+`Amendments` now locks the folder, learns what the grid has, lets the command decide and sign, and publishes. A command gets the folder only inside that call.
+
+| State | How two copies combine |
+|---|---|
+| revocations | their union, in the folder and on peers |
+| release key | the one that was named later, in the folder and on peers. The time is in the charter's additions |
+| lifts, retirements | their union in the folder. Peers keep only the higher serial's |
+| shares | the higher serial's |
+| renewals | for each member, the certificate that lasts longer, as on their machine |
+
+## What was rejected
+
+- **Only merging all charters at once.** It mends the case that was found. But an old copy that reaches only a lagging peer outruns the grid's serial in three commands, so peers must know which key is later.
+- **Listing a replaced release key as revoked.** Two copies that each replace the same key would leave two good ones, and the serial would choose.
+- **The time as the serial.** An old copy would then always win, with all that it had missed.
+- **A quorum for every command.** A revocation must work through any one peer, and loses nothing by it. Only `renew` and `rotate` destroy what they have missed, so only they ask for three peers or half of the known ones. Three that all lag can still mislead them.
+
+Once a peer shows a rotation, charters of the earlier key are ignored. They used to be merged, so a thief of that key who also ran a peer could have had revocations and retirements signed.
