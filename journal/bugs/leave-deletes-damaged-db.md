@@ -4,10 +4,10 @@
 
 **Found by** a model trying other systems' public reports, on real processes.
 
-**Cause.** It asked only about the live database.
+**Cause.** It asked only about the live database, and took a stopped peer's damaged one for empty.
 
 **Fix.** It refuses until such files are moved away.
 
-**Test.** `VolunteerCommandsTest.aDatabaseThatWasSetAsideIsGivenUpOnlyByForce`.
+**Test.** `VolunteerCommandsTest.aDamagedDatabaseIsGivenUpOnlyByForce`.
 
 **Cost.** None.

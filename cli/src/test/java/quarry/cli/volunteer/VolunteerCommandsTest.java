@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.cli.Quarry;
 import quarry.cli.grid.PeerCommand;
 import quarry.peer.Daemon;
@@ -128,10 +130,11 @@ class VolunteerCommandsTest {
     assertThat(mine).allMatch(Files::exists);
   }
 
-  @Test
-  void aDatabaseThatWasSetAsideIsGivenUpOnlyByForce() throws IOException {
-    Path aside = Files.writeString(profile.folder().resolve("damaged.db"), "a result");
-    assertThat(quarry(2, "leave")).contains("damaged.db", "--force");
+  @ParameterizedTest
+  @ValueSource(strings = {"damaged.db", "peer.db"})
+  void aDamagedDatabaseIsGivenUpOnlyByForce(String name) throws IOException {
+    Path aside = Files.writeString(profile.folder().resolve(name), "a result".repeat(1024));
+    assertThat(quarry(2, "leave")).contains(name, "--force");
     assertThat(aside).exists();
     quarry(0, "leave", "--force");
     assertThat(profile.folder()).doesNotExist();

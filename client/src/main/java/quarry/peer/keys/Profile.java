@@ -108,6 +108,10 @@ public final class Profile {
         && CHARTER.readIfSound(folder.resolve(CHARTER_NAME), folder).isPresent()) {
       FILE_NAMES.forEach(names::remove);
     }
+    // Whoever sets machines up for others may give the service its options beforehand.
+    if (Files.isRegularFile(folder.resolve("service/options-1.txt"))) {
+      names.remove("service");
+    }
     if (!names.isEmpty()) {
       throw new IOException(
           "%s holds other files, such as %s, and a profile needs a folder of its own. Move them away, or name a new folder with --profile"

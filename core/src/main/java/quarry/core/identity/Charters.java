@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import quarry.model.Hash;
+import quarry.model.Incoming;
 import quarry.wire.Charter;
 import quarry.wire.CharterAdditions;
 
@@ -75,15 +76,18 @@ public final class Charters {
     return additionsOf(charter).getReleaseKeyMs();
   }
 
+  /** This release's field goes last, and the fields of later releases stay as they are. */
   private static void setReleaseKey(Charter.Body.Builder charter, ByteString key, long namedMs) {
-    var additions = additionsOf(charter).toBuilder().setReleaseKeyMs(namedMs);
-    charter.setReleaseKey(key).setAdditions(additions.build().toByteString());
+    ByteString all = charter.getAdditions();
+    ByteString known = additionsOf(charter).toByteString();
+    ByteString others = all.endsWith(known) ? all.substring(0, all.size() - known.size()) : all;
+    var named = CharterAdditions.newBuilder().setReleaseKeyMs(namedMs);
+    charter.setReleaseKey(key).setAdditions(others.concat(named.build().toByteString()));
   }
 
-  /** The root key has signed them, and the fields of later releases must be kept. */
   private static CharterAdditions additionsOf(Charter.BodyOrBuilder charter) {
     try {
-      return CharterAdditions.parseFrom(charter.getAdditions());
+      return Incoming.parse(CharterAdditions.parser(), charter.getAdditions());
     } catch (InvalidProtocolBufferException ofAnotherForm) {
       return CharterAdditions.getDefaultInstance();
     }

@@ -125,8 +125,12 @@ public final class SqliteDisk implements Disk, AutoCloseable {
         };
     try {
       LeftoverLog.separate(folder);
-      // A peer would set a damaged one aside too.
-      return Damage.prove(file, count).isPresent() ? 0 : rows.get();
+      if (Damage.prove(file, count).isPresent()) {
+        throw new IOException(
+            file
+                + " is damaged, and may have the last copy of a result. Move peer.db* to another folder and try again, or give it up with --force");
+      }
+      return rows.get();
     } catch (SQLException e) {
       throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
     }
