@@ -46,6 +46,32 @@ class RoomTest {
   }
 
   @Test
+  void anHeirWhoseResultsLeaveNoRoomStaysWithinItsLimit() {
+    Bench bench = new Bench(1, 8).start();
+    Chain first = bench.save();
+    Content value = Content.synthetic(1, 2 * MB);
+    finish(bench, first, value);
+    bench.end(first.id());
+    bench.world.runFor(10_000);
+    Station heir = bench.stations.getLast();
+    heir.machine.powerOff();
+    Station other = bench.join();
+    bench.world.runFor(60_000);
+    byte[] input = new byte[5 * MB];
+    new Random(1).nextBytes(input);
+    Chain job = bench.save(bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input))));
+    setRoom(heir, 6 * MB);
+    heir.machine.restart();
+    bench.world.runFor(10_000);
+    other.machine.powerOff();
+    bench.world.runFor(60_000);
+    assertThat(heir.machine.disk().payloads().has(value.payload())).isTrue();
+    assertThat(heir.machine.monitor().value("payloads_disk_bytes")).isLessThanOrEqualTo(6 * MB);
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+  }
+
+  @Test
   void jobsThatWereSavedTogetherFillOnlyTheirResearchersShare() {
     int codeBytes = 100;
     Bench bench = new Bench(1, 8).start();
