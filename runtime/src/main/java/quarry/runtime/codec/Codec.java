@@ -6,6 +6,7 @@ import quarry.api.SharedTask;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.support.JobRecord;
+import quarry.runtime.sandbox.support.RemadeConstants;
 
 /**
  * The encoding of one job's tasks and values. It keeps all that the job's code can see of a graph
@@ -75,5 +76,10 @@ public final class Codec {
   /** Whether a shared task needs a {@link Loan}. */
   public boolean mayGiveBack(JobRecord task) {
     return schema.typeOf(task).mayGiveBack;
+  }
+
+  /** The job's code has returned this, for other tasks to get. */
+  public void leavesItsTask(@Nullable Object returned) {
+    RemadeConstants.requireNoneIn(() -> Reachable.from(returned, schema.constants));
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.api.CheckedTask;
 import quarry.api.Continuation;
+import quarry.api.Form;
 import quarry.api.Measured;
 import quarry.api.SharedTask;
 import quarry.api.Task;
@@ -168,6 +169,9 @@ final class Caller {
       step = ((Continuation.OfTwo<Object, Object, ?>) code).resume(pair.get(0), pair.get(1));
     } else {
       throw new Malformed("a task that waits for two values got something else");
+    }
+    if (!(step instanceof Form.Done && givesTheResult(use, depth))) {
+      codec.leavesItsTask(step);
     }
     Object result = planner.plan(step, depth + 1);
     taskCodec.end();

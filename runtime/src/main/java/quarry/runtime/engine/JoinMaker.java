@@ -216,6 +216,7 @@ final class JoinMaker {
     } finally {
       planner.taskCodec.ran(maker);
     }
+    planner.codec.leavesItsTask(task);
     tasks.add(planner.holdTask(task));
   }
 

@@ -84,6 +84,7 @@ final class Calls {
       throw TaskFailure.mistake("a search needs a list of at most 1,048,576 branches or moves");
     }
     Object[] held = nodes.toArray(new Object[nodes.size()]);
+    codec.leavesItsTask(held);
     for (int i = 0; i < held.length; i++) {
       if (!print.isFlat(held[i]) || problem.has(held[i])) {
         held[i] = hold(held[i]);

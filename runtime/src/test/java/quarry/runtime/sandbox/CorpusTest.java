@@ -41,6 +41,11 @@ class CorpusTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> sentinels() {
+    return testsIn("sentinels");
+  }
+
+  @TestFactory
   Stream<DynamicTest> leaks() {
     return testsIn("leaks");
   }
