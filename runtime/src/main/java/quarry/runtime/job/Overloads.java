@@ -1,5 +1,6 @@
 package quarry.runtime.job;
 
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -50,6 +51,18 @@ final class Overloads {
           Short.class,
           byte.class,
           Byte.class);
+
+  /** The same for the items of a list, which Java does not widen. */
+  private static final List<Class<?>> FOR_WHOLE_ITEMS =
+      List.of(
+          Integer.class,
+          Long.class,
+          BigInteger.class,
+          Short.class,
+          Byte.class,
+          Double.class,
+          BigDecimal.class,
+          Float.class);
 
   private static final Pattern WHOLE =
       Pattern.compile("[-+]?(0[xX][\\p{XDigit}_]+|\\d[\\d_]*)[lL]?");
@@ -169,7 +182,10 @@ final class Overloads {
         // Java would need quotes or a class's name here, so it has no rule to follow.
         matches[i] =
             new Match(
-                Conversion.WIDENING, Arguments.isCanonical(constructor) ? -1 : rank(word, type));
+                Conversion.WIDENING,
+                Arguments.isCanonical(constructor)
+                    ? -1
+                    : FOR_WHOLE.size() + rank(word, type) + (word.contains(",") ? 1 : 0));
       } else {
         Conversion conversion = conversion(word, type);
         matches[i] =
@@ -184,9 +200,13 @@ final class Overloads {
   private static Match ofList(String word, Class<?> element, boolean isWrittenAsOne) {
     List<String> items =
         Stream.of(word.split(",", -1)).map(String::strip).filter(it -> !it.isEmpty()).toList();
-    int rank = rank(items.stream().allMatch(WHOLE.asMatchPredicate()) ? "0" : "0.0", element);
-    // An array's elements are not widened in Java, and a float would lose digits.
-    rank = element == float.class ? FOR_WHOLE.size() - 1 : rank;
+    boolean isWhole = items.stream().allMatch(WHOLE.asMatchPredicate());
+    int rank =
+        (isWhole ? FOR_WHOLE_ITEMS : FOR_REAL)
+            .indexOf(MethodType.methodType(element).wrap().returnType());
+    if (rank < 0 || items.stream().anyMatch(it -> conversion(it, element) == Conversion.ROUNDING)) {
+      rank = FOR_WHOLE.size() + rank("0.0", element);
+    }
     if (isWrittenAsOne) {
       return new Match(Conversion.WIDENING, rank);
     }
