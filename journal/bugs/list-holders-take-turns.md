@@ -1,4 +1,4 @@
-# A name meant an older job as the holders of a list took turns to sleep (partly open)
+# A name meant an older job as the holders of a list took turns to sleep
 
 **How it showed.** Two of a list's four holders slept while a job was saved, and woke as the other two fell asleep. For a second or two its name gave the older job's value.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Four more questions while a holder is silent.
 
-**Still open.** Nobody stands in for a holder that is away for only a few seconds, so two pairs that take such short turns can still hide a line until repair comes. `alsoIfTheySleptOnlyWhileItWasSaved` is expected to fail.
+**Short turns.** Nobody stands in for a holder that is away for only a few seconds. So a new line also goes to the next four peers if a holder has not confirmed it in 0.6 s: `alsoIfTheySleptOnlyWhileItWasSaved`.

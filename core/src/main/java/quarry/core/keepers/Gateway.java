@@ -51,6 +51,7 @@ final class Gateway {
   private final Lru<PeerId, Boolean> laggards = new Lru<>(KeeperContext.REACH);
   private final Map<Long, FirstCommitteeSearch> canvasses = new HashMap<>();
   private final Map<Long, ListInquiry> lists = new HashMap<>();
+  private final List<SaveInquiry> posting = new ArrayList<>(0);
   private final Map<Hash, List<CommitteeQuery>> inquiries = new HashMap<>();
   private final Map<Hash, List<AccountInquiry>> accounts = new HashMap<>();
 
@@ -149,8 +150,8 @@ final class Gateway {
   }
 
   void listed(PeerId holder, Hash id) {
-    for (CommitteeQuery inquiry : List.copyOf(inquiries.getOrDefault(id, List.of()))) {
-      if (inquiry instanceof SaveInquiry save) {
+    for (SaveInquiry save : List.copyOf(posting)) {
+      if (save.id.equals(id)) {
         save.listed(holder);
       }
     }
@@ -272,7 +273,7 @@ final class Gateway {
 
   private void askKeepers(Chain chain, GatewayRequest call) {
     partialChunks.forget(chain.id());
-    SaveInquiry saving = new SaveInquiry(keeperContext, call, chain);
+    SaveInquiry saving = new SaveInquiry(keeperContext, call, chain, posting);
     register(saving);
     saving.begin();
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Clock;
 import quarry.wire.ClientReply;
 import quarry.wire.KeepersMessage;
 import quarry.wire.KeepersMessage.Ask;
@@ -14,15 +15,22 @@ final class SaveInquiry extends CommitteeQuery {
   /** A list is only a report, so the answer does not wait long for it. */
   private static final long LISTING_WAIT_MS = 300;
 
+  private static final long STAND_IN_AFTER_MS = 600;
+
   /** The holders of the owner's list that have been sent the job's line, and not confirmed it. */
   private final List<PeerId> unlisted = new ArrayList<>(0);
 
+  /** The gateway's saves that wait for such holders, which may go on after their answers. */
+  private final List<SaveInquiry> posting;
+
+  private Clock.Timer overdue = () -> {};
   private int listed;
   private boolean posted;
   private boolean saved;
 
-  SaveInquiry(KeeperContext context, GatewayRequest call, Chain signed) {
+  SaveInquiry(KeeperContext context, GatewayRequest call, Chain signed, List<SaveInquiry> posting) {
     super(context, call, signed.id(), signed);
+    this.posting = posting;
   }
 
   void begin() {
@@ -53,6 +61,20 @@ final class SaveInquiry extends CommitteeQuery {
       unlisted.addAll(context.listHolders(known.job().owner()));
       unlisted.forEach(
           peer -> context.send(peer, KeepersMessage.newBuilder().setListing(known.listing())));
+      posting.add(this);
+      overdue =
+          context
+              .env()
+              .clock()
+              .after(
+                  STAND_IN_AFTER_MS,
+                  () -> {
+                    call.whenAnswered(() -> posting.remove(this));
+                    if (call.isAnswered()) {
+                      posting.remove(this);
+                    }
+                    postToStandIns(known);
+                  });
     }
     if (!known.hasEnded() && serving.size() < shape.receipts()) {
       return;
@@ -68,8 +90,24 @@ final class SaveInquiry extends CommitteeQuery {
   void listed(PeerId holder) {
     if (unlisted.remove(holder)) {
       listed++;
+      if (unlisted.isEmpty()) {
+        overdue.cancel();
+        posting.remove(this);
+      }
       conclude();
     }
+  }
+
+  /**
+   * Holders that were away for seconds answer before their repair, with a name's older job. If the
+   * others are then silent, these peers are asked too.
+   */
+  private void postToStandIns(Chain known) {
+    List<PeerId> holders = context.listHolders(known.job().owner());
+    context.closestToList(known.job().owner(), 2 * holders.size()).stream()
+        .filter(peer -> !holders.contains(peer))
+        .forEach(
+            peer -> context.send(peer, KeepersMessage.newBuilder().setListing(known.listing())));
   }
 
   private boolean isCopying() {

@@ -10,6 +10,8 @@ import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
+import quarry.wire.ClientReply;
+import quarry.wire.JobListing;
 
 /** The holders of a list that answer need not be those that took its newest line. */
 class ListHoldersTest {
@@ -21,11 +23,30 @@ class ListHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody stands in for a holder that is still listed",
-      withExceptions = AssertionError.class)
   void alsoIfTheySleptOnlyWhileItWasSaved() {
     takeTurns(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a line of a list carries no proof of its state",
+      withExceptions = AssertionError.class)
+  void aLyingGatewayCannotListARunningJobAsFailed() {
+    Station liar = bench.stations.getFirst();
+    save(liar);
+    liar.gatewayLie =
+        (_, reply) -> {
+          ClientReply.Builder told = reply.toBuilder();
+          if (reply.hasJobs()) {
+            told.getJobsBuilder()
+                .getListingsBuilderList()
+                .forEach(it -> it.setState(JobListing.State.FAILED));
+          }
+          return told.build();
+        };
+    List<JobListing> jobs =
+        Bench.got(bench.await(bench.laptop.client(bench.stations)::list, 10_000));
+    assertThat(jobs).extracting(JobListing::getState).containsExactly(JobListing.State.RUNNING);
   }
 
   private void takeTurns(long asleepMs) {
