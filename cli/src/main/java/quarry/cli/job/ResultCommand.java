@@ -71,7 +71,8 @@ public final class ResultCommand implements Callable<Integer> {
       JobStatus status = ask(client);
       Chain chain = status.chain();
       if (exportFile != null && chain.hasEnded()) {
-        ExportedResult.write(client.whole(chain), grid.profile(output).charter(), exportFile);
+        ExportedResult.write(
+            client.whole(chain), status.convicted(), grid.profile(output).charter(), exportFile);
       } else if (exportFile != null) {
         output.note("Nothing is exported, since the job has not ended.");
       }

@@ -53,7 +53,8 @@ public final class VerifyCommand implements Callable<Integer> {
           "it is from another cooperative; to trust that, pass --root-key " + signedUnder);
     }
     noteIfCertifiedByKeys(result.chain());
-    Map<String, @Nullable Object> object = JobJson.result(result.chain());
+    Results.warnOfConvicted(result.status(), output);
+    Map<String, @Nullable Object> object = JobJson.result(result.status());
     object.put("valid", true);
     object.put("root_key", signedUnder);
     output.answer(

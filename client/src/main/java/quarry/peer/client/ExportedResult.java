@@ -20,7 +20,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.client.JobStatus;
+import quarry.core.facts.Conviction;
+import quarry.core.facts.FactSources;
 import quarry.core.identity.Signatures;
+import quarry.core.identity.Trust;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -28,8 +32,10 @@ import quarry.model.PayloadHash;
 import quarry.peer.keys.Ed25519Key;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.wire.Charter;
+import quarry.wire.ClientReply;
 import quarry.wire.JobRecord;
 import quarry.wire.Payload;
+import quarry.wire.Progress;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -42,11 +48,15 @@ import tools.jackson.core.json.JsonFactory;
  * A final result in a JSON file, with all the signatures that it takes to check it offline. The
  * text of a value may take gigabytes, so it is never held in memory.
  */
-public record ExportedResult(Chain chain, Charter.Body charter) {
+public record ExportedResult(Chain chain, Charter.Body charter, List<Conviction> convicted) {
   /** The second adds the key "payloads", and the third more signed fields in the record. */
   private static final List<String> FORMATS =
       List.of("quarry result 1", "quarry result 2", "quarry result 3");
 
+  /** Only a file with the key "convictions" has it, so that older releases read all others. */
+  private static final String FORMAT_WITH_CONVICTIONS = "quarry result 4";
+
+  private static final String CONVICTIONS = "convictions";
   private static final String PAYLOADS = "payloads";
   private static final long MAX_FILE_BYTES = 64L << 30;
   private static final int MAX_TEXT_CHARS = 1 << 30;
@@ -55,19 +65,40 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
 
   /** The chain must be {@linkplain GridClient#whole whole}. */
   public static void write(Chain chain, Charter charter, Path file) throws IOException {
-    Json.write(object(chain, charter), file);
+    write(chain, List.of(), charter, file);
   }
 
-  private static Map<String, @Nullable Object> object(Chain chain, Charter charter) {
+  /** The same, with the proofs of {@link JobStatus#convicted}. */
+  public static void write(Chain chain, List<Conviction> convicted, Charter charter, Path file)
+      throws IOException {
+    Json.write(object(chain, convicted, charter), file);
+  }
+
+  public JobStatus status() {
+    return statusOf(chain, convicted);
+  }
+
+  private static JobStatus statusOf(Chain chain, List<Conviction> convicted) {
+    return new JobStatus(chain, Progress.getDefaultInstance(), 0, 0, 0, convicted);
+  }
+
+  private static Map<String, @Nullable Object> object(
+      Chain chain, List<Conviction> convicted, Charter charter) {
     List<Payload> payloads = chain.payloads();
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
-    object.put("format", FORMATS.getLast());
+    object.put("format", convicted.isEmpty() ? FORMATS.getLast() : FORMAT_WITH_CONVICTIONS);
     object.put("job", chain.job().body().getTitle());
-    object.putAll(JobJson.result(chain));
+    object.putAll(JobJson.result(statusOf(chain, convicted)));
     object.put("cooperative", charter.getBody().getName());
     object.put("root_key", Hash.from(charter.getBody().getRootKey()).hex());
     object.put("charter", Base64.getEncoder().encodeToString(charter.toByteArray()));
     object.put("record", Base64.getEncoder().encodeToString(chain.record().toByteArray()));
+    if (!convicted.isEmpty()) {
+      var proofs =
+          ClientReply.Lies.newBuilder()
+              .addAllProofs(convicted.stream().map(Conviction::proof).toList());
+      object.put(CONVICTIONS, Base64.getEncoder().encodeToString(proofs.build().toByteArray()));
+    }
     if (!payloads.isEmpty()) {
       object.put(
           PAYLOADS, payloads.stream().map(it -> new Json.Binary(chain.contentOf(it))).toList());
@@ -88,13 +119,16 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
           file,
           (key, in) -> {
             switch (key) {
-              case "format", "charter", "record" -> texts.put(key, in.getValueAsString(""));
+              case "format", "charter", "record", CONVICTIONS ->
+                  texts.put(key, in.getValueAsString(""));
               case PAYLOADS -> readPayloads(in, contents);
               default -> {}
             }
           });
       Malformed.unless(
-          FORMATS.contains(texts.getOrDefault("format", "")),
+          FORMATS.contains(texts.getOrDefault("format", ""))
+              || (FORMAT_WITH_CONVICTIONS.equals(texts.get("format"))
+                  && texts.containsKey(CONVICTIONS)),
           "it is not from `quarry result --export`, or is from a newer release");
       Charter charter = Charter.parseFrom(bytes(texts, "charter"));
       Signatures signatures =
@@ -109,7 +143,17 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
       Malformed.unless(chain.hasEnded(), "its job has not ended");
       Malformed.unless(chain.isWhole(), "its payloads are not those that were signed");
 
-      Map<String, @Nullable Object> signed = object(chain, charter);
+      List<Conviction> convicted =
+          ClientReply.Lies.parseFrom(bytes(texts, CONVICTIONS)).getProofsList().stream()
+              .map(it ->
+                  Conviction.verify(it, new Trust(signatures, charter, System::currentTimeMillis)))
+              .toList();
+      Malformed.unless(
+          convicted.isEmpty()
+              || FactSources.restOn(
+                  chain.job(), chain.record().getEnd().getMotion().getOutcome(), convicted),
+          "it names liars that its result does not rest on");
+      Map<String, @Nullable Object> signed = object(chain, convicted, charter);
       signed.put("format", texts.get("format"));
       if (!FORMATS.getLast().equals(texts.get("format")) && chain.outcome() != null) {
         // The first two wrote it for a retired job too.
@@ -124,7 +168,7 @@ public record ExportedResult(Chain chain, Charter.Body charter) {
                       && (key.equals(PAYLOADS) || JsonMatch.matches(in, signed.get(key))),
                   "its text differs from what was signed"));
       Malformed.unless(missing.isEmpty(), "its text lacks " + String.join(" and ", missing));
-      return new ExportedResult(chain, body);
+      return new ExportedResult(chain, body, convicted);
     } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new Malformed("it is damaged, or is not an exported result");
     }

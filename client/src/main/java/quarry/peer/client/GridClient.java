@@ -85,7 +85,7 @@ public final class GridClient implements AutoCloseable {
         profile, loop -> new OwnPeer(profile.identity(), daemon, loop), REMEMBERS);
   }
 
-  private GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
+  GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
     self = profile.identity().owner();
     recentInputs = new RecentInputs(profile.folder());
     connections = transport.apply(loop);
@@ -225,7 +225,12 @@ public final class GridClient implements AutoCloseable {
 
   /** Makes a finished job's value an input of a new one. Its large parts stay on the grid. */
   public void addResult(InputPacker inputs, String name, Hash id) throws IOException {
-    Chain chain = status(id).chain();
+    JobStatus status = status(id);
+    Chain chain = status.chain();
+    Resumption.require(
+        status.convicted().isEmpty(),
+        "the result of %s may rest on the word of %s alone, since convicted of a wrong answer; submit that job again"
+            .formatted(id, String.join(" and ", status.convictedNames())));
     Resumption.require(
         chain.state() == JobListing.State.DONE,
         "only a job that is done has a result, and " + id + " is not");

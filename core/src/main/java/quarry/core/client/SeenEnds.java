@@ -42,6 +42,7 @@ final class SeenEnds {
   private final GatewayRotation gatewayRotation;
   private final Clock clock;
   private final Question grid;
+  private final SeenConvictions convictions;
 
   SeenEnds(
       ProfileMemory profileMemory, Trust trust, GatewayRotation gatewayRotation, Question grid) {
@@ -50,9 +51,17 @@ final class SeenEnds {
     this.gatewayRotation = gatewayRotation;
     this.clock = gatewayRotation.clock();
     this.grid = grid;
+    convictions = new SeenConvictions(profileMemory, trust, clock);
   }
 
   void follow(ClientRequest.Find request, long waitMs, Consumer<Answer<JobStatus>> done) {
+    find(
+        request,
+        waitMs,
+        answer -> answer.then(done, status -> convictions.note(status, () -> done.accept(answer))));
+  }
+
+  private void find(ClientRequest.Find request, long waitMs, Consumer<Answer<JobStatus>> done) {
     Hash id = Hash.from(request.getJobId());
     profileMemory.read(
         id,
@@ -112,7 +121,14 @@ final class SeenEnds {
 
   private void prefer(Chain seen, Answer<JobStatus> answer, Consumer<Answer<JobStatus>> done) {
     Runnable show =
-        () -> done.accept(new Answer.Got<>(new JobStatus(seen, seen.account().getProgress(), 0)));
+        () ->
+            convictions.recall(
+                seen.id(),
+                convicted ->
+                    done.accept(
+                        new Answer.Got<>(
+                            new JobStatus(
+                                seen, seen.account().getProgress(), 0, 0, 0, convicted))));
     switch (answer) {
       case Answer.Refused<JobStatus> _ -> done.accept(answer);
       case Answer.Got<JobStatus>(JobStatus status) when status.chain().endsAs(seen) ->
