@@ -57,4 +57,5 @@ class ArgumentsTest(unittest.TestCase):
         self.assertEqual(sweep.table([row(9, 2)]), (["steps", "rate"], b'["9","2"]', 1))
 
     def test_titles_are_not_taken_for_rows(self):
-        self.assertRaises(TypeError, sweep.table, {"text": ["a", "b"]})
+        frame = type("Frame", (list,), {"columns": ["text"]})(["text"])
+        self.assertRaises(TypeError, sweep.table, frame)

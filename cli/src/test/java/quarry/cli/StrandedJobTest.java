@@ -67,6 +67,7 @@ class StrandedJobTest {
     Path value = scratch.resolve("value.json");
     Path export = scratch.resolve("export.json");
     ask("result", large, "--wait", "--output", value, "--export", export).expect(Exit.RUNNING);
+    ask("result", failing, "--partial", "--output", value).expect(Exit.RUNNING);
     assertThat(value).doesNotExist();
     assertThat(export).doesNotExist();
     Profile profile = Profile.open(grid().resolve("researcher"));

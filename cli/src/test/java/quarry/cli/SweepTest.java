@@ -209,6 +209,22 @@ class SweepTest {
     assertThat(ask("status", id, "--json").json().get("priority").asInt()).isEqualTo(2);
   }
 
+  @Test
+  void aPartThatCannotBePrintedHidesNoOther() throws IOException {
+    Path job =
+        job(
+            "",
+            """
+            return Step.<Object>all(4, i -> () -> {
+              Node head = null;
+              for (int j = 0; j < 600; j++) { Node it = new Node(); it.value = head; head = it; }
+              return Step.done(i == 1 ? head : (Object) (6 / (3 - i)));
+            }).then(all -> Step.done(0));
+            """);
+    String id = ask("submit", job, "--json").expect(Exit.FAILED).text("id");
+    assertThat(ask("result", id, "--partial").out().lines()).containsExactly("0\t2", "2\t6");
+  }
+
   private Path job(String components, String body) throws IOException {
     return Files.writeString(
         folder.resolve("J.java"),

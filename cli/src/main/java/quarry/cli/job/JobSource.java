@@ -72,7 +72,7 @@ final class JobSource {
   /** {@code tasks} is as for {@link Sweep#prepare}. */
   JobPackage prepareSweep(InputPacker data, Sweep.Source table, Path tasks, Output output)
       throws IOException, RefusedJob {
-    byte[] jar = JobPackage.jarOf(job(), flags.get(), UserFolders.cache());
+    byte[] jar = Sweep.jarOf(job(), flags.get(), UserFolders.cache());
     try (ProgressBar bar = new ProgressBar("Reading", output)) {
       return Sweep.prepare(jar, args, data, table, tasks, bar);
     }

@@ -20,9 +20,10 @@ final class PartialResults {
     Chain chain = result.status().chain();
     Map<String, @Nullable Object> object = result.json();
     if (file != null) {
-      Json.write(object.remove("parts"), file);
-      object.put("file", file.toString());
-      output.answer(object, "The parts are in " + file);
+      Path target = result.status().notFinal() == null ? file : Path.of(file + ".not-final");
+      Json.write(object.remove("parts"), target);
+      object.put("file", target.toString());
+      output.answer(object, "The parts are in " + target);
     } else if (output.isJson()) {
       output.answerScripts(object);
     } else {
@@ -31,7 +32,8 @@ final class PartialResults {
               result.parts(), part -> part.index() + "\t" + Json.write(part.value()));
       if (shown < result.finished()) {
         output.note(
-            "No peer in reach serves %,d of the values.".formatted(result.finished() - shown));
+            "Values that no peer in reach serves, or that are too deep or large to print: %,d."
+                .formatted(result.finished() - shown));
       }
     }
     output.note(

@@ -89,11 +89,11 @@ class VolunteerCommandsTest {
       quarry(0, "pause", "2h");
       awaitStatus("paused, because you paused it until");
       assertThat(quarry(0, "limits")).containsPattern("cores +0").containsPattern("when_busy +yes");
-      assertThat(quarry(0, "limits", "cores=3")).containsPattern("cores +3");
+      assertThat(quarry(0, "limits", "cores=2")).containsPattern("cores +2");
       assertThat(quarry(2, "limits", "cores=-1")).contains("whole number from 0");
       quarry(0, "resume");
       awaitStatus("looking for other peers");
-      assertThat(quarry(0, "volunteer", "--json")).contains("\"slots\":3");
+      assertThat(quarry(0, "volunteer", "--json")).contains("\"slots\":2");
       quarry(0, "leave");
       assertThat(daemon.metrics().counter("peer_stopped")).isEqualTo(1);
       assertThat(profile.folder()).doesNotExist();

@@ -37,7 +37,8 @@ public record PartialResult(
 
   /**
    * In order. Large values are fetched on the way, which may throw {@link
-   * java.io.UncheckedIOException}. A part whose bytes nobody serves any more is left out.
+   * java.io.UncheckedIOException}. A part whose bytes nobody serves any more is left out, as is one
+   * that is too deep or large to write out.
    */
   public Iterable<Part> parts() {
     return () -> new Parts(stretches.iterator(), payloads);
@@ -134,7 +135,10 @@ public record PartialResult(
         if (index < end) {
           try {
             Part part = new Part(index++, values.next());
-            next = part.index() < stretch.getFirst() ? null : part;
+            next =
+                part.index() < stretch.getFirst() || PlainElements.UNPRINTABLE.equals(part.value())
+                    ? null
+                    : part;
           } catch (Unserved e) {
             index = end;
           }

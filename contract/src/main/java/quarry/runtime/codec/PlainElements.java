@@ -15,6 +15,9 @@ import quarry.model.TopJoins;
  * time, unless one value takes more.
  */
 public final class PlainElements {
+  /** Stands for a value that may travel between tasks, but is too deep or large to write out. */
+  public static final Object UNPRINTABLE = new Object();
+
   private final Iterator<Piece> pieces;
   private final PayloadReader payloads;
   private ByteString window = ByteString.EMPTY;

@@ -36,7 +36,7 @@ public final class PlainValues extends Reader {
   /** Of the highest part so far of the value that is being read. */
   private int height;
 
-  /** It is reading what lies behind a face, which is not written out. */
+  /** No limit stops the reading, as for what lies behind a face, which is not written out. */
   private boolean isHidden;
 
   PlainValues(Parcel value) {
@@ -68,7 +68,13 @@ public final class PlainValues extends Reader {
   @Nullable Object readElement() {
     built.clear();
     repeatedBytes = 0;
-    return unfoldedPart(readValue());
+    height = 0;
+    // One that is past a limit is still read to its end, where the next begins.
+    isHidden = true;
+    Object value = readValue();
+    return height > Sizes.MAX_DEPTH || repeatedBytes > Values.MAX_REPEATED_BYTES
+        ? PlainElements.UNPRINTABLE
+        : unfoldedPart(value);
   }
 
   /** Reads a list whose elements may refer to each other. Each is written out as if alone. */
@@ -79,9 +85,13 @@ public final class PlainValues extends Reader {
 
   /** A sweep's row is an attempt, and its value must read as that of a job of its own. */
   private @Nullable Object unfoldedPart(@Nullable Object part) {
-    return hasPlainObjects && part instanceof Attempted row
-        ? attempt(unfolded(row.get("value")), (String) row.get("error"))
-        : unfolded(part);
+    try {
+      return hasPlainObjects && part instanceof Attempted row
+          ? attempt(unfolded(row.get("value")), (String) row.get("error"))
+          : unfolded(part);
+    } catch (Malformed pastLimit) {
+      return PlainElements.UNPRINTABLE;
+    }
   }
 
   private @Nullable Object readTree() {

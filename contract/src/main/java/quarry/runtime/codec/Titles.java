@@ -25,7 +25,7 @@ public final class Titles {
         .allMatch(it -> it.matches() && names.add(it.group(1)) && !it.group(2).equals("null"));
   }
 
-  /** Protobuf would replace half of a surrogate pair, so none is left. */
+  /** Protobuf would replace half of a surrogate pair, so each is escaped. */
   public static String clip(String text, int maxChars) {
     StringBuilder kept = new StringBuilder();
     for (int i = 0; i < text.length(); ) {
@@ -34,7 +34,11 @@ public final class Titles {
       }
       int point = text.codePointAt(i);
       i += Character.charCount(point);
-      kept.appendCodePoint(Character.getType(point) == Character.SURROGATE ? '?' : point);
+      if (Character.getType(point) == Character.SURROGATE) {
+        kept.append("\\u%04X".formatted(point));
+      } else {
+        kept.appendCodePoint(point);
+      }
     }
     return kept.toString();
   }

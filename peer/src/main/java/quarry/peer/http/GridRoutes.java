@@ -48,6 +48,7 @@ record GridRoutes(
     try {
       while (true) {
         Thread.sleep(LOOK_EVERY);
+        campuses.save();
         daemon.execute(peer -> campuses.look(members.apply(peer)));
       }
     } catch (InterruptedException closed) {

@@ -3,8 +3,10 @@ package quarry.peer.http;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,15 @@ import quarry.peer.http.Problem.Kind;
 import quarry.peer.keys.DiskWait;
 
 /** Takes a request past the guard to its route, and turns every failure into a status. */
-record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpHandler {
+record Router(Guard guard, List<Route> routes, Monitor monitor, Duration stallLimit)
+    implements HttpHandler {
+  /** A reader that takes nothing for so long gives up its place among the connections. */
+  private static final Duration STALL_LIMIT = Duration.ofMinutes(2);
+
+  Router(Guard guard, List<Route> routes, Monitor monitor) {
+    this(guard, routes, monitor, STALL_LIMIT);
+  }
+
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     Reply reply = answer(exchange);
@@ -26,9 +36,10 @@ record Router(Guard guard, List<Route> routes, Monitor monitor) implements HttpH
       boolean hasBody = !exchange.getRequestMethod().equals("HEAD");
       exchange.sendResponseHeaders(reply.status(), hasBody ? reply.length() : -1);
       if (hasBody) {
-        reply.body().writeTo(exchange.getResponseBody());
+        OutputStream out = new WatchedOutput(exchange.getResponseBody(), stallLimit, () -> true);
+        reply.body().writeTo(out);
         // Closing first reads whatever is left of a refused upload.
-        exchange.getResponseBody().flush();
+        out.flush();
       }
       // Not after a failure: the server then breaks the connection, so that no cut body passes.
       exchange.close();

@@ -42,6 +42,7 @@ public final class WebServer implements AutoCloseable {
   private final Access access;
   private final JobRoutes jobs;
   private final Thread watcher;
+  private final Campuses campuses;
   private final List<Route> routes = new ArrayList<>();
   private final FolderLock lock;
   private boolean closed;
@@ -89,8 +90,8 @@ public final class WebServer implements AutoCloseable {
     InetSocketAddress bound = server.getAddress();
     String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
     access = Access.create(new Address(host, bound.getPort()));
-    GridRoutes grid =
-        new GridRoutes(daemon, members, new Campuses(), new LivePeers(daemon, members));
+    campuses = new Campuses(daemon.profile());
+    GridRoutes grid = new GridRoutes(daemon, members, campuses, new LivePeers(daemon, members));
     jobs = new JobRoutes(daemon, member, cache, grid);
     routes.addAll(jobs.routes());
     routes.addAll(grid.routes());
@@ -134,6 +135,7 @@ public final class WebServer implements AutoCloseable {
     closed = true;
     server.stop(0);
     watcher.interrupt();
+    campuses.save();
     jobs.close();
     Access.withdraw(folder);
     try {

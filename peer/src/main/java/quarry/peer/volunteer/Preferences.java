@@ -89,7 +89,12 @@ public record Preferences(
     changes.forEach(change -> changed.putAll(setting(change)));
     Map<String, String> settings = saved(folder);
     settings.putAll(changed);
-    Preferences _ = volunteer(1).with(settings);
+    int cores = volunteer(1).with(settings).cores();
+    int machineCores = Runtime.getRuntime().availableProcessors();
+    if (changed.containsKey("cores") && cores > machineCores) {
+      throw new IllegalArgumentException(
+          "cores must be at most " + machineCores + ", which this machine has");
+    }
     Path file = folder.resolve(FILE_NAME);
     String text = Presence.exists(file, folder) ? PrivateFiles.read(file) : "# quarry limits 1";
     List<String> lines = new ArrayList<>(text.lines().toList());

@@ -110,7 +110,6 @@ const drawFound = (found) => [
 export function toggleOffline() {
   offline = !offline;
   byId("offline").textContent = offline ? "Who is here" : "Who has left";
-  return findPeers();
 }
 
 export async function findPeers() {

@@ -34,7 +34,10 @@ async function every(periodMs, action) {
 byId("pause").addEventListener("click", togglePause);
 byId("survey").addEventListener("click", showUsage);
 startLimits(showMachine);
-byId("offline").addEventListener("click", () => attempt(toggleOffline));
+byId("offline").addEventListener("click", () => {
+  toggleOffline();
+  attempt(findPeers);
+});
 field("search", () => attempt(findPeers));
 every(() => 2000, findPeers);
 every(() => 2000, async () => showGrid(await call("grid")));

@@ -334,6 +334,17 @@ class PageTest {
   }
 
   @Test
+  void aFailedClickIsForgottenOnceThePeerAnswersAgain() {
+    intercept(
+        "v1/peers",
+        "return window.healed ? reply() : Response.json({ message: 'silence' }, { status: 504 });");
+    click("offline");
+    await("#link", "not live");
+    browser.executeScript("window.healed = true");
+    eventually("it is live", () -> text("#link").equals("live"));
+  }
+
+  @Test
   void aFailureShowsItsLineAndItsCause() {
     String source =
         """

@@ -1,21 +1,27 @@
 package quarry.peer.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.peer.Eventually.eventually;
 import static quarry.peer.http.Caller.job;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -171,6 +177,59 @@ class TrueRepliesTest {
     for (String changed : List.of("\"value\":0.0,", "")) {
       Files.writeString(file, text.replace("\"value\":-0.0,", changed));
       assertThatThrownBy(() -> ExportedResult.verify(file)).hasMessageContaining("its text");
+    }
+  }
+
+  @Test
+  void aMachineCannotGiveMoreCoresThanItHas() {
+    int more = Runtime.getRuntime().availableProcessors() + 1;
+    api.post(400, "/v1/machine/limits?set=cores=" + more);
+  }
+
+  @Test
+  void aLostCampusIsRememberedThroughARestart() throws IOException {
+    Daemon other = grid.daemons.getLast();
+    try (WebServer before =
+        WebServer.start(
+            other, other.profile(), WebServer.LOOPBACK, grid.cache, _ -> Crowd.of(300))) {
+      new Caller(before).get(200, "/v1/grid");
+    }
+    try (WebServer after = grid.serve(2)) {
+      assertThat(
+              new Caller(after)
+                  .get(200, "/v1/grid")
+                  .get("lost_campuses")
+                  .findValuesAsString("name"))
+          .contains("campus 9");
+    }
+  }
+
+  @Test
+  void aReaderThatStallsIsCutOff() throws Exception {
+    CountDownLatch over = new CountDownLatch(1);
+    Route large =
+        new Route(
+            "GET",
+            "/large",
+            List.of(),
+            false,
+            _ -> Reply.streamedJson(200, Collections.nCopies(50_000_000, 0), over::countDown));
+    HttpServer http = WebServer.bind(WebServer.LOOPBACK);
+    http.createContext(
+        "/",
+        new Router(
+            new Guard("localhost", "token"),
+            List.of(large),
+            daemon.metrics(),
+            Duration.ofSeconds(1)));
+    http.start();
+    try (Socket reader = new Socket(http.getAddress().getAddress(), http.getAddress().getPort())) {
+      reader
+          .getOutputStream()
+          .write("GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+      assertThat(over.await(30, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      http.stop(0);
     }
   }
 

@@ -103,8 +103,14 @@ public final class Sweep {
     return name.toLowerCase(Locale.ROOT).replaceAll("[\\h\\v_-]+", "");
   }
 
+  /** The code that a job of one row would have. */
+  public static byte[] jarOf(Path job, JobFlags flags, Path cacheDir)
+      throws RefusedJob, IOException {
+    return TrimmedJar.of(JobPackage.jarOf(job, flags, cacheDir), new JarCache(cacheDir));
+  }
+
   /**
-   * As {@link JobPackage#prepare}, for a jar that {@link JobPackage#jarOf} has made.
+   * As {@link JobPackage#prepare}, for a jar that {@link #jarOf} has made.
    *
    * @param shared the arguments that the table lacks
    * @param tasks a file to write, which must stay until the job is saved

@@ -60,7 +60,7 @@ class AttemptTest {
             case "continuation" -> attempt(new Sum(1));
             case "nested" -> attempt(() -> attempt(new Inverse(0)));
             case "text" -> attempt(() -> { throw new Error("\\0\\u00e9\\u20ac\\ud83d\\ude00\\ud83d"); })
-                .then(a -> Step.done(a.error().equals("java.lang.Error: \\0\\u00e9\\u20ac\\ud83d\\ude00?")));
+                .then(a -> Step.done(a.error().equals("java.lang.Error: \\0\\u00e9\\u20ac\\ud83d\\ude00\\\\uD83D")));
             case "mistake" -> attempt(() -> null);
             case "forbidden" -> attempt(() -> Step.done(counter++)).then(a -> Step.done(a.failed()));
             case "checked" -> Step.allOf(List.of(attempt(new Checked(0)), attempt(new Checked(5))))
