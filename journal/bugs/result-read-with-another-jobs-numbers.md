@@ -10,7 +10,7 @@
 
 Plain copies would have silently broken `node == LEAF` in a job that reads its own earlier result. So `Namesakes` gives the reader's constant if exactly one has that class and those contents, and refuses if several do.
 
-A static view, such as a static map's `keySet()`, is now marked and refused. In a result of 0.4.0 nothing tells it from a list or map, so it is read as the one that `quarry result` prints.
+A static view, such as a static map's `keySet()`, is written as a plain list or map, and must be refused. The first fix marked views, and a model testing upgrades showed that those of 0.4.0 then still passed as lists. Now a true static `ArrayList` or `LinkedHashMap` has the mark, so in a result of 0.4.0 both are refused.
 
 **Test.** `EarlierResultTest`.
 

@@ -20,6 +20,9 @@ import quarry.model.Malformed;
  * node == EMPTY} holds wherever it runs.
  */
 final class Constants {
+  /** Added in a value to the number of a plain list or map, to tell it from the face of a view. */
+  static final int AS_ITSELF = 1 << 30;
+
   private final List<Object> all = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Set<Class<?>> classes = Collections.newSetFromMap(new IdentityHashMap<>());

@@ -200,7 +200,8 @@ final class Encoder {
     Arrival arrival = run.labels.arrivalOf(value);
     int earlier = constant >= 0 && !(value instanceof JobInstance) ? -1 : numberOf(value, arrival);
     if (constant >= 0) {
-      out.tag(Tag.NAMED_CONSTANT, 4).putInt(constant);
+      out.tag(Tag.NAMED_CONSTANT, 4)
+          .putInt(looksLikeAFace(value) ? constant | Constants.AS_ITSELF : constant);
     }
     if (earlier >= 0) {
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
@@ -215,11 +216,7 @@ final class Encoder {
     int from = out.size();
     long wholeFrom = out.wholeSize();
     if (constant >= 0 && needsFace(value)) {
-      // Another job must not take the face for the object.
-      out.tag(Tag.FACED, 0);
       face(value);
-      written.skip();
-      noFace(value);
     } else if (constant >= 0 && isLiveEntry(value)) {
       parts(new AbstractMap.SimpleImmutableEntry<>((Map.Entry<?, ?>) value));
     } else {
@@ -440,6 +437,11 @@ final class Encoder {
     return (value instanceof Collection || value instanceof Map)
         && !(value instanceof JobRecord)
         && (kind == null || kind == Kind.VIEW || kind == Kind.OWN_COLLECTION);
+  }
+
+  static boolean looksLikeAFace(Object value) {
+    Kind kind = value instanceof Collection || value instanceof Map ? Kinds.of(value) : null;
+    return kind == Kind.ARRAY_LIST || kind == Kind.LINKED_MAP;
   }
 
   private static boolean isLiveEntry(@Nullable Object part) {

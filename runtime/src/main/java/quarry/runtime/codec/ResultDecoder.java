@@ -39,10 +39,13 @@ final class ResultDecoder extends Decoder {
 
   @Override
   Object namedConstant(int number, @Nullable Object contents) {
+    Object copy = Objects.requireNonNull(contents);
+    boolean isFace = (number & Constants.AS_ITSELF) == 0 && Encoder.looksLikeAFace(copy);
     Malformed.unless(
-        !(contents instanceof StringBuilder text && text.toString().endsWith(Encoder.NO_FACE)),
-        "it holds a static object or view that only its own job has: let that job give a copy");
-    return constants.computeIfAbsent(number, _ -> Objects.requireNonNull(contents));
+        !isFace
+            && !(copy instanceof StringBuilder text && text.toString().endsWith(Encoder.NO_FACE)),
+        "it holds a static object, list or map that only its own job has: let that job give a copy");
+    return constants.computeIfAbsent(number & ~Constants.AS_ITSELF, _ -> copy);
   }
 
   @Override

@@ -2,6 +2,7 @@ package quarry.runtime.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -119,6 +120,16 @@ class EarlierResultTest {
     assertThat(TestJobs.answerOf(view)).hasToString("[[a], [a]]");
     assertThat(failure(view, "", "List<Collection<String>>", "it.get(0).contains(\"A\")"))
         .contains("let that job give a copy");
+  }
+
+  @Test
+  void aStaticListIsReadUnlessAnEarlierReleaseWroteItLikeAView() throws Exception {
+    Outcome list = give("static final List<Integer> ALL = new ArrayList<>(List.of(4));", "ALL");
+    assertThat(answer(list, "", "List<Integer>", "it.get(0)")).isEqualTo(4);
+    byte[] unmarked = list.getValue().toByteArray();
+    unmarked[1] = 0;
+    Outcome old = Outcome.newBuilder().setValue(ByteString.copyFrom(unmarked)).build();
+    assertThat(failure(old, "", "List<Integer>", "it.get(0)")).contains("let that job give a copy");
   }
 
   @Test
