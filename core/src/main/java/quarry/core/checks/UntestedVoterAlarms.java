@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -12,11 +13,10 @@ import quarry.wire.Vote;
 
 /**
  * A keeper's signed word that a job's result rests on machines that could not be tested after a
- * lie. Two of them count as an outbreak. Nobody is shunned for one, so they count only in a young
- * job, where two plotters can void little with them.
+ * lie. Two of them count as an outbreak.
  */
 public final class UntestedVoterAlarms {
-  private static final long IN_FORCE_MS = Duration.ofHours(12).toMillis();
+  private static final long IN_FORCE_UNDER_PROTOCOL_4_MS = Duration.ofHours(12).toMillis();
 
   /** No item has it as its basis or its answer, so such a vote proves nothing else. */
   private static final Hash ALARM = Hasher.of("alarm 1").hash();
@@ -34,8 +34,10 @@ public final class UntestedVoterAlarms {
         >= NondeterminismReports.leastSide(job);
   }
 
-  /** The Unix time from which the job's alarms count for nothing. */
+  /** The Unix time from which the job's alarms count for nothing. All its hosts must agree. */
   public static long lapseMs(Job job) {
-    return job.body().getCreatedMs() + IN_FORCE_MS;
+    return Runtimes.isOfProtocol4(job)
+        ? job.body().getCreatedMs() + IN_FORCE_UNDER_PROTOCOL_4_MS
+        : Long.MAX_VALUE;
   }
 }

@@ -7,18 +7,21 @@ import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 
 /**
  * Whose word a fact rests on. At f = 0 it lists every host of an unchecked part below it, since
  * such a part is void with its host. At f >= 1 every part was checked, and convictions do not show
- * that two liars agreed, so it lists only a sample of its voters, for the keepers to test. See
+ * that two liars agreed, so it lists only its voters, for the keepers to test. See
  * journal/cost-of-a-conviction.md.
  */
 public final class FactSources {
-  /** Enough to tell what share of a job's voters could not be tested. */
-  public static final int MAX_VOTERS = 64;
+  /** Of more, some would nearly always be away, and a job with a lie is done again anyway. */
+  public static final int MAX_VOTERS = 256;
+
+  private static final int MAX_VOTERS_OF_PROTOCOL_4 = 64;
 
   /** More than any cooperative has, so only a liar's padding is cut off. */
   private static final int MAX_HOSTS = 1 << 17;
@@ -38,6 +41,11 @@ public final class FactSources {
         .distinct()
         .limit(MAX_VOTERS)
         .toList();
+  }
+
+  /** Whether no host can have cut these {@link #voters} short for lack of room. */
+  public static boolean areAll(Job job, List<Fact.Voter> voters) {
+    return voters.size() < (Runtimes.isOfProtocol4(job) ? MAX_VOTERS_OF_PROTOCOL_4 : MAX_VOTERS);
   }
 
   static Fact.Voter entryOf(Identity voter) {

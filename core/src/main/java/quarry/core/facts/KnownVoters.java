@@ -10,8 +10,8 @@ import quarry.model.Hasher;
 import quarry.wire.Fact;
 
 /**
- * The machines whose votes this peer has lately verified. A fact's list of voters is unsigned, so
- * the keepers raise no alarm over it unless some such peer confirms an entry.
+ * The machines whose votes this peer has lately verified. Keepers of protocol 4 raise no alarm over
+ * an untested voter unless some such peer confirms it.
  */
 public final class KnownVoters {
   private static final int REMEMBERED = 256;

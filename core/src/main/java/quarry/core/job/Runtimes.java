@@ -1,5 +1,6 @@
 package quarry.core.job;
 
+import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
@@ -14,6 +15,11 @@ public final class Runtimes {
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9.-]{0,31}");
 
   private Runtimes() {}
+
+  /** Whether peers that speak only protocol 4 may host the job. */
+  public static boolean isOfProtocol4(Job job) {
+    return Set.of("java-25.4", "wasm-25.4").contains(job.body().getRuntime());
+  }
 
   /** The job's runtime for people to read: its name, or else its number. */
   public static String describe(Submission.Body body) {

@@ -1,14 +1,11 @@
 package quarry.core.work;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +14,6 @@ import quarry.core.checks.SelfTest;
 import quarry.core.checks.SelfTest.Suspicion;
 import quarry.core.checks.UntestedVoterAlarms;
 import quarry.core.facts.FactSources;
-import quarry.core.facts.KnownVoters;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -51,22 +47,11 @@ final class Quarantine {
   /** A wait of one part in so many of a job's age is not felt. */
   private static final int AGE_PER_GRACE = 100;
 
-  private static final long MAX_GRACE_MS = 600_000;
-
   /** From a conviction, absent voters get one part in so many of the time that a redo takes. */
   private static final int AGE_PER_ROLL_CALL = 4;
 
   /** Calls come ever more seldom, each after one part in so many of the time so far. */
   private static final int WAIT_PER_CALL = 4;
-
-  /**
-   * One voter in so many may stay untested. If 2% of machines share a bug, a lone conviction then
-   * hides a false certificate one time in 1,000. See journal/absent-voters.md for a laxer rule.
-   */
-  private static final int VOTERS_PER_UNTESTED = 10;
-
-  /** With 2% of liars, each caught once a week, redoing such jobs takes under 0.1% of the grid. */
-  private static final Duration MAX_REDONE_CPU = Duration.ofHours(10);
 
   /** An outcome, with the age, the longest step and the CPU time of its job. */
   private record Held(Fact outcome, long ageMs, long stepMs, long cpuMicros) {
@@ -88,8 +73,8 @@ final class Quarantine {
       implements State {}
 
   /**
-   * @param unheard the voters who have yet to say whose votes they have seen
-   * @param confirmed the voters whose votes a peer that has passed has seen
+   * @param listsAll whether the outcome had room for all its voters
+   * @param unheard the voters who have yet to answer a call
    * @param witnesses those who have answered, and so have the specimen's item
    * @param dueMs when the voters who are there will have been tested
    * @param untilMs when the wait for the others ends
@@ -98,9 +83,8 @@ final class Quarantine {
       Held held,
       Hash specimen,
       Person convict,
-      int called,
+      boolean listsAll,
       List<Fact.Voter> unheard,
-      Set<Fact.Voter> confirmed,
       List<PeerId> witnesses,
       long sinceMs,
       long dueMs,
@@ -215,14 +199,10 @@ final class Quarantine {
     if (!(state instanceof RollCall call)) {
       return;
     }
-    Set<Long> known = new HashSet<>(message.getPassed().getVotersList());
-    if (!known.isEmpty()
+    if (message.getPassed().getVotersCount() > 0
         && call.unheard().removeIf(it -> it.getMachine().equals(from.peer().bytes()))
         && job.reliesOn(from, env.trust())
         && !from.person().equals(call.convict())) {
-      call.unheard().stream()
-          .filter(it -> known.contains(KnownVoters.digest(it)))
-          .forEach(call.confirmed()::add);
       if (call.witnesses().isEmpty()) {
         firstWitnessMs = env.clock().nowMs();
         reviewAfter(Timings.TICK_MS);
@@ -286,18 +266,16 @@ final class Quarantine {
         job.collusion() == 0 ? List.of() : FactSources.voters(List.of(held.outcome()));
     long foundMs = nowMs + lie.foundMs() - env.clock().wallMs();
     long dueMs = foundMs + lie.testMs();
+    boolean listsAll = FactSources.areAll(job, voters);
     long untilMs =
-        mayRedo(held)
-            ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs()
-            : dueMs + lie.testMs() + Math.min(held.ageMs() / AGE_PER_GRACE, MAX_GRACE_MS);
+        listsAll ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs() : nowMs;
     state =
         new RollCall(
             held,
             lie.name(),
             lie.convict(),
-            voters.size(),
+            listsAll,
             new ArrayList<>(voters),
-            new HashSet<>(),
             new ArrayList<>(),
             nowMs,
             dueMs,
@@ -310,11 +288,10 @@ final class Quarantine {
         .filter(it -> !passes.has(PeerId.from(it.getMachine()), call.specimen()));
   }
 
+  /** Whether each certificate below the outcome has a voter who has passed. */
   private boolean isComplete(RollCall call) {
-    long members = untested(call).map(Fact.Voter::getMember).distinct().count();
-    boolean listsAll = call.called() > 0 && call.called() < FactSources.MAX_VOTERS;
-    return (listsAll && members <= job.collusion())
-        || (env.clock().nowMs() >= call.dueMs() && members * VOTERS_PER_UNTESTED <= call.called());
+    return call.listsAll()
+        && untested(call).map(Fact.Voter::getMember).distinct().count() <= job.collusion();
   }
 
   private void callRoll(RollCall call) {
@@ -328,7 +305,7 @@ final class Quarantine {
     // The convict may have served a large item to one voter alone, and at the last moment.
     List<PeerId> witnesses = call.witnesses();
     long untilMs =
-        mayRedo(held) && !witnesses.isEmpty()
+        !witnesses.isEmpty()
             ? Math.max(call.untilMs(), firstWitnessMs + 2 * lie.testMs())
             : call.untilMs();
     if (nowMs < untilMs) {
@@ -345,14 +322,12 @@ final class Quarantine {
           Math.max(
               Timings.TICK_MS, (nowMs - Math.max(call.sinceMs(), firstWitnessMs)) / WAIT_PER_CALL);
       reviewAfter(Math.min(leftMs, gapMs));
-    } else if (mayRedo(held) && untested(call).anyMatch(call.confirmed()::contains)) {
+    } else {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
       long waitMs = lie.testMs() + held.rollCallMs();
       state = new Alarmed(held, env.clock().nowMs() + waitMs);
       review();
-    } else {
-      release();
     }
   }
 
@@ -368,11 +343,6 @@ final class Quarantine {
         .setVote(UntestedVoterAlarms.sign(job, env));
     keepers.get().forEach(keeper -> WorkMessages.send(env, keeper, message));
     reviewAfter(Timings.TICK_MS);
-  }
-
-  private boolean mayRedo(Held held) {
-    return held.cpuMicros() / 1000 <= MAX_REDONE_CPU.toMillis()
-        && env.clock().wallMs() + 2 * held.ageMs() < UntestedVoterAlarms.lapseMs(job);
   }
 
   private void release() {
