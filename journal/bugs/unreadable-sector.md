@@ -11,3 +11,6 @@
 **Test.** `FailingDiskTest.BadSector` and `SqliteDiskTest.aDozenFalseVerdictsInARowProveNoDamage`.
 
 **Cost.** A damaged file is read sixteen times.
+
+**What stays.** A page that is read as zeros with no error can be written back, since SQLite's own pages have no checksums and adding them changes the format. The next start then sets the file aside.
+A read that hangs stops the peer's thread, and the others take the peer for paused. `FailingDiskTest.aPageThatIsReadAsZerosIsNotWrittenBack` and `aReadThatHangsIsGivenUp` are expected to fail.

@@ -14,7 +14,7 @@
 
 // In the order of DiskFaults.Spell.
 enum { ONCE, FOR_A_FEW_CALLS, FOR_GOOD, FOR_GOOD_ON_THAT_CALL };
-enum { FEW = 4, SHORT_READ = 0, HANG = -1, BAD_SECTOR = -2, PAGE_BYTES = 4096 };
+enum { FEW = 4, SHORT_READ = 0, HANG = -1, BAD_SECTOR = -2, ZEROS = -3, PAGE_BYTES = 4096 };
 
 static char folder[4096];
 static atomic_int armed, calls, first, spell, error;
@@ -50,7 +50,7 @@ static int is_our_fd(int fd) {
 
 // The fault's "folder" is then a file, and its "call" the number of a page.
 static int meets_bad_sector(int fd, long bytes, long at) {
-  if (!armed || error != BAD_SECTOR || at / PAGE_BYTES > first || (at + bytes - 1) / PAGE_BYTES < first ||
+  if (!armed || error > BAD_SECTOR || at / PAGE_BYTES > first || (at + bytes - 1) / PAGE_BYTES < first ||
       inode_of(fd, "") != bad_file)
     return 0;
   errno = EIO;
@@ -58,7 +58,7 @@ static int meets_bad_sector(int fd, long bytes, long at) {
 }
 
 static int fails(const char *name, int by_path) {
-  if (error == BAD_SECTOR) return 0;
+  if (error <= BAD_SECTOR) return 0;
   // A folder that is gone leaves open files as they are.
   if ((error == ENOENT && !by_path) || (error == SHORT_READ && strcmp(name, "read") && strcmp(name, "pread64")))
     return 0;
@@ -83,7 +83,8 @@ static int fails(const char *name, int by_path) {
   long wrapped_##name(long a, long b, long c, long d, long e) __asm__(#name); \
   long wrapped_##name(long a, long b, long c, long d, long e) { \
     REAL(name); \
-    if (!strcmp(#name, "pread64") && meets_bad_sector(a, c, d)) return -1; \
+    if (!strcmp(#name, "pread64") && meets_bad_sector(a, c, d)) \
+      return error == ZEROS ? (memset((void *) b, 0, c), c) : -1; \
     return (ours) && fails(#name, by_path) ? failed : real(a, b, c, d, e); \
   }
 #define WRAP_SLEEP(name) \

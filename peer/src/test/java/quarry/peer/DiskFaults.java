@@ -38,6 +38,9 @@ public final class DiskFaults {
   /** For a file in place of the folder, and a page's number in place of the call's. */
   public static final int BAD_SECTOR = -2;
 
+  /** The same, but the page is read as zeros, with no error. */
+  public static final int ZEROS = -3;
+
   private static final Map<String, Integer> ERRORS =
       new TreeMap<>(
           Map.of(

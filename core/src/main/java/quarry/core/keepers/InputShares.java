@@ -76,6 +76,9 @@ final class InputShares {
     /** Ended jobs of the same researcher with the same inputs, which count on this copy. */
     final SequencedSet<Hash> twins = new LinkedHashSet<>();
 
+    /** A closed share calls nobody back, and a twin may be among those who wait for it. */
+    final List<Consumer<Blobs.Result>> waitingEnds = new ArrayList<>(0);
+
     long leasedUntilMs = Long.MIN_VALUE;
     long repairAtMs = Long.MIN_VALUE;
     int failedRepairs;
@@ -241,7 +244,7 @@ final class InputShares {
 
   /** The same for a job that has ended. */
   void keepEnded(Chain chain, List<PeerId> sources, Consumer<Blobs.Result> done) {
-    if (!chain.hasEnded() || chain.job().inputBytes() == 0) {
+    if (!chain.hasEnded() || !hasEnded(chain.id()) || chain.job().inputBytes() == 0) {
       done.accept(Blobs.Result.STORED);
       return;
     }
@@ -249,7 +252,17 @@ final class InputShares {
     if (lacksRoom(kept, chain)) {
       done.accept(Blobs.Result.DISK_FULL);
     } else {
-      demand(kept, chain, dueAfterEnd(kept), sources, done);
+      kept.waitingEnds.add(done);
+      demand(
+          kept,
+          chain,
+          dueAfterEnd(kept),
+          sources,
+          result -> {
+            if (kept.waitingEnds.remove(done)) {
+              done.accept(result);
+            }
+          });
     }
   }
 
@@ -330,6 +343,10 @@ final class InputShares {
     kept.twins.forEach(twin -> addTwin(heir, twin));
     pins.retain(id, pins.of(kept.share.job.id()));
     repair(heir, chain);
+    for (Consumer<Blobs.Result> waiter : kept.waitingEnds) {
+      keeperContext.env().clock().after(0, () -> waiter.accept(Blobs.Result.UNAVAILABLE));
+    }
+    kept.waitingEnds.clear();
   }
 
   private long storedBytesOf(Predicate<OwnerId> whose) {

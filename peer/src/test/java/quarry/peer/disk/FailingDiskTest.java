@@ -15,12 +15,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Disk.Change;
 import quarry.peer.DiskFaults;
@@ -49,6 +52,20 @@ public class FailingDiskTest {
       })
   void nothingIsLostOrMistaken(Class<?> episode, @TempDir Path scratch) throws Exception {
     DiskFaults.run(episode, scratch);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "SQLite's own pages have no checksums",
+      withExceptions = AssertionError.class)
+  void aPageThatIsReadAsZerosIsNotWrittenBack(@TempDir Path scratch) throws Exception {
+    DiskFaults.run(SilentZeros.class, scratch);
+  }
+
+  @Test
+  @ExpectedToFail(value = "reads run on the peer's thread", withExceptions = AssertionError.class)
+  void aReadThatHangsIsGivenUp(@TempDir Path scratch) throws Exception {
+    DiskFaults.run(HungRead.class, scratch);
   }
 
   private static SqliteDisk open(Path folder) throws IOException {
@@ -285,6 +302,41 @@ public class FailingDiskTest {
         DiskFaults.disarm();
       }
       assertThat(folder.resolve("damaged-2.db")).isNotEmptyFile();
+    }
+  }
+
+  /** The second page says what each other page is for, and SQLite changes it unchecked. */
+  public static final class SilentZeros implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(pledge(disk, "t", ByteString.copyFrom(BYTES))).isTrue();
+      }
+      try (SqliteDisk disk = open(folder)) {
+        DiskFaults.arm(
+            folder.resolve(SqliteDisk.FILE_NAME), 1, DiskFaults.Spell.FOR_GOOD, DiskFaults.ZEROS);
+        boolean _ = pledge(disk, "u", ByteString.copyFrom(BYTES));
+        DiskFaults.disarm();
+      }
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(disk.keys("t")).as("the earlier row").containsExactly(KEY);
+      }
+    }
+  }
+
+  public static final class HungRead implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      try (SqliteDisk disk = open(folder)) {
+        DiskFaults.arm(folder, 0, DiskFaults.Spell.FOR_GOOD, DiskFaults.HANG);
+        boolean ended =
+            CompletableFuture.supplyAsync(() -> disk.keys("t"))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, 17, TimeUnit.SECONDS)
+                .join();
+        DiskFaults.disarm();
+        assertThat(ended).as("the read has ended soon after its alarm").isTrue();
+      }
     }
   }
 }

@@ -247,7 +247,7 @@ class StampsTest {
     byte[] log = {};
     for (int run = fits ? 1 : 0; run < 2; run++) {
       try (SqliteDisk disk = open(data)) {
-        for (int i = 0; i < (run == 0 ? 40 : 1); i++) {
+        for (int i = 0; i < (run == 0 ? 200 : 20); i++) {
           CompletableFuture<Boolean> done = new CompletableFuture<>();
           ByteString key = ByteString.copyFromUtf8((run + "-" + i).repeat(100));
           disk.write(List.of(new Change("later", key, key)), done::complete);
@@ -260,7 +260,7 @@ class StampsTest {
     copyOver(backup, data);
     try (SqliteDisk disk = open(data)) {
       assertThat(disk.keys("t")).hasSize(1);
-      assertThat(disk.keys("later")).hasSize(fits ? 1 : 0);
+      assertThat(disk.keys("later")).hasSize(fits ? 20 : 0);
       assertThat(disk.lineage()).isNotZero();
     }
     assertThat(metrics.counter("disk_damaged")).isZero();

@@ -13,7 +13,7 @@ class WrongDatesTest {
   private static final long RETENTION_MS = Duration.ofHours(4).toMillis();
   private static final long ERROR_MS = Duration.ofDays(31).toMillis();
 
-  private final Bench bench = new Bench(1, 8);
+  private Bench bench = new Bench(1, 8);
 
   @ParameterizedTest(name = "with restarts: {0}")
   @ValueSource(booleans = {false, true})
@@ -42,12 +42,13 @@ class WrongDatesTest {
 
   @Test
   void aCopyThatIsDroppedBecauseBothOfAMachinesClocksLeapIsReplaced() {
+    bench = new Bench(1, 9);
     Hash job = resultOfAnHourAgo(0);
-    Station wrong = bench.stations.getFirst();
+    Station wrong = bench.stations.stream().filter(it -> it.holds(job)).findFirst().orElseThrow();
+    Station spare = bench.stations.stream().filter(it -> !it.holds(job)).findFirst().orElseThrow();
     wrong.machine.leapClock(ERROR_MS);
     wrong.machine.shiftWallClock(ERROR_MS);
     assertThat(bench.world.runUntil(() -> !wrong.holds(job), 10_000)).isTrue();
-    Station spare = bench.join();
     bench.world.runFor(60_000);
     assertThat(spare.holds(job)).isTrue();
   }
