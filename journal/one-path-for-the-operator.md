@@ -7,15 +7,15 @@ Each command had opened the folder, decided, and only then locked it and asked t
 
 | State | How two copies combine |
 |---|---|
-| revocations | their union, in the folder and on peers |
+| revocations, retirements, lifts | their union, in the folder and on peers |
 | release key | the one that was named later, in the folder and on peers. The time is in the charter's additions |
-| lifts, retirements | their union in the folder. Peers keep only the higher serial's |
 | shares | the higher serial's |
 | renewals | for each member, the certificate that lasts longer, as on their machine |
 
 ## What was rejected
 
 - **Only merging all charters at once.** It mends the case that was found. But an old copy that reaches only a lagging peer outruns the grid's serial in three commands, so peers must know which key is later.
+- **Merging retirements and lifts only in the folder.** A model testing this change restored a whole grid and retired a runtime. A laptop then brought a lost charter with a higher serial, and the runtime was back (`BulletinsTest.retirementsAndLiftsOutlastALostCharterWithAHigherSerial`).
 - **Listing a replaced release key as revoked.** Two copies that each replace the same key would leave two good ones, and the serial would choose.
 - **The time as the serial.** An old copy would then always win, with all that it had missed.
 - **A quorum for every command.** A revocation must work through any one peer, and loses nothing by it. Only `renew` and `rotate` destroy what they have missed, so only they ask for three peers or half of the known ones. Three that all lag can still mislead them.

@@ -125,7 +125,7 @@ final class Greeter {
   }
 
   private Protocols offered() {
-    return spoken.under(trust.charter().getBody());
+    return spoken.under(trust.inForce());
   }
 
   /**

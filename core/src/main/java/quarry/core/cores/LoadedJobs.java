@@ -36,8 +36,7 @@ public final class LoadedJobs {
     Job job = Job.verify(submission, env.trust().signatures());
     Identity submitter = env.trust().signatures().identify(submission.getSignature().getSigner());
     boolean runnable =
-        env.workers().canRun(job)
-            && !Runtimes.isRetired(job.runtime(), env.trust().charter().getBody());
+        env.workers().canRun(job) && !Runtimes.isRetired(job.runtime(), env.trust().inForce());
     return runnable && !env.trust().isRevoked(submitter) ? job : null;
   }
 

@@ -168,7 +168,7 @@ public final class LieProofs {
   public boolean isInForce(Conviction conviction) {
     return conviction.untilMs() > env.clock().wallMs()
         && conviction.hasPanel(env.trust())
-        && !env.trust().charter().getBody().getLiftedList().contains(conviction.id().bytes());
+        && !env.trust().inForce().getLiftedList().contains(conviction.id().bytes());
   }
 
   private void dropLapsed() {

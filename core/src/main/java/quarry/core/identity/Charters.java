@@ -53,8 +53,11 @@ public final class Charters {
 
   /** Whether one is at least as new as the other, and has all of it that must never be undone. */
   public static boolean covers(Charter.Body one, Charter.Body other) {
-    return one.getSerial() >= other.getSerial()
-        && one.getOldestProtocol() >= other.getOldestProtocol()
+    return one.getSerial() >= other.getSerial() && keepsAllOf(one, other);
+  }
+
+  static boolean keepsAllOf(Charter.Body one, Charter.Body other) {
+    return one.getOldestProtocol() >= other.getOldestProtocol()
         && releaseKeyMs(one) >= releaseKeyMs(other)
         && one.getRetiredRuntimesList().containsAll(other.getRetiredRuntimesList())
         && Set.copyOf(one.getRevokedList()).containsAll(other.getRevokedList())

@@ -1,6 +1,5 @@
 package quarry.core.identity;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +24,7 @@ public final class Trust {
 
   private final Map<Long, Integer> shares = new HashMap<>(0);
   private Charter charter = Charter.getDefaultInstance();
+  private Charter.Body inForce = Charter.Body.getDefaultInstance();
 
   public Trust(Signatures signatures, Charter charter, LongSupplier wallMs) {
     this.signatures = signatures;
@@ -43,8 +43,8 @@ public final class Trust {
   /**
    * Adopts the charter if it is newer, and says whether it was. Throws on a forgery, and on a chain
    * of root keys that parts from the known one, as a retired key could sign. Copies of the
-   * operator's folder can sign rival charters, so all that the present root key has revoked stays
-   * revoked, and a release key that it has replaced stays replaced.
+   * operator's folder can sign rival charters, so all that the present root key has revoked,
+   * retired, lifted or replaced stays so.
    */
   public boolean update(Charter offered) {
     Charter.Body body = signatures.verify(offered);
@@ -63,34 +63,28 @@ public final class Trust {
           .forEach(it -> shares.put(Hash.from(it.getOwnerKey()).a(), Math.max(1, it.getCount())));
       rivals.removeIf(it -> !isRival(it.getBody()));
     }
-    if (hasPresentKey(body)) {
-      boolean revokes = revoked.addAll(body.getRevokedList().stream().map(Hash::from).toList());
-      if (!isNewer && (revokes || hasLaterReleaseKey(body, withLatestReleaseKey()))) {
+    if (isNewer || (hasPresentKey(body) && !Charters.keepsAllOf(inForce, body))) {
+      if (!isNewer) {
         rivals.add(offered);
       }
+      revoked.addAll(body.getRevokedList().stream().map(Hash::from).toList());
+      inForce =
+          Charters.merge(
+              Stream.concat(Stream.of(charter), rivals.stream()).map(Charter::getBody).toList());
     }
     return isNewer;
   }
 
-  /** Peers update themselves to what this key publishes. Empty if none may. */
-  public ByteString releaseKey() {
-    return withLatestReleaseKey().getReleaseKey();
+  /**
+   * The newest charter with the changes of its rivals. Nobody may have signed it, or its serial.
+   */
+  public Charter.Body inForce() {
+    return inForce;
   }
 
-  private Charter.Body withLatestReleaseKey() {
-    return Charters.withLatestReleaseKey(
-        Stream.concat(Stream.of(charter), rivals.stream()).map(Charter::getBody).toList());
-  }
-
-  private static boolean hasLaterReleaseKey(Charter.Body one, Charter.Body other) {
-    return Charters.releaseKeyMs(one) > Charters.releaseKeyMs(other);
-  }
-
-  /** Whether that verified charter has a revocation or a later release key than the newest. */
+  /** Whether that verified charter has a lasting change which the newest one lacks. */
   public boolean isRival(Charter.Body other) {
-    return hasPresentKey(other)
-        && (hasLaterReleaseKey(other, charter.getBody())
-            || !Set.copyOf(charter.getBody().getRevokedList()).containsAll(other.getRevokedList()));
+    return hasPresentKey(other) && !Charters.keepsAllOf(charter.getBody(), other);
   }
 
   /** The charters that have what is in force, and which the newest one lacks. */

@@ -411,7 +411,7 @@ final class CommitteeSeat {
       }
       if (Revocation.appliesTo(chain.job(), keeperContext.env().trust())) {
         move(Revocation.MOTION);
-      } else if (Runtimes.isRetired(chain.job().runtime(), keeperContext.charter())) {
+      } else if (Runtimes.isRetired(chain.job().runtime(), keeperContext.env().trust().inForce())) {
         move(Retirement.MOTION);
       }
     }

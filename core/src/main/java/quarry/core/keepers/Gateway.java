@@ -219,7 +219,7 @@ final class Gateway {
     }
     Runtimes.checkName(runtime);
     Malformed.unless(
-        !Runtimes.isRetired(runtime, keeperContext.charter()),
+        !Runtimes.isRetired(runtime, keeperContext.env().trust().inForce()),
         "the operator has retired the runtime " + runtime + "; install the latest release");
     RuntimeCensus census =
         RuntimeCensus.take(keeperContext.env(), keeperContext.members(), runtime);

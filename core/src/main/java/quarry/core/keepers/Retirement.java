@@ -26,7 +26,7 @@ public final class Retirement {
   }
 
   static boolean isDue(Job job, Trust trust) {
-    return appliesTo(job) || Runtimes.isRetired(job.runtime(), trust.charter().getBody());
+    return appliesTo(job) || Runtimes.isRetired(job.runtime(), trust.inForce());
   }
 
   /** Exports quote these words, so they cannot change. */

@@ -84,8 +84,7 @@ public final class Membership {
   private long awayUntilMs = Long.MIN_VALUE;
   private long arrangeInDoubtMs = Long.MIN_VALUE;
   private Charter adopted = Charter.getDefaultInstance();
-  private int revokedKeys;
-  private ByteString releaseKey = ByteString.EMPTY;
+  private Charter.Body inForce = Charter.Body.getDefaultInstance();
 
   public Membership(Env env, Rosters rosters) {
     this.env = env;
@@ -198,8 +197,7 @@ public final class Membership {
     contacts.start(firstContacts);
     listSync.start(enrolled || contacts.isEmpty());
     adopted = env.trust().charter();
-    revokedKeys = env.trust().revokedKeys();
-    releaseKey = env.trust().releaseKey();
+    inForce = env.trust().inForce();
     board.hold(
         MembersMessage.Bulletin.newBuilder()
             .setTopic(CHARTER_TOPIC)
@@ -650,13 +648,10 @@ public final class Membership {
     env.trust().update(charter);
     Charter newest = env.trust().charter();
     boolean isNew = newest.getBody().getSerial() != adopted.getBody().getSerial();
-    if (isNew
-        || revokedKeys != env.trust().revokedKeys()
-        || !releaseKey.equals(env.trust().releaseKey())) {
+    if (isNew || !inForce.equals(env.trust().inForce())) {
       Charter former = adopted;
       adopted = newest;
-      releaseKey = env.trust().releaseKey();
-      revokedKeys = env.trust().revokedKeys();
+      inForce = env.trust().inForce();
       env.monitor()
           .event(
               "members_charters",

@@ -38,6 +38,7 @@ public final class Publications {
   private static final long FIRST_REPAIR_MS = 5000;
   private static final long LONGEST_REPAIR_MS = 600_000;
   private static final int UPDATED_SOURCES = 4;
+  private static final long MAX_AHEAD_MS = 60_000;
 
   /** An edition, and the files of it that this peer holds for others. */
   private static final class Kept {
@@ -157,6 +158,10 @@ public final class Publications {
       if (edition == null) {
         throw new Malformed("the charter names another key than the one that signed this");
       }
+      // It would shut out every other, even its own withdrawal, until that date.
+      Malformed.unless(
+          edition.body().getPublishedMs() <= env.clock().wallMs() + MAX_AHEAD_MS,
+          "it is dated ahead of the peer's clock; check this machine's date");
       for (Map<Topic, Kept> known : List.of(current, uploads)) {
         Malformed.unless(
             isLater(edition, known) || is(edition, known),

@@ -46,7 +46,7 @@ public enum Topic {
   /** The release key, which may be empty, or the present root key. */
   ByteString keyIn(Trust trust) {
     if (this == RELEASE) {
-      return trust.releaseKey();
+      return trust.inForce().getReleaseKey();
     }
     Charter.Body charter = trust.charter().getBody();
     return charter.getSuccessionsCount() == 0

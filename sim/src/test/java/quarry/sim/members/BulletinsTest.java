@@ -164,6 +164,25 @@ class BulletinsTest {
     assertThat(sleeper.disk().keys("bulletins_1")).hasSize(1);
   }
 
+  @Test
+  void retirementsAndLiftsOutlastALostCharterWithAHigherSerial() {
+    Cooperative operator = grid.world.cooperative();
+    Charter lost = operator.amendCopy(operator.charter(), body -> body.setSerial(9));
+    ByteString proof = ByteString.copyFromUtf8("a");
+    publish(operator.amend(body -> body.addRetiredRuntimes("java-1.1").addLifted(proof)));
+    grid.world.runFor(10_000);
+    publish(lost);
+    grid.world.runFor(60_000);
+    grid.machine(3).crash();
+    grid.machine(3).restart();
+    grid.world.runFor(60_000);
+    for (Machine machine : grid.where(_ -> true)) {
+      assertThat(machine.env().trust().charter()).isEqualTo(lost);
+      assertThat(machine.env().trust().inForce().getRetiredRuntimesList()).contains("java-1.1");
+      assertThat(machine.env().trust().inForce().getLiftedList()).contains(proof);
+    }
+  }
+
   /** Each of two peers hears of one charter, as on two sides of a split. */
   @ParameterizedTest(name = "the copy is {0} ahead")
   @ValueSource(ints = {0, 1})

@@ -141,6 +141,16 @@ class PublicationsTest {
   }
 
   @Test
+  void aPublicationFromTomorrowShutsOutNoOther() {
+    grid.start();
+    SigningKey key = nameReleaseKey();
+    long nowMs = seed().machine().env().clock().wallMs();
+    assertThat(upload(release(nowMs + 86_400_000, key)).getRefused()).contains("date");
+    upload(release(nowMs, key));
+    assertThat(believed()).containsExactly(nowMs);
+  }
+
+  @Test
   void aConfirmedPublicationOutlastsAPowerCutOfAllPeers() {
     grid.start();
     assertThat(upload(release(2, nameReleaseKey())).hasMissing()).isTrue();
