@@ -125,6 +125,8 @@ public final class PeerCommand implements Callable<Integer> {
       HeapTrimmer.start();
       if (Launcher.isChild()) {
         Launcher.followParent();
+      } else {
+        Launcher.forgetUnproven(new Releases(folder));
       }
       for (boolean first = true, again = true; again; first = false) {
         OptionalInt status = runNewerRelease(new Releases(folder));

@@ -23,6 +23,7 @@ import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.NativeLibraries;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
+import quarry.peer.update.KeptWorkers;
 import quarry.peer.volunteer.Volunteer;
 import quarry.runtime.worker.ClassPath;
 
@@ -97,6 +98,9 @@ final class Service {
    */
   void install(List<String> peerOptions) throws IOException, InterruptedException {
     List<String> earlier = peerOptions();
+    if (isInstalled(profile)) {
+      KeptWorkers.rescue(profile, folder.resolve(JAR_NAME));
+    }
     remove();
     try {
       PrivateFiles.createFolder(folder);

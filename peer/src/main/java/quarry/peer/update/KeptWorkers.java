@@ -1,17 +1,25 @@
 package quarry.peer.update;
 
+import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import quarry.core.job.Runtimes;
+import quarry.model.Hasher;
 import quarry.peer.Hooks;
 import quarry.peer.keys.MessageFile;
 import quarry.peer.keys.Profile;
+import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.peer.workers.WorkerCommand;
 import quarry.runtime.worker.ClassPath;
@@ -45,7 +53,7 @@ public final class KeptWorkers implements Hooks {
             .filter(it -> runtimes.size() < most && !runtimes.containsKey(it.getRuntime()))
             .filter(it ->
                 isIntact(it) && !Runtimes.isRetired(it.getRuntime(), profile.charter().getBody()))
-            .ifPresent(this::keep);
+            .ifPresent(it -> keep(withHashes(it, file)));
       }
       // Loose classes, as in a test, are no release.
       if (InstalledRuntime.CURRENT.classPath().equals(ClassPath.of(KeptWorkers.class).toString())) {
@@ -86,9 +94,73 @@ public final class KeptWorkers implements Hooks {
     FILE.write(releases.workerFile(runtime), file.build());
   }
 
+  /**
+   * Has the workers that run from that jar, which is about to go, run from a copy in the profile.
+   */
+  public static void rescue(Path profile, Path jar) throws IOException {
+    Releases releases = new Releases(profile);
+    Path copy = null;
+    for (Path file : releases.workerFiles()) {
+      WorkerFile worker =
+          FILE.readIfSound(file, profile).filter(KeptWorkers::isIntact).orElse(null);
+      if (worker == null || Hooks.NONE.runtimes().containsKey(worker.getRuntime())) {
+        continue;
+      }
+      for (String word : programsOf(worker)) {
+        if (Files.isSameFile(Path.of(word), jar)) {
+          copy =
+              copy != null
+                  ? copy
+                  : releases.keepProgram(worker.getRuntime(), jar, MAX_RELEASES - 1);
+          rewrite(file, runningFrom(worker, word, copy));
+        }
+      }
+    }
+  }
+
+  private static WorkerFile runningFrom(WorkerFile worker, String jar, Path copy) {
+    return worker.toBuilder()
+        .clearCommand()
+        .addAllCommand(
+            worker.getCommandList().stream()
+                // The archive of classes fits only the jar in its first place.
+                .filter(word -> !word.startsWith("-XX:SharedArchiveFile="))
+                .map(word -> word.equals(jar) ? copy.toString() : word)
+                .toList())
+        .setDirectory(String.valueOf(copy.getParent()))
+        .removeStamps(jar)
+        .putStamps(copy.toString(), stampOf(copy.toString()))
+        .clearHashes()
+        .build();
+  }
+
+  private static WorkerFile withHashes(WorkerFile intact, Path file) {
+    if (intact.getHashesCount() > 0) {
+      return intact;
+    }
+    WorkerFile.Builder hashed = intact.toBuilder();
+    try {
+      for (String program : programsOf(intact)) {
+        hashed.putHashes(program, hashOf(program));
+      }
+      rewrite(file, hashed.build());
+    } catch (IOException fullOrFailing) {
+      // The worker runs all the same, and the next start tries again.
+    }
+    return hashed.build();
+  }
+
+  /** The files' dates say which releases are the latest. */
+  private static void rewrite(Path file, WorkerFile worker) throws IOException {
+    FileTime written = Files.getLastModifiedTime(file);
+    FILE.write(file, worker);
+    Files.setLastModifiedTime(file, written);
+  }
+
   private void keep(WorkerFile worker) {
     worker.getStampsMap().keySet().forEach(it -> programs.add(Path.of(it)));
-    runtimes.put(worker.getRuntime(), new Kept(worker.toBuilder().clearRuntime().build()));
+    runtimes.put(
+        worker.getRuntime(), new Kept(worker.toBuilder().setRuntime(versionOf(worker)).build()));
   }
 
   /** Equal for the runtimes that one process serves. */
@@ -99,6 +171,9 @@ public final class KeptWorkers implements Hooks {
         throw new IOException("an earlier release's files have been changed");
       }
       List<String> command = new ArrayList<>(worker.getCommandList());
+      if (!hasOwnJava(worker)) {
+        command.set(0, ChildJvm.java().getFirst());
+      }
       int flags = command.indexOf(FLAGS);
       // The last -Xmx wins.
       command.set(flags, "-Xmx" + options.heapMiB() + "m");
@@ -113,8 +188,44 @@ public final class KeptWorkers implements Hooks {
 
   /** Another release in the same place would give other results, and have this member shunned. */
   private static boolean isIntact(WorkerFile worker) {
-    return worker.getStampsMap().entrySet().stream()
-        .allMatch(it -> stampOf(it.getKey()).equals(it.getValue()));
+    // A runtime's name allows any patch of its JDK.
+    return (hasOwnJava(worker) || versionOf(worker).startsWith(Runtime.version().feature() + "."))
+        && programsOf(worker).stream().allMatch(it -> isUnchanged(worker, it));
+  }
+
+  private static boolean hasOwnJava(WorkerFile worker) {
+    String java = worker.getCommand(0);
+    return !worker.containsStamps(java) || stampOf(java).equals(worker.getStampsOrThrow(java));
+  }
+
+  private static boolean isUnchanged(WorkerFile worker, String program) {
+    try {
+      return stampOf(program).equals(worker.getStampsOrThrow(program))
+          || (worker.containsHashes(program)
+              && hashOf(program).equals(worker.getHashesOrThrow(program)));
+    } catch (IOException gone) {
+      return false;
+    }
+  }
+
+  /** The files that its command names, other than Java. */
+  private static List<String> programsOf(WorkerFile worker) {
+    return worker.getCommandList().stream().skip(1).filter(worker::containsStamps).toList();
+  }
+
+  /** Its runtime's name without the language, such as {@code 25.4}. */
+  private static String versionOf(WorkerFile worker) {
+    return worker.getRuntime().replaceFirst(".*-", "");
+  }
+
+  private static ByteString hashOf(String path) throws IOException {
+    MessageDigest digest = Hasher.digest();
+    try (var out = new DigestOutputStream(OutputStream.nullOutputStream(), digest)) {
+      Files.copy(Path.of(path), out);
+      return ByteString.copyFrom(digest.digest());
+    } finally {
+      digest.reset();
+    }
   }
 
   private static String stampOf(String path) {

@@ -49,6 +49,20 @@ public final class Launcher {
     return System.getenv(CHILD_VARIABLE) != null;
   }
 
+  /**
+   * For the start of a process. A release that has not come up may have been withdrawn or declined
+   * while the machine was off. If not, the peer fetches it again.
+   */
+  public static void forgetUnproven(Releases releases) throws IOException {
+    Version next = releases.next().orElse(null);
+    if (next != null
+        && !releases.isProven(next)
+        && !FolderLock.isHeld(releases.profile())
+        && !releases.hasRaisedFormat(next)) {
+      releases.forget(next);
+    }
+  }
+
   /** Has a child die with its launcher, whose end closes the child's standard input. */
   public static void followParent() {
     Thread.ofPlatform()

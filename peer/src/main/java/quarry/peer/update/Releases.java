@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +35,7 @@ public record Releases(Path profile) {
   private static final String DRAFT_NAME = "unpacking";
   private static final String ARCHIVE_NAME = "archive";
   private static final String WORKER_SUFFIX = ".worker";
+  private static final String KEPT_SUFFIX = ".kept";
   private static final long COMMAND_MINUTES = 10;
 
   /** A root, a drive, a backslash or an escape, or a part that is empty or only dots and spaces. */
@@ -46,7 +48,16 @@ public record Releases(Path profile) {
   private static final int DELETE_TRIES = 50;
 
   /** Why the last update was given up, and when. */
-  public record Failure(String reason, Instant at) {}
+  public record Failure(String reason, Instant at) {
+    /**
+     * That release is tried again the next day, or once it is published anew. Others need not wait.
+     */
+    boolean bars(String version, Instant published, Instant now) {
+      return reason.startsWith("Release " + version + " ")
+          && !at.isBefore(published)
+          && now.isBefore(at.plus(Duration.ofDays(1)));
+    }
+  }
 
   /** The newest, if it is newer than this program. */
   public Optional<Version> next() throws IOException {
@@ -70,6 +81,7 @@ public record Releases(Path profile) {
       String name = nameOf(entry);
       if (Version.parse(name).isPresent()
           || name.endsWith(WORKER_SUFFIX)
+          || name.endsWith(KEPT_SUFFIX)
           || List.of(FAILURE_NAME, DRAFT_NAME).contains(name)) {
         delete(entry);
       }
@@ -179,14 +191,35 @@ public record Releases(Path profile) {
         folder().resolve(FAILURE_NAME), "Release " + version + " was given up: " + reason);
   }
 
+  /** Copies a runtime's program here, and deletes all but the {@code most} latest such copies. */
+  Path keepProgram(String runtime, Path jar, int most) throws IOException {
+    Path home = folder().resolve(runtime + KEPT_SUFFIX);
+    Path copy = home.resolve(nameOf(jar));
+    PrivateFiles.write(copy, out -> Files.copy(jar, out));
+    PrivateFiles.syncName(copy);
+    for (Path old :
+        latestFirst(KEPT_SUFFIX).stream().filter(it -> !it.equals(home)).skip(most - 1L).toList()) {
+      delete(old);
+    }
+    return copy;
+  }
+
+  void forget(Version version) throws IOException {
+    delete(home(version));
+  }
+
   Path workerFile(String runtime) {
     return folder().resolve(runtime + WORKER_SUFFIX);
   }
 
   /** The latest first. */
   List<Path> workerFiles() throws IOException {
+    return latestFirst(WORKER_SUFFIX);
+  }
+
+  private List<Path> latestFirst(String suffix) throws IOException {
     return entries().stream()
-        .filter(it -> nameOf(it).endsWith(WORKER_SUFFIX))
+        .filter(it -> nameOf(it).endsWith(suffix))
         .sorted(Comparator.comparingLong(it -> -it.toFile().lastModified()))
         .toList();
   }

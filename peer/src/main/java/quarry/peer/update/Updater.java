@@ -32,7 +32,6 @@ import quarry.wire.Payload;
 public final class Updater implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
   private static final int LOOKS_TO_BE_CURRENT = 4;
-  private static final Duration RETRY_AFTER_FAILURE = Duration.ofDays(1);
 
   /** When to try one edition again: ever more seldom, up to every few hours. */
   private static final class Pace {
@@ -201,13 +200,14 @@ public final class Updater implements AutoCloseable {
     return true;
   }
 
-  /** A release that failed here is tried again the next day, or once it is published anew. */
   private boolean isWanted(Edition edition) throws IOException {
-    long failedMs = releases.failure().map(it -> it.at().toEpochMilli()).orElse(0L);
+    Instant published = Instant.ofEpochMilli(edition.body().getPublishedMs());
     return daemon.volunteer().preferences().updates()
         && edition.equals(dueEdition(Topic.RELEASE, Long.MAX_VALUE))
-        && (failedMs < edition.body().getPublishedMs()
-            || failedMs + RETRY_AFTER_FAILURE.toMillis() < System.currentTimeMillis());
+        && releases
+            .failure()
+            .filter(it -> it.bars(edition.body().getVersion(), published, Instant.now()))
+            .isEmpty();
   }
 
   private void unpack(Version version, Blob archive) throws IOException, InterruptedException {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
@@ -26,6 +27,7 @@ import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.keys.Version;
+import quarry.peer.workers.ChildJvm;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.peer.workers.WorkerCommand;
 import quarry.wire.MemberCertificate;
@@ -184,6 +186,63 @@ class UpdateTest {
     KeptWorkers.save(releases(), "java-1", old);
     profile.adopt(cooperative.amend(it -> it.addRetiredRuntimes("java-1")));
     assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey("java-1");
+  }
+
+  @Test
+  void anEarlierWorkerOutlastsAPatchOfItsJdkANewServiceAndARestoreWithNoDates() throws Exception {
+    Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
+    String runtime = "java-" + Runtime.version().feature() + ".1";
+    Path java = Files.writeString(dir.resolve("java"), "first");
+    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    WorkerCommand old =
+        options ->
+            new ProcessBuilder(java.toString(), options.jvmFlags().getFirst(), jar.toString());
+    KeptWorkers.save(releases(), runtime, old);
+    KeptWorkers.save(releases(), "java-21.1", old);
+
+    Files.writeString(java, "patched");
+    assertThat(commandOf(profile, runtime)).startsWith(ChildJvm.java().getFirst());
+    assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey("java-21.1");
+
+    KeptWorkers.rescue(profile.folder(), jar);
+    Files.writeString(jar, "another release");
+    Path copy = Path.of(commandOf(profile, runtime).getLast());
+    assertThat(copy).hasContent("old");
+
+    Files.setLastModifiedTime(copy, FileTime.fromMillis(1000));
+    assertThat(commandOf(profile, runtime)).endsWith(copy.toString());
+    Files.writeString(copy, "odd");
+    assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey(runtime);
+    releases().erase();
+    assertThat(profile.folder().resolve("releases")).doesNotExist();
+  }
+
+  private static List<String> commandOf(Profile profile, String runtime) throws IOException {
+    WorkerCommand kept = requireNonNull(new KeptWorkers(profile).runtimes().get(runtime), runtime);
+    return kept.builder(ProcessWorkers.Options.DEFAULT).command();
+  }
+
+  @Test
+  void aFailedReleaseHoldsBackNoOtherThatWasPublishedDuringItsTrial() throws Exception {
+    releases().giveUp(NEXT, "it is bad");
+    Releases.Failure failure = releases().failure().orElseThrow();
+    Instant published = failure.at().minusSeconds(60);
+    assertThat(failure.bars(NEXT.toString(), published, failure.at())).isTrue();
+    assertThat(failure.bars(LATER.toString(), published, failure.at())).isFalse();
+  }
+
+  @Test
+  void aNewStartForgetsAnUnprovenReleaseWhichMayHaveBeenWithdrawn() throws Exception {
+    unpack(NEXT, NEXT, ": >proven; exit 7");
+    assertThat(launch()).hasValue(7);
+    unpack(LATER, LATER, "exit 77");
+    try (var _ = FolderLock.acquire(releases().profile())) {
+      Launcher.forgetUnproven(releases());
+      assertThat(releases().next()).contains(LATER);
+    }
+    Launcher.forgetUnproven(releases());
+    assertThat(launch()).hasValue(7);
+    assertThat(releases().failure()).isEmpty();
   }
 
   @Test
