@@ -28,7 +28,7 @@ public final class Compare {
     REORDERED,
     /** It has another value than under the oracle, or throws what the oracle does not. */
     DIFFERS,
-    /** Its end depends on how it is cut, or on the analyses. */
+    /** Its end depends on how it is cut, on the analyses, or on the JVM. */
     UNSTEADY,
     /** It does not compile, or a worker could not confirm a step. */
     BROKEN
@@ -39,7 +39,7 @@ public final class Compare {
   private Compare() {}
 
   /** Exits with 1 unless each job is the same or stops at a line. */
-  static void main(String[] folders) throws IOException {
+  static void main(String[] folders) throws IOException, InterruptedException {
     Map<Finding, Integer> counts = new EnumMap<>(Finding.class);
     for (String folder : folders) {
       for (Path job : jobsIn(Path.of(folder))) {
@@ -60,7 +60,7 @@ public final class Compare {
     }
   }
 
-  private static Line compare(Path job) throws IOException {
+  private static Line compare(Path job) throws IOException, InterruptedException {
     try {
       Runs runs = Runs.of(TestJobs.jarOf(job), Runs.Ways.MANY);
       // A mark that is refused may have no meaning, so a stopped job is shown beside plain Java.
@@ -71,7 +71,10 @@ public final class Compare {
                   Oracle.endOf(TestJobs.jarOf(job), new Oracle.Way(false, true)))
               : Comparison.of(runs.underRun(), Comparison.jarForOracle(job));
       String both = runs.underRun() + "\n    oracle: " + comparison.underOracle();
-      if (!runs.otherwise().isEmpty()) {
+      String elsewhere = SecondJvm.endOf(TestJobs.jarOf(job));
+      if (!elsewhere.equals(runs.underRun().toString())) {
+        return new Line(Finding.UNSTEADY, both + "\n    second JVM: " + elsewhere);
+      } else if (!runs.otherwise().isEmpty()) {
         return new Line(Finding.UNSTEADY, both + "\n    " + runs.otherwise());
       } else if (!runs.isStopped()) {
         return switch (comparison.agreement()) {

@@ -47,7 +47,9 @@ import quarry.runtime.sandbox.support.StepStopped;
  */
 @SuppressWarnings({"JdkObsolete", "UnnecessaryStringBuilder"}) // Jobs may use those classes.
 final class PriceSurvey {
-  private static final int MAX_FUEL_PER_NANO = 100;
+  /** A fifth of what is bearable, since the clock and the interpreter slow a short call. */
+  private static final int MAX_FUEL_PER_NANO = 20;
+
   private static final int MIN_FUEL = 3_000;
   private static final int LARGE = 50_000;
   private static final int CALLS = 8;
@@ -185,6 +187,7 @@ final class PriceSurvey {
     Rule rule = AllowListTest.ruleOf(owner, member);
     return rule.advice() == null
         && !rule.hasFixedPrice()
+        && !rule.has("clock")
         && !member.isSynthetic()
         && !combinations(typesOf(owner, member)).isEmpty();
   }

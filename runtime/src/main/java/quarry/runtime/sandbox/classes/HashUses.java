@@ -2,8 +2,10 @@ package quarry.runtime.sandbox.classes;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Finds the calls whose hash code stands for its object, and so must not collide. */
@@ -15,8 +17,9 @@ public final class HashUses {
   private HashUses() {}
 
   /**
-   * Whether this instruction gives a hash code that is then ordered, boxed, or a lambda's value.
-   * One that only picks a bucket may collide. Libraries that keep such codes allow for collisions.
+   * Whether this instruction gives a hash code that is then ordered, boxed, or kept or returned
+   * under a name that does not call it a hash. One that only picks a bucket may collide. Libraries
+   * that keep such codes allow for collisions.
    */
   public static boolean tellsObjectsApart(JobClass.Method method, int at, JobClasses classes) {
     return method.code().get(at) instanceof InvokeInstruction call
@@ -30,6 +33,10 @@ public final class HashUses {
         && method.values().usersOf(at).stream().anyMatch(use -> tellsApart(method, use));
   }
 
+  private static boolean namesAHash(String name) {
+    return name.toLowerCase(Locale.ROOT).contains("hash");
+  }
+
   private static boolean tellsApart(JobClass.Method method, DataFlow.Operand use) {
     Instruction user = method.values().instruction(use.at());
     if (user instanceof InvokeInstruction call) {
@@ -39,7 +46,12 @@ public final class HashUses {
     }
     return switch (user.opcode()) {
       case ISUB, IF_ICMPLT, IF_ICMPLE, IF_ICMPGT, IF_ICMPGE -> true;
-      case IRETURN, ARETURN -> method.is(AccessFlag.SYNTHETIC);
+      case I2L ->
+          method.values().usersOf(use.at()).stream()
+              .filter(it -> method.values().instruction(it.at()).opcode() != Opcode.I2L)
+              .anyMatch(it -> tellsApart(method, it));
+      case PUTFIELD -> !namesAHash(((FieldInstruction) user).name().stringValue());
+      case IRETURN, LRETURN, ARETURN -> method.is(AccessFlag.SYNTHETIC) || !namesAHash(method.name);
       default -> false;
     };
   }
