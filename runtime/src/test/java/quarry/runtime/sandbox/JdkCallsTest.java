@@ -191,6 +191,14 @@ class JdkCallsTest {
   }
 
   @Test
+  void aByteCountsAsOne() throws Refusal {
+    assertThat(priceOf("done(() -> System.arraycopy(bytes, 0, moreBytes, 0, 1_000_000))"))
+        .isBetween(500_000L, 510_000L);
+    assertThat(priceOf("new java.io.ByteArrayOutputStream(1_000_000)"))
+        .isBetween(500_000L, 510_000L);
+  }
+
+  @Test
   void aTransferStopsWhenItsFuelIsSpent() throws Refusal {
     JobCode code =
         Jobs.load(

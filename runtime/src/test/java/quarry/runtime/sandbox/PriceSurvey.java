@@ -189,6 +189,12 @@ final class PriceSurvey {
         && !rule.hasFixedPrice()
         && !rule.has("clock")
         && !member.isSynthetic()
+        && (!rule.has("via")
+            || AllowList.substitute(
+                    rule,
+                    member.getName(),
+                    typesOf(owner, member).stream().map(Platform::describe).toList())
+                != null)
         && !combinations(typesOf(owner, member)).isEmpty();
   }
 

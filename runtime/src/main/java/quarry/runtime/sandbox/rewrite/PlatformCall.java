@@ -319,9 +319,7 @@ final class PlatformCall {
   }
 
   private int resultElementBytes() {
-    boolean narrow =
-        Number.class.isAssignableFrom(use.owner())
-            || use.owner().getSimpleName().matches("ByteBuffer|BitSet|StringB.*");
+    boolean narrow = use.owner().getSimpleName().matches("Byte.*|String.*|.*Stream");
     return type.returnType().isArray()
         ? elementBytes(type.returnType())
         : narrow ? 1 : Costs.REFERENCE_BYTES;

@@ -76,6 +76,19 @@ public final class NumberPrices {
     }
   }
 
+  public static void wholeQuotient(BigDecimal a, BigDecimal b, MathContext context) {
+    if (context.getPrecision() == 0) {
+      wholeQuotient(a, b);
+    } else {
+      quotient(a, b, context);
+    }
+  }
+
+  public static void power(BigDecimal base, int exponent, MathContext context) {
+    long bytes = (base.unscaledValue().bitLength() - 1L) * Math.abs((long) exponent) / 8;
+    Costs.ofSquaring(context.getPrecision() == 0 ? bytes : Math.min(bytes, context.getPrecision()));
+  }
+
   private static void dividing(long bytes, long byBytes) {
     if (bytes >= byBytes) {
       Costs.ofMultiplying(bytes - byBytes, byBytes);

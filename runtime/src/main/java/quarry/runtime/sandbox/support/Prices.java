@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * name these methods, each of which takes the call's first operands.
  */
 public final class Prices {
+  private static final int COVERED_ELEMENTS = 64;
+
   private Prices() {}
 
   /** The text or list gets this length. */
@@ -37,6 +39,23 @@ public final class Prices {
 
   public static void range(BitSet bits, int from, int to) {
     Meter.allocate((Math.min(8 * Costs.bytes(bits), to) - from) / 8);
+  }
+
+  public static void copy(
+      @Nullable Object source,
+      int unusedFrom,
+      @Nullable Object unusedTarget,
+      int unusedTo,
+      int count) {
+    if (count > COVERED_ELEMENTS && source != null) {
+      array(source.getClass().getComponentType(), count);
+    }
+  }
+
+  public static void array(@Nullable Class<?> element, int count) {
+    boolean isNarrow = element == byte.class || element == boolean.class;
+    boolean isHalf = element == char.class || element == short.class;
+    Costs.ofCount(count, isNarrow ? 1 : isHalf ? 2 : Costs.REFERENCE_BYTES);
   }
 
   public static void bits(int count) {
