@@ -70,3 +70,12 @@ The static corpora and the generated programs took 7.3 CPU minutes before, and 5
 [A later rule](pure-marks.md) refuses 47 of the marked programs, and compares the rest with their unmarked selves.
 
 **Limits.** The oracle copies a checked value's records through their constructors, has no table for shared tasks, and lets any exception end a search. It knows the insertion order only of `HashMap`, `HashSet`, `Set.of`, `copyOf` and `toSet`.
+
+## A second JVM
+
+`compare-jobs` ran without the workers' agent, and in one JVM. It now has the agent, and runs each job again with other addresses, another locale and other line ends.
+
+The tests that the oracle replaced were checked afterwards. `roots.java.txt` has as many cases as `RootsConstantsTest` had, 32, and `helped.java.txt` still has 17. Of five known differences, four are in `edges.java.txt`
+and one is in `SharedObjectsTest`. `TurnsTest` bounded the fuel of code that is gone.
+
+The oracle also accepts what a job gives with linked tables, so it cannot see a hash table that shows its linked class. Such a case pins its value with `gives:`.

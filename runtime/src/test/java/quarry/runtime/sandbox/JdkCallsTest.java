@@ -103,6 +103,7 @@ class JdkCallsTest {
         "done(() -> stack.removeElementAt(stack.size() - 1))",
         "HexFormat.of().formatHex(bytes, 999_998, 1_000_000)",
         "big.abs()",
+        "done(() -> Arrays.fill(new Object[2], list))",
         "big.shiftRight(7_999_990)",
         "BigInteger.TEN.mod(big)",
         "tiny.multiply(tiny, MathContext.DECIMAL64).add(BigDecimal.ONE, MathContext.DECIMAL64)"

@@ -145,6 +145,10 @@ final class PriceSurvey {
       for (int i = 0; i < members.size(); i++) {
         int member = i;
         for (List<Operand> operands : combinations(typesOf(owner, members.get(i)))) {
+          if (members.get(i).getName().matches("(remove|retain|contains)All|disjoint")
+              && operands.stream().allMatch(it -> it.name.endsWith(" of " + LARGE))) {
+            continue; // Two long lists take seconds.
+          }
           Object[] values = operands.stream().map(it -> it.maker.get()).toArray();
           String call =
               owner.getSimpleName()

@@ -220,14 +220,14 @@ final class PlatformCall {
     return false;
   }
 
-  /** The job API only stores what it takes as an {@code Object}. */
+  /** What a call takes as an {@code Object} is an element, unless it becomes text. */
   private boolean maySize(int operand) {
     ClassDesc argument = operands.get(operand);
     return argument.isArray()
         || !(argument.isPrimitive()
             || argument.equals(Platform.describe(RoundingMode.class))
             || SIZELESS_PACKAGES.contains(argument.packageName())
-            || (argument.equals(CD_Object) && Platform.isApi(use.owner())));
+            || (argument.equals(CD_Object) && !rule.has("text")));
   }
 
   private void convertArguments() {

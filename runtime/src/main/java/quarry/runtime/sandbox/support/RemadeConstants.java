@@ -83,7 +83,8 @@ public final class RemadeConstants {
                 + " makes an object for the @PerTask field "
                 + remade.field
                 + ", and the job compares it by identity. It cannot travel, since the next task makes"
-                + " its own: mark only the fields that change, and keep constants in unmarked ones");
+                + " its own: mark only the fields that change, and keep constants in unmarked ones,"
+                + " or hand on a copy");
       }
     }
   }

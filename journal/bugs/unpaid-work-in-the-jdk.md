@@ -1,0 +1,15 @@
+# Some calls did unbounded work before they paid (open for shared lists)
+
+**How it showed.** `transferTo` and `replaceAll` could fill the heap. `hasNextLine` scanned a megabyte for 1,000 fuel.
+
+**Found by** a model testing the limits, and by [the survey of prices](../prices.md).
+
+**Cause.** They paid afterwards, or a flat price.
+
+**Fix.** The first two pay as they go, and stop at 512 MiB. A scanner pays for the token that it found.
+
+**Still open.** The JDK's calls to itself, as in `equals` on deeply shared lists, and a scanner's failed matches. Only metering the JDK would end those.
+
+**Test.** `JdkCallsTest` and `LimitsTest`. `KnownDifferencesTest.deeplySharedListsPayForTheirComparison` is expected to fail.
+
+**Cost.** One `transferTo` moves at most 512 MiB, unless the job's own `write` takes it.
