@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.client.KnownPeers;
@@ -185,6 +186,20 @@ class CommandOrdersTest {
     assertThat(attempt("revoke", "peer1").expect(Exit.BUSY).err()).contains("does not answer");
     assertThat(Cooperative.open(folder).charter().getBody().getRevokedList()).isEmpty();
     run("revoke", "peer1", "--force");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a rotation, a revocation by the earlier key may be a thief's",
+      withExceptions = AssertionError.class)
+  void aRotationKeepsARevocationThatOnlyASleepingPeerKnows() throws Exception {
+    runOnly(List.of(0));
+    revoke("m0");
+    restore(backups.getFirst());
+    runOnly(List.of(1, 2));
+    rotate();
+    heal();
+    assertNothingIsUndone();
   }
 
   private Runnable command(Random random, boolean mayReplaceKey) {

@@ -109,20 +109,22 @@ class AdmissionTest extends NodeFixture {
 
   @Test
   void aCharterThatRaisesTheOldestProtocolEndsOlderLinksAndNoOthers() throws Exception {
-    Node four = speaking("four", 4, 4);
-    Node five = speaking("five", 4, 5);
-    Node otherFive = speaking("otherFive", 4, 5);
-    assertLinkUses(4, four, five);
-    assertLinkUses(5, otherFive, five);
-    Charter raised = cooperative.operator().amend(body -> body.setOldestProtocol(5));
-    five.run(() -> five.offer(raised));
-    four.send(five, "too late");
-    eventually("the link ends", () -> four.links() == 0);
-    assertThat(five.inbox).isEmpty();
-    IOException refusal = four.meet(five);
-    assertRefused(refusal, Code.VERSION, "needs 5 or newer. Install the latest release");
+    int now = Protocols.OF_THIS_RELEASE.newest();
+    Node present = speaking("present", now, now);
+    Node next = speaking("next", now, now + 1);
+    Node otherNext = speaking("otherNext", now, now + 1);
+    assertLinkUses(now, present, next);
+    assertLinkUses(now + 1, otherNext, next);
+    Charter raised = cooperative.operator().amend(body -> body.setOldestProtocol(now + 1));
+    next.run(() -> next.offer(raised));
+    present.send(next, "too late");
+    eventually("the link ends", () -> present.links() == 0);
+    assertThat(next.inbox).isEmpty();
+    IOException refusal = present.meet(next);
+    assertRefused(
+        refusal, Code.VERSION, "needs " + (now + 1) + " or newer. Install the latest release");
     assertThat(((Refused) refusal).isAboutThisSide()).isTrue();
-    assertThat(protocolOf(five, otherFive)).isEqualTo(5);
+    assertThat(protocolOf(next, otherNext)).isEqualTo(now + 1);
   }
 
   private Node speaking(String name, int oldest, int newest) throws Exception {
