@@ -6,6 +6,6 @@
 
 **Cause.** `TopJoins.failed` keeps or drops each range of a wide join whole.
 
-**Weighed.** A list does not say where its elements end, and a peer resolves joins without the codec. Cutting a range needs such an index in each range's value. It also changes a certified outcome, so peers of two releases would contradict each other unless the rule follows the job's runtime.
+**Weighed.** A list does not say where its elements end, and a peer resolves joins without the codec. Cutting a range needs such an index in each range's value. Keeping the whole range that passes the limit could make the end wait for hundreds of MiB. Either changes a certified outcome, so peers of two releases would contradict each other unless the rule follows the job's runtime.
 
 **Test.** `CarriedPartsTest` is expected to fail.

@@ -66,8 +66,9 @@ class StrandedJobTest {
     assertThat(failure.at("/not_final/error").asString()).contains("ArrayIndexOutOfBounds");
     Path value = scratch.resolve("value.json");
     Path export = scratch.resolve("export.json");
-    ask("result", large, "--wait", "--output", value, "--export", export).expect(Exit.RUNNING);
     ask("result", failing, "--partial", "--output", value).expect(Exit.RUNNING);
+    ask("result", large, "--wait", "--output", value, "--export", export).expect(Exit.RUNNING);
+
     assertThat(value).doesNotExist();
     assertThat(export).doesNotExist();
     Profile profile = Profile.open(grid().resolve("researcher"));
