@@ -36,7 +36,7 @@ def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
     columns = None
     text = bytearray()
     count = 0
-    if hasattr(rows, "columns") :
+    if hasattr(rows, "columns"):
         # Iterating over a data frame gives its titles.
         raise TypeError('rows must be a sequence of rows, such as frame.to_dict("records")')
     for count, row in enumerate(map(_by_name, rows), 1):
