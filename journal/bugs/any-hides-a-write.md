@@ -10,7 +10,7 @@
 
 A refusal at submission was rejected: the analysis cannot tell a write that is undone, or one to another list, so valid searches would fail. Here a wrong guess only costs time.
 
-**Still open.** The write stays hidden if only a sibling or an outer task reads it, or if the job has shared tasks, where a task to the left may be a cycle. Ordering every `any` whose tasks share a list would cure the first two, but would make nearly every recursive search a `first`.
+**Still open.** The write stays hidden if the writer then throws, if only a sibling or an outer task reads it, as in a recursive search, or if the job has shared tasks, where a task to the left may be a cycle. Ordering every `any` whose tasks share a list would cure the first two, but would make nearly every recursive search a `first`.
 
 **Test.** `OrderedAnyTest`. Its case of an outer reader is expected to fail.
 

@@ -10,4 +10,4 @@
 
 **Test.** `BoundaryTest`, `array.c`, `array.cpp`, `open-array.c` and `aligned.cpp`.
 
-**Cost.** A task that passes on its `const int *` must write `&*pointer`. A pointer to the first of several structs still gives one struct.
+**Cost.** A pointer to one number must be written `&*pointer`, unless it is the task's own state. An array of variable length is refused. A pointer to the first of several structs still gives one struct.

@@ -8,9 +8,9 @@
 
 **Fix.** `ResultDecoder` builds each constant from the contents that follow its number, which results of 0.4.0 have too. It refuses lambdas, anonymous classes, static objects with no contents, and trees that the reader orders otherwise.
 
-Plain copies would have silently broken `node == LEAF` in a job that reads its own earlier result. So `Namesakes` gives the reader's constant if exactly one has that class and those contents, and refuses if several do.
+Plain copies would have silently broken `node == LEAF` in a job that reads its own earlier result. So `Namesakes` gives the reader's constant if it has that field, class and contents. A value now names a constant by a hash of its field. Matching by contents alone came first, and a model testing the fix showed that it took `UNSAT` for `SAT`. A result of 0.4.0 has no such names, and is refused if its identity could matter.
 
-A static view, such as a static map's `keySet()`, is written as a plain list or map, and must be refused. The first fix marked views, and a model testing upgrades showed that those of 0.4.0 then still passed as lists. Now a true static `ArrayList` or `LinkedHashMap` has the mark, so in a result of 0.4.0 both are refused.
+A static view, such as a static map's `keySet()`, is written as a plain list or map, and must be refused. The first fix marked views, and a model testing upgrades showed that those of 0.4.0 then still passed as lists. Now a true static `ArrayList` or `LinkedHashMap` has a name and a view only a number, so in a result of 0.4.0 both are refused.
 
 **Test.** `EarlierResultTest`.
 

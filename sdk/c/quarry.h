@@ -167,22 +167,39 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
   return quarry_offset_((quarry_step(*)(Taken *))0, state);
 }
 }
-#define QUARRY_SIZE_(state) quarry_size_<__typeof__(*state), __typeof__(state)>()
+// The compiler refuses that sizeof for an array parameter, which is only a pointer.
+#define QUARRY_SIZE_(state) ((void)sizeof(state), quarry_size_<__typeof__(*state), __typeof__(state)>())
 #define QUARRY_IS_ARRAY_(state) __is_array(__typeof__(state))
 // Any address shows a base's offset, and this one does not evaluate the state again.
 #define QUARRY_OFFSET_(function, state) quarry_offset_(function, (__typeof__(*state) *)4096)
 #else
-#define QUARRY_SIZE_(state) (QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
+// The size of a variable-length array would evaluate the state again.
+#define QUARRY_SIZE_(state) \
+  ((void)sizeof(struct { \
+     _Static_assert(__builtin_constant_p(sizeof(state)), "a state must have a fixed size"); \
+     char unused; \
+   }), \
+   QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
 #define QUARRY_IS_ARRAY_(state) !__builtin_types_compatible_p(__typeof__(state), __typeof__(&*state))
 #define QUARRY_OFFSET_(function, state) 0
 #endif
 
+// The running task's state. Its section keeps it out of the job's global data.
+struct quarry_own_state_ {
+  const void *start;
+  size_t size;
+};
+__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0};
+
 // A pointer to a number may be an array's, of which only the first would be copied.
-static inline void quarry_has_size_(bool is_array, int kind, const char *source) {
+static inline void *quarry_sized_(const void *state, size_t size, bool is_array, int kind,
+                                  const char *source) {
   const int a_struct = 12, a_union = 13;
-  if (!is_array && kind != a_struct && kind != a_union && source[strspn(source, "( ")] != '&')
+  if (!is_array && kind != a_struct && kind != a_union && source[strspn(source, "( ")] != '&' &&
+      !(state == quarry_own_.start && size == quarry_own_.size))
     quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
                 "or write &*pointer if there is one");
+  return (void *)state;
 }
 
 // The whole state travels, since the task may cast its base class back.
@@ -194,11 +211,12 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
 
 #define QUARRY_CHECKED_(function, args) \
   ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
+#define QUARRY_SIZED_(state) \
+  ((__typeof__(*state) *)quarry_sized_(state, sizeof(*state), QUARRY_IS_ARRAY_(state), \
+                                       __builtin_classify_type(*state), #state))
 #define QUARRY_CALL_(function, args, ...) \
-  (quarry_has_size_(QUARRY_IS_ARRAY_((__VA_ARGS__)), __builtin_classify_type(*(__VA_ARGS__)), \
-                    #__VA_ARGS__), \
-   QUARRY_CHECKED_(function, args)), \
-      quarry_at_offset_(quarry_bytes((__VA_ARGS__), (QUARRY_SIZE_((__VA_ARGS__)))), \
+  QUARRY_CHECKED_(function, args), \
+      quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), (QUARRY_SIZE_((__VA_ARGS__)))), \
                         QUARRY_OFFSET_(function, (__VA_ARGS__)))
 
 // Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if
@@ -239,6 +257,7 @@ static inline void *quarry_state_of_(quarry_value state) {
   char *own = (char *)quarry_allocate_(size + alignment);
   own += -(uintptr_t)own & (alignment - 1);
   own[quarry_copy(state, own, size)] = 0;
+  quarry_own_.start = own, quarry_own_.size = size;
   return own;
 }
 

@@ -6,9 +6,13 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +24,21 @@ import quarry.model.Malformed;
  * node == EMPTY} holds wherever it runs.
  */
 final class Constants {
-  /** Added in a value to the number of a plain list or map, to tell it from the face of a view. */
-  static final int AS_ITSELF = 1 << 30;
+  private static final int BY_FIELD = 1 << 30;
+
+  /** By an object's number its name, and the other way round. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record FieldNames(int[] names, Map<Integer, Integer> numbers) {}
+
+  private final Function<Object, String> fieldOf;
+  private volatile @Nullable FieldNames fieldNames;
 
   private final List<Object> all = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Set<Class<?>> classes = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  Constants(List<? extends @Nullable Object> frozen) {
+  Constants(List<? extends @Nullable Object> frozen, Function<Object, String> fieldOf) {
+    this.fieldOf = fieldOf;
     // The JDK has one object for each of these.
     Stream.of("", "true", "false", "null", List.of(), Collections.emptyList()).forEach(this::add);
     Stream.of(Collections.emptyNavigableSet(), Collections.emptyNavigableMap()).forEach(this::add);
@@ -56,6 +67,54 @@ final class Constants {
   int numberOf(Object object) {
     // The first identity hash of an object is a call into the JVM, so most are spared it.
     return hasAny(object.getClass()) ? numbers.getOrDefault(object, -1) : -1;
+  }
+
+  /**
+   * What a value calls the object with that number. It follows from the field that holds the
+   * object, and so is the same in another job that declares that field. A string keeps its number.
+   */
+  int nameOf(int number) {
+    return all.get(number) instanceof String ? number : fieldNames().names[number];
+  }
+
+  static boolean isByField(int name) {
+    return name >= BY_FIELD;
+  }
+
+  /** The object with that name or number, if any. */
+  @Nullable Object find(int name) {
+    int number = numberNamed(name);
+    return number >= 0 && number < all.size() ? all.get(number) : null;
+  }
+
+  Object named(int name) {
+    return at(numberNamed(name));
+  }
+
+  private int numberNamed(int name) {
+    return isByField(name) ? fieldNames().numbers.getOrDefault(name, -1) : name;
+  }
+
+  /** Two threads may both work them out, and get the same. */
+  private FieldNames fieldNames() {
+    FieldNames known = fieldNames;
+    if (known != null) {
+      return known;
+    }
+    known = new FieldNames(new int[all.size()], new HashMap<>());
+    Map<String, Integer> counts = new HashMap<>();
+    for (int number = 0; number < all.size(); number++) {
+      if (!(all.get(number) instanceof String)) {
+        String field = fieldOf.apply(all.get(number));
+        long place = (long) field.hashCode() << Integer.SIZE | counts.merge(field, 1, Integer::sum);
+        SplittableRandom draws = new SplittableRandom(place);
+        do {
+          known.names[number] = BY_FIELD + draws.nextInt(BY_FIELD);
+        } while (known.numbers.putIfAbsent(known.names[number], number) != null);
+      }
+    }
+    fieldNames = known;
+    return known;
   }
 
   boolean contains(Object object) {

@@ -267,7 +267,7 @@ class Decoder extends Reader {
   @Override
   @Nullable Object namedConstant(int number, @Nullable Object contents) {
     Malformed.unless(style == Style.VALUE, WRONG_TYPE);
-    return schema.constants.at(number & ~Constants.AS_ITSELF);
+    return schema.constants.named(number);
   }
 
   @Override

@@ -201,7 +201,7 @@ final class Encoder {
     int earlier = constant >= 0 && !(value instanceof JobInstance) ? -1 : numberOf(value, arrival);
     if (constant >= 0) {
       out.tag(Tag.NAMED_CONSTANT, 4)
-          .putInt(looksLikeAFace(value) ? constant | Constants.AS_ITSELF : constant);
+          .putInt(needsFace(value) ? constant : schema.constants.nameOf(constant));
     }
     if (earlier >= 0) {
       out.tag(Tag.EARLIER, 4).putInt(written.size() - 1 - earlier);
@@ -437,11 +437,6 @@ final class Encoder {
     return (value instanceof Collection || value instanceof Map)
         && !(value instanceof JobRecord)
         && (kind == null || kind == Kind.VIEW || kind == Kind.OWN_COLLECTION);
-  }
-
-  static boolean looksLikeAFace(Object value) {
-    Kind kind = value instanceof Collection || value instanceof Map ? Kinds.of(value) : null;
-    return kind == Kind.ARRAY_LIST || kind == Kind.LINKED_MAP;
   }
 
   private static boolean isLiveEntry(@Nullable Object part) {

@@ -1,6 +1,7 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,12 +41,15 @@ final class ResultDecoder extends Decoder {
   @Override
   Object namedConstant(int number, @Nullable Object contents) {
     Object copy = Objects.requireNonNull(contents);
-    boolean isFace = (number & Constants.AS_ITSELF) == 0 && Encoder.looksLikeAFace(copy);
+    Kind kind = copy instanceof Collection || copy instanceof Map ? Kinds.of(copy) : null;
+    // The face of a view is written as one of these, under its number.
+    boolean isFace =
+        !Constants.isByField(number) && (kind == Kind.ARRAY_LIST || kind == Kind.LINKED_MAP);
     Malformed.unless(
         !isFace
             && !(copy instanceof StringBuilder text && text.toString().endsWith(Encoder.NO_FACE)),
         "it holds a static object, list or map that only its own job has: let that job give a copy");
-    return constants.computeIfAbsent(number & ~Constants.AS_ITSELF, _ -> copy);
+    return constants.computeIfAbsent(number, _ -> copy);
   }
 
   @Override

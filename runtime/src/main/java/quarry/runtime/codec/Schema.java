@@ -85,7 +85,7 @@ final class Schema {
     }
     handover = code.handover();
     comparesObjects = handover.comparesObjects();
-    constants = new Constants(handover.frozenObjects());
+    constants = new Constants(handover.frozenObjects(), handover::fieldOf);
     for (Class<?> type : classes) {
       if (type.isRecord()) {
         records.put(

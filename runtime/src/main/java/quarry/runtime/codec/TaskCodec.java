@@ -1,11 +1,9 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.JobRecord;
@@ -101,24 +99,6 @@ public final class TaskCodec implements JobRecord.Copier {
   public boolean mayLeaveAChange(Object code) {
     return Reachable.from(code, schema.constants).stream()
         .anyMatch(it -> Traits.canChange(it) && schema.mayWrite(code.getClass(), it));
-  }
-
-  /**
-   * Whether one of the continuations may read an object or a static field that the step's tasks, or
-   * any below them, may try to change.
-   */
-  public boolean maySeeAWrite(List<Object> continuations, @Nullable Object step) {
-    if (schema.mayChangeStatics
-        && continuations.stream()
-            .filter(Objects::nonNull)
-            .anyMatch(it -> schema.handover.mayReadStatics(it.getClass()))) {
-      return true;
-    }
-    Object[] all = continuations.toArray();
-    Set<Object> read = Reachable.from(all, schema.constants);
-    read.remove(all);
-    read.removeIf(it -> !Traits.canChange(it) || !schema.mayWriteAnywhere(it));
-    return !read.isEmpty() && !Collections.disjoint(read, Reachable.from(step, schema.constants));
   }
 
   /** Whether the code may try to change static state. If in doubt, it may. */

@@ -167,7 +167,7 @@ public record Translation(Version from, Version to) {
       if (contents == null) {
         return null;
       }
-      Object old = from.codec.schema.constants.at(number & ~Constants.AS_ITSELF);
+      Object old = from.codec.schema.constants.named(number);
       Malformed.unless(
           !(contents instanceof StringBuilder),
           "the task holds a static "

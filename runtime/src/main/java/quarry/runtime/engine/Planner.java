@@ -13,6 +13,7 @@ import quarry.api.Step;
 import quarry.model.Piece;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Holders;
+import quarry.runtime.codec.Onlookers;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
@@ -49,8 +50,8 @@ final class Planner {
   /** The values among the steps, which may yet get marks. */
   private final List<Node> values = new ArrayList<>();
 
-  /** The continuations that wait for the step at hand. */
-  private final List<Object> readers = new ArrayList<>();
+  /** Of the root step, once it has turned out to have an {@code any} within it. */
+  private @Nullable Onlookers onlookers;
 
   private @Nullable Object rootStep;
 
@@ -94,7 +95,7 @@ final class Planner {
     nodes = 0;
     reuses = 0;
     rootStep = step;
-    readers.clear();
+    onlookers = null;
     if (!waiters.isEmpty() || !values.isEmpty()) {
       waiters.clear();
       values.clear();
@@ -276,19 +277,17 @@ final class Planner {
   }
 
   /** With shared tasks, a task to the left may be a cycle that only a later one decides. */
+  @SuppressWarnings("ReferenceEquality")
   private Node buildInOrder(@Nullable Object step) {
-    boolean isOrdered =
-        !readers.isEmpty()
-            && isAny(step)
-            && !codec.hasSharedTasks
-            && taskCodec.maySeeAWrite(readers, step);
-    return isOrdered ? OrderedAny.of(build(step), this) : build(step);
-  }
-
-  private static boolean isAny(@Nullable Object step) {
-    return (step instanceof Form.Fork<?> fork && fork.gate == Form.Gate.ANY)
-        || (step instanceof Form.Indexed<?> indexed && indexed.gate == Form.Gate.ANY)
-        || (step instanceof Form.Formula<?> formula && formula.gate == Form.Gate.ANY);
+    if (step == null
+        || rootStep == null
+        || step == rootStep
+        || !Onlookers.isAny(step)
+        || codec.hasSharedTasks) {
+      return build(step);
+    }
+    onlookers = onlookers == null ? new Onlookers(codec, rootStep) : onlookers;
+    return onlookers.maySeeAWriteOf(step) ? OrderedAny.of(build(step), this) : build(step);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -300,9 +299,7 @@ final class Planner {
     if (step instanceof Form.Then<?> then) {
       byte use = then.ofTwo ? Body.RESUME_TWO : Body.RESUME;
       Holders.Scope scope = step == rootStep ? null : taskCodec.holders().enter();
-      readers.add(then.continuation);
       Node input = node(then.input);
-      readers.removeLast();
       input.awaited = true;
       Object[] inputs = {input, hold(then.continuation, use)};
       Node node = new Node(Vertex.Kind.THEN, inputs, depth);

@@ -24,6 +24,29 @@ class OrderedAnyTest {
         .contains("a task changes an array");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Step.both(any, Step.done(found), (_, it) -> Step.done(\"\" + it[0]))",
+        "Step.both(any.then(Step::done), any.then(_ -> Step.done(\"\" + found[0])), (_, it) -> Step.done(it))"
+      })
+  void alsoIfItIsReadInAnotherPartOfTheStep(String step) throws Exception {
+    assertThat(end("var any = Step.any(10, i -> new Try(i, 3, 0, 7, found)); return " + step + ";"))
+        .contains("a task changes an array");
+  }
+
+  @Test
+  void orThroughStaticDataThatAContinuationCaptures() throws Exception {
+    assertThat(
+            end(
+                """
+                List<Integer> seen = SEEN;
+                return Step.any(9, i -> () -> Step.done(i == 3 ? SEEN.add(i) : i == 7))
+                    .then(yes -> Step.done("" + seen.size()));
+                """))
+        .contains("read-only");
+  }
+
   @Test
   void soDoesAWriteToStaticData() throws Exception {
     assertThat(

@@ -71,11 +71,20 @@ class EarlierResultTest {
   }
 
   @Test
-  void sentinelsThatOnlyIdentityTellsApartAreRefused() throws Exception {
+  void sentinelsThatOnlyIdentityTellsApartGoByTheirFields() throws Exception {
     String marks = "static class Mark {} static final Mark %s = new Mark(), %s = new Mark();";
-    Outcome mark = give(marks.formatted("WIN", "LOSS"), "WIN");
-    assertThat(failure(mark, marks.formatted("LOSS", "WIN"), "Mark", "it == WIN"))
-        .contains("only its identity");
+    Outcome win = give(marks.formatted("WIN", "LOSS"), "WIN");
+    assertThat(answer(win, marks.formatted("LOSS", "WIN"), "Mark", "it == WIN")).isEqualTo(true);
+    String loss = "static class Mark {} static final Mark LOSS = new Mark();";
+    assertThat(answer(win, loss, "Mark", "it == LOSS")).isEqualTo(false);
+    assertThat(failure(asOfRevision4(win), loss, "Mark", "it == LOSS")).contains("did not say");
+  }
+
+  /** A value that is one constant, under a number in place of its name. */
+  private static Outcome asOfRevision4(Outcome constant) {
+    byte[] bytes = constant.getValue().toByteArray();
+    bytes[1] = 0;
+    return Outcome.newBuilder().setValue(ByteString.copyFrom(bytes)).build();
   }
 
   @ParameterizedTest
@@ -126,9 +135,7 @@ class EarlierResultTest {
   void aStaticListIsReadUnlessAnEarlierReleaseWroteItLikeAView() throws Exception {
     Outcome list = give("static final List<Integer> ALL = new ArrayList<>(List.of(4));", "ALL");
     assertThat(answer(list, "", "List<Integer>", "it.get(0)")).isEqualTo(4);
-    byte[] unmarked = list.getValue().toByteArray();
-    unmarked[1] = 0;
-    Outcome old = Outcome.newBuilder().setValue(ByteString.copyFrom(unmarked)).build();
+    Outcome old = asOfRevision4(list);
     assertThat(failure(old, "", "List<Integer>", "it.get(0)")).contains("let that job give a copy");
   }
 

@@ -28,7 +28,8 @@ final class DebugTypes {
     }
   }
 
-  record Pointer(Field field, boolean isHandle) {}
+  /** {@code target} is the node of the type that it points to, or empty if that is not known. */
+  record Pointer(Field field, String target) {}
 
   private final Map<String, String> nodes = new HashMap<>();
 
@@ -50,6 +51,16 @@ final class DebugTypes {
         : pointersIn(copied, new Field("", 0, List.of(copies))).toList();
   }
 
+  boolean isHandle(Pointer pointer) {
+    return get(pointer.target, "name").matches("quarry_(value|step)_");
+  }
+
+  /** Whether there may be more pointers behind it. */
+  boolean leadsOn(Pointer pointer) {
+    return sizeOf(pointer.target) == 0
+        || pointersIn(pointer.target, pointer.field).findAny().isPresent();
+  }
+
   /** Whether a struct's last member is an array of the kind that is used past the struct's end. */
   private boolean mayGoOn(String member) {
     return tag(base(member)).equals("array_type") && lengthOf(base(member)) <= 1;
@@ -63,8 +74,8 @@ final class DebugTypes {
   private Stream<Pointer> pointersIn(String type, Field field) {
     return switch (tag(type)) {
       case "pointer_type", "reference_type", "rvalue_reference_type" ->
-          Stream.of(new Pointer(field, get(base(type), "name").matches("quarry_(value|step)_")));
-      case "typedef" -> Stream.of(new Pointer(field, false));
+          Stream.of(new Pointer(field, base(type)));
+      case "typedef" -> Stream.of(new Pointer(field, ""));
       case "structure_type", "class_type", "union_type" ->
           elements(type)
               .filter(part -> tag(part).matches("member|inheritance"))

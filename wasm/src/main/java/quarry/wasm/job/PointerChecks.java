@@ -43,7 +43,7 @@ final class PointerChecks {
 
   /** Empty if no site copies a pointer. */
   static Optional<String> sourceFor(String survey) throws IOException {
-    Map<Site, Set<Pointer>> sites = sitesIn(survey);
+    Map<Site, Set<String>> sites = sitesIn(survey);
     if (sites.isEmpty()) {
       return Optional.empty();
     }
@@ -52,18 +52,18 @@ final class PointerChecks {
       source.append(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8));
     }
     source.append("static void check_site(Copy copy) {\n");
-    sites.forEach((site, pointers) -> {
+    sites.forEach((site, checks) -> {
       source.append(
           "if (!strcmp(copy.site, %s) && !strcmp(copy.function, %s)) {\n"
               .formatted(literal(site.place), literal(site.function)));
-      pointers.forEach(pointer -> source.append(check(pointer)));
+      checks.forEach(source::append);
       source.append("}\n");
     });
     return Optional.of(source + "}\n");
   }
 
-  private static Map<Site, Set<Pointer>> sitesIn(String survey) {
-    Map<Site, Set<Pointer>> sites = new LinkedHashMap<>();
+  private static Map<Site, Set<String>> sitesIn(String survey) {
+    Map<Site, Set<String>> sites = new LinkedHashMap<>();
     for (String file : survey.split("(?m)^; ModuleID", -1)) {
       DebugTypes types = new DebugTypes(file);
       Map<String, String> texts = new HashMap<>();
@@ -72,14 +72,15 @@ final class PointerChecks {
         Site site = new Site(found.group(2), Objects.requireNonNull(texts.get(found.group(1))));
         sites
             .computeIfAbsent(site, _ -> new LinkedHashSet<>())
-            .addAll(types.pointersBehind(found.group(3)));
+            .addAll(
+                types.pointersBehind(found.group(3)).stream().map(it -> check(it, types)).toList());
       }
     }
     sites.values().removeIf(Set::isEmpty);
     return sites;
   }
 
-  private static String check(Pointer pointer) {
+  private static String check(Pointer pointer, DebugTypes types) {
     Field field = pointer.field();
     StringBuilder loops = new StringBuilder();
     StringBuilder offset = new StringBuilder().append(field.offset());
@@ -95,7 +96,11 @@ final class PointerChecks {
             ? "the field " + field.path().replaceFirst("^\\.", "")
             : "what is copied";
     return "%scheck_%s(copy, %s, %s);\n"
-        .formatted(loops, pointer.isHandle() ? "handle" : "pointer", offset, literal(name));
+        .formatted(
+            loops,
+            types.isHandle(pointer) ? "handle" : types.leadsOn(pointer) ? "link" : "pointer",
+            offset,
+            literal(name));
   }
 
   /** LLVM escapes a byte with two hexadecimal digits. In C the literal must end after them. */

@@ -62,6 +62,14 @@ __attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, co
     lent_site = copy.site, lent_field = field;
 }
 
+// Even a constant may hold a pointer to data that can change.
+static void check_link(Copy copy, size_t offset, const char *field) {
+  check_pointer(copy, offset, field);
+  uintptr_t address = address_at(copy, offset);
+  if (address >= (uintptr_t)&__global_base && address < (uintptr_t)&__heap_base && !lent_site)
+    lent_site = copy.site, lent_field = field;
+}
+
 static void check_handle(Copy copy, size_t offset, const char *field) {
   if (address_at(copy, offset)) refuse(copy.site, field, " is a handle of this task");
 }
