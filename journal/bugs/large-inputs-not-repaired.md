@@ -10,4 +10,6 @@
 
 **Test.** `EndedInputsTest.aFailedJobsLargeInputsOutliveAllItsKeepers`.
 
-**Cost.** As its keepers go, such a job comes to have eight copies of its inputs in place of five.
+**Cost.** As its keepers go, such a job comes to have eight copies of its inputs in place of five. If no other peer has room, the last b + c + 1 keepers leave only with `--force`.
+
+**What the fix broke.** A model testing it found that `leave` waited 286 s for heirs that had said they lacked room, and then refused although another holder had all the inputs. It now waits only for heirs that may be copying (`EndedInputsTest.keepersOfLargeInputsLeaveOnceOneHeirHasThemAndAreToldSoonIfNoneCan`).

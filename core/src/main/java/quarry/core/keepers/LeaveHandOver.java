@@ -116,9 +116,8 @@ final class LeaveHandOver {
     boolean awaited =
         tenure != null
             ? tenure.hasHeirs()
-            : !RecordPlacement.afterLeaving(keeperContext, entry, seatManager.holding(entry))
-                .awaited(entry)
-                .isEmpty();
+            : RecordPlacement.afterLeaving(keeperContext, entry, seatManager.holding(entry))
+                .mayBeCopying(entry);
     long bytes = Math.max(entry.bytes, tenure == null ? 0 : tenure.chain().job().inputBytes());
     return awaited ? bytes + ValuePins.bytesOf(valuePins.keptFor(id)) : 0;
   }
@@ -143,7 +142,20 @@ final class LeaveHandOver {
         recordPlacement.confirmed().size()
             + recordPlacement.unconfirmed().stream().filter(entry.superseders::contains).count();
     return copies >= keeperContext.survivors()
-        || (copies > 0 && entry.superseders.containsAll(recordPlacement.awaited(entry)));
+        || (copies > 0 && entry.superseders.containsAll(recordPlacement.awaited(entry)))
+        || (copies > 0
+            && entry.hasEnded()
+            && !recordPlacement.mayBeCopying(entry)
+            && oneHasAllInputs(entry, recordPlacement.confirmed()));
+  }
+
+  /** Of large inputs, the job's last keepers have only their shares. */
+  private boolean oneHasAllInputs(Entry entry, List<PeerId> holders) {
+    Chain chain = Chain.verify(recordStore.record(entry), keeperContext.signatures());
+    return holders.stream()
+        .anyMatch(holder ->
+            chain.job().inputBytes() <= InputShares.MAX_ENDED_BYTES
+                || chain.committee().seatOf(holder) < 0);
   }
 
   /** A receipt cannot be taken back, so any successor that it is used for must outlive its loss. */

@@ -63,6 +63,11 @@ record RecordPlacement(boolean belongsHere, List<PeerId> confirmed, List<PeerId>
     return unconfirmed.stream().filter(peer -> entry.holders.of(peer) != Holding.NONE).toList();
   }
 
+  /** Whether any of the unconfirmed has yet to say that it cannot take all of it. */
+  boolean mayBeCopying(Entry entry) {
+    return unconfirmed.stream().anyMatch(peer -> entry.holders.of(peer) == Holding.SAVING);
+  }
+
   RecordPlacement without(List<PeerId> peers) {
     Predicate<PeerId> others = peer -> !peers.contains(peer);
     return new RecordPlacement(

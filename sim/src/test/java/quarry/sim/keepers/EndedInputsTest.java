@@ -73,6 +73,31 @@ class EndedInputsTest {
   }
 
   @Test
+  void keepersOfLargeInputsLeaveOnceOneHeirHasThemAndAreToldSoonIfNoneCan() {
+    Bench bench = new Bench(1, 8).start();
+    ByteString input = bytes(260 * MB);
+    Bench.Attempt attempt =
+        bench.begin(bench.client(), bench.draft().setInputTree(bench.inputs(input)));
+    assertThat(bench.world.runUntil(() -> attempt.reply != null, 600_000)).isTrue();
+    fail(bench, bench.ticketOf(attempt));
+    List<Station> keepers = bench.up();
+    bench.join().machine.disk().payloads().setRoomBytes(100 * MB);
+    bench.world.runFor(30_000);
+    keepers.subList(0, 4).forEach(it -> assertThat(jobsLeftBy(bench, it)).isZero());
+    assertThat(jobsLeftBy(bench, keepers.get(4))).as("it may have a segment's last copy").isOne();
+    bench.join();
+    bench.world.runFor(300_000);
+    keepers.subList(4, 8).forEach(it -> assertThat(jobsLeftBy(bench, it)).isZero());
+    assertThat(copies(bench, input)).isOne();
+  }
+
+  private static int jobsLeftBy(Bench bench, Station leaver) {
+    int left = bench.<Integer>await(done -> leaver.bequeath(done::accept), 30_000);
+    bench.world.runFor(30_000);
+    return left;
+  }
+
+  @Test
   void aKeeperKeepsTheInputsUntilTheEndIsOnItsDisk() {
     Bench bench = new Bench(1, 8).start();
     Chain job = save(bench, bytes(MB));
