@@ -21,3 +21,18 @@ Each command had opened the folder, decided, and only then locked it and asked t
 - **A quorum for every command.** A revocation must work through any one peer, and loses nothing by it. Only `renew` and `rotate` destroy what they have missed, so only they ask for three peers or half of the known ones. Three that all lag can still mislead them.
 
 Once a peer shows a rotation, charters of the earlier key are ignored. They used to be merged, so a thief of that key who also ran a peer could have had revocations and retirements signed.
+
+## What the first fixes missed
+
+A model testing them on real processes found these.
+
+| Fault | Now |
+|---|---|
+| A published renewal gave back a right that a later invitation had taken | the folder takes its date, and no right that the record lacks |
+| `rotate` took a revoked record for the member who was invited again | such a record does not count |
+| After a blackout no peer listed the absent, so `revoke` took a last copy | the profile's silent peers count too |
+| The operator's own peer shared a wrong clock, and spread the publication | the date is first tried on all three peers, unsigned |
+| 0.4.0 refused a `limits.txt` with `unconfined` | that line has its own file |
+| `join` failed in another user's empty folder | the peer closes its files one by one |
+
+Peers cannot tell a machine that ran `leave` from one that was stopped, so it too counts as away, and may take `--force`.

@@ -202,6 +202,38 @@ class CommandOrdersTest {
     assertNothingIsUndone();
   }
 
+  @Test
+  void publishedRenewalsGiveBackNoRightThatTheFolderHasTaken() throws Exception {
+    renew("m0");
+    restore(backups.getFirst());
+    Cooperative.open(folder).invite("m0", "main", false, Instant.now().plusSeconds(3600));
+    renew("m1");
+    assertThat(Cooperative.open(folder).member("m0").orElseThrow().getMaySubmit()).isFalse();
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void aRevokedRecordDoesNotStandForAMemberWhoWasInvitedAgain() throws Exception {
+    Cooperative.open(folder).invite("peer3", "main", false, Instant.now());
+    revoke("peer3");
+    backUp();
+    join("peer3");
+    runOnly(List.of(0, 1, 2, 3));
+    awaitAgreement();
+    restore(backups.getLast());
+    assertThat(attempt("rotate").expect(Exit.USAGE).err()).contains("peer3");
+  }
+
+  @Test
+  void nobodyAbsentIsRevokedWhileHalfTheKnownPeersAreOnNoList() throws Exception {
+    List<Contact> known = new ArrayList<>(addresses.values());
+    for (int peer : PEERS) {
+      known.add(new Contact(addresses.get(peer).address(), join("lost" + peer).identity().peer()));
+    }
+    operator.setContacts(known);
+    attempt("revoke", "lost0").expect(Exit.BUSY);
+  }
+
   private Runnable command(Random random, boolean mayReplaceKey) {
     String member = "m" + random.nextInt(members.size());
     int shares = 1 + random.nextInt(9);
@@ -276,7 +308,11 @@ class CommandOrdersTest {
   private void revoke(String member) {
     // A revocation would wait for the peers that the test has stopped.
     boolean _ = folder.resolve("revocation.lock").toFile().delete();
-    if (isDone(attempt("revoke", member))) {
+    Shell shell = attempt("revoke", member);
+    if (shell.status() == Exit.BUSY && running.size() == 1) {
+      shell = attempt("revoke", member, "--force");
+    }
+    if (isDone(shell)) {
       revoked.add(member);
     }
   }

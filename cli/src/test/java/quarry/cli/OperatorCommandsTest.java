@@ -115,8 +115,15 @@ class OperatorCommandsTest {
   @Test
   void usageShowsAJobsWorkAndSaysThatItIsOnlyReported() throws Exception {
     member("submit", example("Queens"), "--collusion=0", "10").expect(Exit.OK);
-    await(() -> member("usage", "--json").json().at("/cpu_s_by_researcher").has("researcher"));
-    assertThat(member("usage").out()).contains("researcher", "campus-", "not certified");
+    // Each peer repeats its own last survey for a while.
+    Object via = Profile.open(dir.resolve("researcher")).contacts().getFirst();
+    await(() ->
+        member("usage", "--via", via, "--json")
+            .json()
+            .at("/cpu_s_by_researcher")
+            .has("researcher"));
+    assertThat(member("usage", "--via", via).out())
+        .contains("researcher", "campus-", "not certified");
   }
 
   @Test

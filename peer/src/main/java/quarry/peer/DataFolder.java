@@ -50,6 +50,7 @@ public final class DataFolder {
           EventLog.OLDER_FILE_NAME,
           Volunteer.STATUS_FILE_NAME,
           Preferences.FILE_NAME,
+          Preferences.UNCONFINED_FILE_NAME,
           Controls.PAUSE_FILE_NAME,
           Controls.STOP_FILE_NAME,
           Controls.LEAVE_FILE_NAME,

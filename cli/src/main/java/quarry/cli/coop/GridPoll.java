@@ -96,7 +96,22 @@ record GridPoll(GridOptions grid, Output output) {
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
     long members = absent.stream().map(PeerListing::getOwnerName).distinct().count();
-    return members > survived && absent.stream().anyMatch(meant) ? Loss.UNKNOWN : Loss.NONE;
+    boolean isAway = members > survived && absent.stream().anyMatch(meant);
+    return isAway || (listed.isEmpty() && isHalfForgotten(absent, survived))
+        ? Loss.UNKNOWN
+        : Loss.NONE;
+  }
+
+  /** Peers that come back first from a blackout do not list the others, but this profile does. */
+  private boolean isHalfForgotten(List<PeerListing> absent, int survived) throws IOException {
+    List<PeerListing> online = online();
+    Set<PeerId> listed =
+        Stream.concat(online.stream(), absent.stream())
+            .map(it -> PeerId.from(it.getPeerKey()))
+            .collect(Collectors.toSet());
+    List<Contact> unlisted = known().stream().filter(it -> !listed.contains(it.key())).toList();
+    int forgotten = unlisted.size() - chartersAt(unlisted).size();
+    return forgotten > survived && forgotten >= online.size();
   }
 
   private List<PeerListing> away() throws IOException {

@@ -114,7 +114,12 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
       Optional<List<MemberCertificate>> published =
           GridPoll.answer(it -> download(edition, it), peer);
       if (published.isPresent()) {
-        cooperative.learnRenewals(edition.id(), published.get());
+        List<String> lesser = cooperative.learnRenewals(edition.id(), published.get());
+        if (!lesser.isEmpty()) {
+          output.note(
+              "The grid's renewals gave these a right that this folder does not, so it is left out: %s. A roster can give it again."
+                  .formatted(String.join("; ", lesser)));
+        }
         return true;
       }
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import quarry.cli.Problem;
 import quarry.core.blobs.Chunks;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.SigningKey;
+import quarry.core.operator.Publications;
 import quarry.core.operator.Topic;
 import quarry.model.Hash;
 import quarry.peer.keys.Contact;
@@ -55,6 +57,7 @@ record Publisher(GridOptions grid, Output output) {
     seeds.keySet().forEach(it -> body.addSeeds(it.bytes()));
     Publication publication =
         topic.sign(body.setPublishedMs(System.currentTimeMillis()).build(), key);
+    requireTimely(publication, List.copyOf(seeds.values()));
     boolean isTaken = false;
     for (Contact peer : seeds.values()) {
       try {
@@ -68,6 +71,24 @@ record Publisher(GridOptions grid, Output output) {
       throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.getLast());
     }
     return topic.digest(publication.getBody());
+  }
+
+  /** One of the peers may share this machine's wrong clock, and would spread what it takes. */
+  private void requireTimely(Publication publication, List<Contact> peers) throws IOException {
+    var unsigned =
+        PublicationUpload.newBuilder().setPublication(publication.toBuilder().clearSignature());
+    ClientRequest trial = ClientRequest.newBuilder().setPublish(unsigned).build();
+    GridPoll.Question<Contact, String> refusal =
+        peer -> {
+          try (var connection = ClientConnection.open(grid.profile(output), peer, DIAL_TIME)) {
+            return connection.call(trial, GridPoll.ANSWER_TIME).getRefused();
+          }
+        };
+    int ahead =
+        Collections.frequency(GridPoll.ask(peers, refusal).values(), Publications.DATED_AHEAD);
+    if (ahead > 0 && 2 * ahead >= peers.size()) {
+      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + Publications.DATED_AHEAD);
+    }
   }
 
   private void upload(Contact peer, Publication publication, Map<ByteString, ByteString> chunks)

@@ -81,7 +81,7 @@ public final class RevokeCommand implements Callable<Integer> {
       String why =
           loss == GridPoll.Loss.CLAIMED
               ? "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online"
-              : "has a machine that does not answer, and so many members are away that a job or a result may need it. Bring them online";
+              : "does not answer, and so many members are away that a job or a result may need its machine, unless it ran `quarry leave`. Bring them online";
       throw new Problem(
           Exit.BUSY,
           "nobody was revoked: %s %s and try again, or add --force".formatted(name, why));

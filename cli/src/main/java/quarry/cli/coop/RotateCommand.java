@@ -58,7 +58,9 @@ public final class RotateCommand implements Callable<Integer> {
       Set<String> unknown = new TreeSet<>();
       new GridPoll(grid, output).online().forEach(it -> unknown.add(it.getOwnerName()));
       unknown.add(grid.profile(output).identity().ownerName());
-      cooperative.members().forEach(it -> unknown.remove(it.getName()));
+      cooperative.members().stream()
+          .filter(it -> !cooperative.isRevoked(it.getOwnerKey()))
+          .forEach(it -> unknown.remove(it.getName()));
       if (!unknown.isEmpty()) {
         throw Problem.usage(
             "nothing was changed: this folder does not know these members, who could never be renewed: %s. If it is an old copy, first invite again everyone whom you have invited since. If you never invited them, the root key is stolen: add --force"

@@ -217,19 +217,36 @@ public final class Cooperative {
     return state.getRenewalsId().equals(edition.bytes());
   }
 
-  /** Takes in the published certificates that a member's machine would prefer to the recorded. */
-  public void learnRenewals(Hash edition, List<MemberCertificate> published) throws IOException {
+  /**
+   * Takes in the published certificates that a member's machine would prefer to the recorded. A
+   * right that the record lacks may have been taken away since, so it is left out. Returns whom
+   * that concerns.
+   */
+  public List<String> learnRenewals(Hash edition, List<MemberCertificate> published)
+      throws IOException {
+    List<String> lesser = new ArrayList<>();
     change(() -> {
       Map<String, MemberCertificate> members = membersByName();
       List<MemberCertificate> later = new ArrayList<>();
       for (MemberCertificate theirs : published) {
         MemberCertificate own = members.get(theirs.getBody().getName());
         if (own == null || supersedes(theirs.getBody(), own.getBody())) {
-          later.add(theirs);
+          Terms given = Terms.of(theirs.getBody());
+          boolean isSameKey =
+              own != null && own.getBody().getOwnerKey().equals(theirs.getBody().getOwnerKey());
+          Terms kept =
+              own != null && isSameKey ? given.withinRightsOf(Terms.of(own.getBody())) : given;
+          if (kept.equals(given)) {
+            later.add(theirs);
+          } else {
+            later.addAll(List.of(theirs, certify(kept, currentKeyOf(kept.name()))));
+            lesser.add(kept.name());
+          }
         }
       }
       return withMembers(later).setRenewalsId(edition.bytes());
     });
+    return lesser;
   }
 
   private boolean supersedes(MemberCertificate.Body one, MemberCertificate.Body other) {

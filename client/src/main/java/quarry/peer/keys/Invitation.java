@@ -1,6 +1,7 @@
 package quarry.peer.keys;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.LinkedHashSet;
@@ -64,7 +65,11 @@ public final class Invitation {
     PrivateFiles.createFolder(folder);
     if (!Presence.exists(Profile.keyFile(folder), folder)) {
       Profile.requireVacant(folder);
-      PrivateFiles.closeToOthers(folder);
+      try {
+        PrivateFiles.closeToOthers(folder);
+      } catch (FileSystemException anotherUsers) {
+        // As a container's volume is. The peer closes each of its files instead.
+      }
     }
     return FileTurn.take(folder, Profile.JOIN_LOCK_NAME, () -> joinInTurn(folder));
   }

@@ -34,6 +34,16 @@ public record Terms(
     return new Terms(name, campus, maySubmit, alwaysOn, other, machines);
   }
 
+  Terms withinRightsOf(Terms other) {
+    return new Terms(
+        name,
+        campus,
+        maySubmit && other.maySubmit,
+        alwaysOn && other.alwaysOn,
+        expires,
+        Math.min(machines, other.machines));
+  }
+
   /** Whether the earlier terms gave a right that these lack. */
   public boolean withdrawsFrom(Terms earlier) {
     return (earlier.maySubmit && !maySubmit)

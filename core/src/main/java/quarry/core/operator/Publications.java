@@ -35,6 +35,9 @@ import quarry.wire.RenewalShard;
 
 /** Knows the latest publication of each topic, keeps a share of its files, and fetches any. */
 public final class Publications {
+  public static final String DATED_AHEAD =
+      "it is dated ahead of the peers' clocks; check this machine's date";
+
   private static final long FIRST_REPAIR_MS = 5000;
   private static final long LONGEST_REPAIR_MS = 600_000;
   private static final int UPDATED_SOURCES = 4;
@@ -154,14 +157,14 @@ public final class Publications {
   /** Any member may upload, since only what the operator has signed is taken. */
   public void serve(PublicationUpload upload, Consumer<ClientReply> reply) {
     try {
+      // It would shut out every other, even its own withdrawal, until that date. This comes
+      // before the signature, so that an unsigned one can try the date.
+      var body = Edition.parse(Publication.Body.parser(), upload.getPublication().getBody());
+      Malformed.unless(body.getPublishedMs() <= env.clock().wallMs() + MAX_AHEAD_MS, DATED_AHEAD);
       Edition edition = Edition.verify(upload.getPublication(), env.trust());
       if (edition == null) {
         throw new Malformed("the charter names another key than the one that signed this");
       }
-      // It would shut out every other, even its own withdrawal, until that date.
-      Malformed.unless(
-          edition.body().getPublishedMs() <= env.clock().wallMs() + MAX_AHEAD_MS,
-          "it is dated ahead of the peer's clock; check this machine's date");
       for (Map<Topic, Kept> known : List.of(current, uploads)) {
         Malformed.unless(
             isLater(edition, known) || is(edition, known),

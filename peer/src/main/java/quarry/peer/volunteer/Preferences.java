@@ -26,6 +26,9 @@ public record Preferences(
     boolean unconfined) {
   public static final String FILE_NAME = "limits.txt";
 
+  /** Has the line {@code unconfined}, which release 0.4.0 would refuse in the other file. */
+  public static final String UNCONFINED_FILE_NAME = "unconfined.txt";
+
   private static final String NONE = "none";
 
   /**
@@ -95,7 +98,16 @@ public record Preferences(
       throw new IllegalArgumentException(
           "cores must be at most " + machineCores + ", which this machine has");
     }
-    Path file = folder.resolve(FILE_NAME);
+    String unconfined = changed.remove("unconfined");
+    if (unconfined != null) {
+      save(folder, UNCONFINED_FILE_NAME, Map.of("unconfined", unconfined));
+    }
+    save(folder, FILE_NAME, changed);
+  }
+
+  private static void save(Path folder, String fileName, Map<String, String> changed)
+      throws IOException {
+    Path file = folder.resolve(fileName);
     String text = Presence.exists(file, folder) ? PrivateFiles.read(file) : "# quarry limits 1";
     List<String> lines = new ArrayList<>(text.lines().toList());
     changed.forEach((name, value) -> put(name, value, lines));
@@ -172,10 +184,11 @@ public record Preferences(
   }
 
   private static Map<String, String> saved(Path folder) throws IOException {
-    Path file = folder.resolve(FILE_NAME);
     Map<String, String> settings = new LinkedHashMap<>();
-    if (Presence.exists(file, folder)) {
-      SettingLines.read(file, Preferences::setting).forEach(settings::putAll);
+    for (Path file : List.of(folder.resolve(FILE_NAME), folder.resolve(UNCONFINED_FILE_NAME))) {
+      if (Presence.exists(file, folder)) {
+        SettingLines.read(file, Preferences::setting).forEach(settings::putAll);
+      }
     }
     return settings;
   }

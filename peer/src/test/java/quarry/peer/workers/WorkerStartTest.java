@@ -33,6 +33,10 @@ class WorkerStartTest {
         .hasMessageContaining("unconfined=yes");
     Preferences.change(profile, List.of("unconfined=yes"));
     assertThat(said(new WorkerStart(profile, trial), script)).containsExactly("free");
+    assertThat(profile.resolve(Preferences.FILE_NAME))
+        .as("0.4.0 reads it")
+        .content()
+        .doesNotContain("unconfined");
   }
 
   @ParameterizedTest

@@ -146,6 +146,9 @@ class PublicationsTest {
     SigningKey key = nameReleaseKey();
     long nowMs = seed().machine().env().clock().wallMs();
     assertThat(upload(release(nowMs + 86_400_000, key)).getRefused()).contains("date");
+    var unsigned = release(nowMs + 86_400_000, key).toBuilder();
+    unsigned.getPublicationBuilder().clearSignature();
+    assertThat(upload(unsigned.build()).getRefused()).contains("date");
     upload(release(nowMs, key));
     assertThat(believed()).containsExactly(nowMs);
   }
