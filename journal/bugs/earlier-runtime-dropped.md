@@ -6,8 +6,8 @@
 
 **Cause.** A kept worker needed the same size and date of both Java and its jar, and `service install` replaced that jar.
 
-**Fix.** A worker whose Java has changed runs on the peer's, if that is the same feature release. The jar is also known by its hash, and `service install` first copies it into `releases/`.
+**Fix.** A worker whose Java has changed runs on the peer's, if that is the same feature release. The jar is also known by its hash, and `service install` and `remove` first copy it into `releases/`.
 
 **Test.** `UpdateTest.anEarlierWorkerOutlastsAPatchOfItsJdkANewServiceAndARestoreWithNoDates`.
 
-**Cost.** Up to two more jars on disk. Moving or deleting the folder with the earlier jar still drops its runtime.
+**Cost.** Up to two more jars on disk. Moving or deleting the folder with the earlier jar still drops its runtime, as does the earlier release's own `service remove`.

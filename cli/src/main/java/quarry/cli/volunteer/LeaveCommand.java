@@ -31,7 +31,7 @@ public final class LeaveCommand implements Callable<Integer> {
       DataFolder.bequeath(folder);
     }
     if (Service.hasFiles(folder)) {
-      new Service(ServiceManager.ofThisMachine(), folder).remove();
+      new Service(ServiceManager.ofThisMachine(), folder).discard();
     }
     DataFolder.stopPeer(folder);
     List<String> left = DataFolder.erase(folder);

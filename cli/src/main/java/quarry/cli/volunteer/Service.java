@@ -98,9 +98,6 @@ final class Service {
    */
   void install(List<String> peerOptions) throws IOException, InterruptedException {
     List<String> earlier = peerOptions();
-    if (isInstalled(profile)) {
-      KeptWorkers.rescue(profile, folder.resolve(JAR_NAME));
-    }
     remove();
     try {
       PrivateFiles.createFolder(folder);
@@ -194,8 +191,16 @@ final class Service {
     }
   }
 
-  /** Has any peer of the profile hand over and stop. */
+  /** As {@link #discard}, but keeps an earlier runtime for the profile's next peer. */
   void remove() throws IOException, InterruptedException {
+    if (isInstalled(profile)) {
+      KeptWorkers.rescue(profile, folder.resolve(JAR_NAME));
+    }
+    discard();
+  }
+
+  /** Has any peer of the profile hand over and stop. */
+  void discard() throws IOException, InterruptedException {
     stop();
     shortcut().remove();
     Files.deleteIfExists(file);
