@@ -162,7 +162,7 @@ class MemoryTest {
     LonePeer.Ran last;
     try (LonePeer peer = new LonePeer(folder, 305)) {
       job = peer.job(prepare("values", 3, 5));
-      StepReport spawned = peer.await(peer.start(job, cutAt(job, Cuts.after(5))));
+      StepReport spawned = peer.await(peer.start(job, cutAt(job, Cuts.after(4))));
       assertThat(Named.by(spawned)).hasSize(6);
       last = new LonePeer.Ran(job.body().getRoot(), spawned);
       peer.check(job, last);
