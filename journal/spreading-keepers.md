@@ -9,10 +9,10 @@ The chances for a committee of eight, by the binomial sum, with 2% liars among t
 
 | Vouched seats | Liars among the steady | Two liars, who by plotting could give it two ends | Four, who can keep its result from being final | Five, a quorum | All of the dozen are lost |
 |---|---|---|---|---|---|
-| 8, as before | any | 1.0% | 0.001% | none to speak of | every job is lost |
+| **8** | any | 1.0% | 0.001% | none to speak of | every job is lost |
 | any | 2% | 1.0% | 0.001% | the same | |
 | 0 | 29% | 72% | 18% | 5% | nothing happens |
-| **3** | 29% | 47% | 3.5% | 0.4% | every job has a quorum |
+| 3, in 0.4.0 | 29% | 47% | 3.5% | 0.4% | every job has a quorum |
 
 | Other option | Why not |
 |---|---|
@@ -21,9 +21,10 @@ The chances for a committee of eight, by the binomial sum, with 2% liars among t
 | Leave it to the operator to vouch for more | It works, and the manual says how, but the default would stay a set of servers |
 | Switch at a threshold | Peers on either side of it would refuse each other's committees |
 
-**Chosen:** three, reached gradually between four and twelve steady members for each vouched one. It is a real loss against hundreds of liars who seek seats, and that is stated in the manual.
-It changes no value: keepers cannot forge one, and a certified value is given even when they cannot decide. Two who plot are already outside the promise at f = 1.
+**Tried in 0.4.0:** three, reached gradually between four and twelve steady members for each vouched one. That [gave liars seats](bugs/liars-take-seats.md) to spare the dozen.
 
-Each of a dozen still has a quarter of all jobs. One that is full says so, and its seat goes to the next in the order.
+**Chosen:** eight again. A lost quorum costs time, and two ends cannot be taken back. One that is full says so, and its seat goes to the next in the order.
+With nobody vouched for, no rule helps: liars who stay on cannot be told from honest peers who do.
 
-`SpreadKeepersTest` destroys every always-on machine of 100 peers under eight saved jobs. Only the chosen design was built.
+**Two lying keepers.** Two quorums of q among eight share 2q - 8 keepers, so surviving two liars takes q = 6. Then one silent liar and two crashes leave no quorum, which breaks a promise.
+Both at once need more seats: a job at f = 2 has eleven.

@@ -118,7 +118,7 @@ public interface Members {
 
   /**
    * As {@link #closestAcrossCampuses}, but those that the operator vouches for come before those
-   * that only call themselves steady, or are spaced among them if they are few. It is for keepers.
+   * that only call themselves steady, as every liar may. It is for keepers.
    */
   List<Member> surest(Hash key, int count);
 

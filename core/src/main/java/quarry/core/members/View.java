@@ -23,6 +23,7 @@ record View(
     Pages pages)
     implements Members {
   private static final List<Tier> BY_DUTY = List.of(Tier.ON_DUTY, Tier.STEADY, Tier.CASUAL);
+  private static final List<Tier> BY_SURETY = List.of(Tier.ALWAYS_ON, Tier.STEADY, Tier.CASUAL);
 
   /** A peer that was found absent is not drawn for this long. */
   private static final long ABSENCE_MS = 120_000;
@@ -171,7 +172,7 @@ record View(
 
   @Override
   public List<Member> surest(Hash key, int count) {
-    return KeeperOrder.of(list, key, count);
+    return list.picker(key, count, _ -> true).across(list.liveByCampus().keySet(), BY_SURETY);
   }
 
   @Override
