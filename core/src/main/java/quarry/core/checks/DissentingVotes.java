@@ -36,6 +36,8 @@ public final class DissentingVotes {
 
   private record Sitting() implements Stage {}
 
+  private record Fruitless() implements Stage {}
+
   private record Dissent(Job job, LieProof votes, Stage stage) {}
 
   private final Env env;
@@ -78,11 +80,16 @@ public final class DissentingVotes {
         (_, it) -> isOpen(it) ? it : new Dissent(it.job(), it.votes(), new Sitting()));
   }
 
-  /** The other party may not ask, or a liar could have every peer call a panel on a long item. */
+  /**
+   * The other party may not ask, or a liar could have every peer call a panel on a long item. A
+   * peer that has forgotten the item says nothing, so that the keeper judges it itself.
+   */
   void pursue(Identity asker, SpecimenMessage request) {
     Hash basis = Hash.from(request.getBasis());
     Dissent dissent = byBasis.get(basis);
     if (dissent == null) {
+      return;
+    } else if (dissent.stage() instanceof Fruitless) {
       if (!isAsked.test(basis)) {
         var answer = request.toBuilder().setDropped(Hash.from(request.getPursue()).bytes());
         WorkMessages.send(env, asker.peer(), answer);
@@ -94,7 +101,10 @@ public final class DissentingVotes {
           return;
         }
         byBasis.put(basis, new Dissent(dissent.job(), dissent.votes(), new Sitting()));
-        callPanel.accept(() -> byBasis.computeIfPresent(basis, (_, it) -> isOpen(it) ? null : it));
+        callPanel.accept(() ->
+            byBasis.computeIfPresent(
+                basis,
+                (_, it) -> isOpen(it) ? new Dissent(it.job(), it.votes(), new Fruitless()) : it));
       }
       WorkMessages.send(env, asker.peer(), noticeOf(basis, dissent));
     }

@@ -48,6 +48,10 @@ public final class FactSources {
     return voters.size() < (Runtimes.isOfProtocol4(job) ? MAX_VOTERS_OF_PROTOCOL_4 : MAX_VOTERS);
   }
 
+  public static boolean areTooFewToCertify(Job job, Stream<Fact.Voter> voters) {
+    return voters.map(Fact.Voter::getMember).distinct().count() <= job.collusion();
+  }
+
   static Fact.Voter entryOf(Identity voter) {
     return Fact.Voter.newBuilder()
         .setMember(shortName(voter.owner()))

@@ -32,7 +32,13 @@ import quarry.wire.Stock;
  * checked sooner for it, so a reader costs the job nothing.
  */
 public final class LedgerPeeks {
-  /** Under a client's patience with one gateway. */
+  /** Holds back the facts that may yet turn out to be false. */
+  public interface Screen {
+    /** Calls back once, within half a second, with those that may be shown. */
+    void sift(Job job, List<Fact> facts, Consumer<List<Fact>> done);
+  }
+
+  /** With the screen's time, under a client's patience with one gateway. */
   private static final long WAIT_MS = 1_200;
 
   /** In a second. Homes charge this peer's member, who needs most of their allowance for work. */
@@ -49,10 +55,12 @@ public final class LedgerPeeks {
   private final Env env;
   private final Members members;
   private final Provenance provenance;
+  private final Screen screen;
   private final ByteQuota byteQuota;
   private final List<Look> open = new ArrayList<>();
 
-  public LedgerPeeks(Env env, Members members, Provenance provenance) {
+  public LedgerPeeks(Env env, Members members, Provenance provenance, Screen screen) {
+    this.screen = screen;
     this.env = env;
     this.members = members;
     this.provenance = provenance;
@@ -99,6 +107,7 @@ public final class LedgerPeeks {
     final Set<Long> lent = new LinkedHashSet<>();
     final Set<Stock> stock = new LinkedHashSet<>();
     long heldWeight;
+    boolean isSifting;
 
     Look(OwnerId client, Job job, Hash taskId, Consumer<ClientReply> reply) {
       this.client = client;
@@ -154,10 +163,18 @@ public final class LedgerPeeks {
     }
 
     void end() {
-      if (open.remove(this)) {
-        var seen = Glance.Seen.newBuilder().addAllFacts(facts).addAllLent(lent).addAllStock(stock);
-        reply.accept(ClientReply.newBuilder().setSeen(seen).build());
+      if (!isSifting) {
+        isSifting = true;
+        awaited.clear();
+        screen.sift(job, List.copyOf(facts), this::show);
       }
+    }
+
+    private void show(List<Fact> sifted) {
+      open.remove(this);
+      var seen = Glance.Seen.newBuilder().addAllLent(lent).addAllStock(stock);
+      sifted.stream().filter(this::counts).forEach(seen::addFacts);
+      reply.accept(ClientReply.newBuilder().setSeen(seen).build());
     }
   }
 }

@@ -379,6 +379,7 @@ final class SeatManager implements CommitteeSeat.Holder {
   private void forget(Entry entry, int reached) {
     endTenure(entry.id);
     runningJobs.stop(entry.id);
+    keeperContext.roots().forget(entry.id);
     undecided.forget(entry.id);
     recordStore.remove(entry.id, reached);
     valuePins.tidy(entry.id);

@@ -102,6 +102,7 @@ final class KeptRoot implements LendableTask, Offering {
       JobContext.Services services,
       Provenance provenance,
       SelfTest selfTest,
+      DisputeStore disputes,
       BooleanSupplier isAccepting,
       StartupDetector startupDetector,
       Job job) {
@@ -112,7 +113,7 @@ final class KeptRoot implements LendableTask, Offering {
     env = services.env();
     account = services.scheduler().open(job);
     discords = new NondeterminismTally(env, services.standing().members(), job);
-    quarantine = new Quarantine(env, job, selfTest, () -> committee, this::released);
+    quarantine = new Quarantine(env, job, selfTest, disputes, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);

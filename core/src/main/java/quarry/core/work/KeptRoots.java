@@ -16,6 +16,7 @@ import quarry.core.kernel.PacedTicks;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
+import quarry.wire.SpecimenMessage;
 
 /** The roots of the jobs of which this peer is a keeper. */
 final class KeptRoots implements Roots {
@@ -25,11 +26,17 @@ final class KeptRoots implements Roots {
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final Function<Job, KeptRoot> newRoot;
   private final Provenance provenance;
+  private final DisputeStore disputes;
   private final Runnable wake;
 
   /** Keepers call from inside their own events, so {@code wake} ends this one later. */
   KeptRoots(
-      Monitor monitor, Function<Job, KeptRoot> newRoot, Provenance provenance, Runnable wake) {
+      Monitor monitor,
+      Function<Job, KeptRoot> newRoot,
+      Provenance provenance,
+      DisputeStore disputes,
+      Runnable wake) {
+    this.disputes = disputes;
     this.provenance = provenance;
     this.newRoot = newRoot;
     this.wake = wake;
@@ -66,6 +73,24 @@ final class KeptRoots implements Roots {
       root.close();
       wake.run();
     }
+  }
+
+  @Override
+  public void forget(Hash jobId) {
+    disputes.set(jobId, List.of());
+  }
+
+  /** Also of a job that has ended, whose parts may still be read. */
+  SpecimenMessage.Builder disputesFor(PeerId asker, Hash jobId) {
+    KeptRoot root = roots.get(jobId);
+    var answer = SpecimenMessage.newBuilder();
+    answer
+        .getDisputesBuilder()
+        .setJobId(jobId.bytes())
+        .setAnyOpen(disputes.hasOpen(jobId))
+        .addAllNotices(
+            root != null && root.quarantine.isKeeper(asker) ? disputes.of(jobId) : List.of());
+    return answer;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package quarry.core.work;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +39,13 @@ final class OpenDisputes {
     final ArrayDeque<PeerId> informants = new ArrayDeque<>();
     final LieProof votes;
 
+    /** The first, and then one of a second member. */
+    final List<SpecimenMessage.Dispute> notices = new ArrayList<>(2);
+
     /** Until this keeper has taken it up. */
     @Nullable CheckItem item;
 
     int unanswered;
-
-    /** Whether a second member has told of it. */
-    boolean isSeconded;
 
     Dispute(List<Identity> parties, LieProof votes) {
       this.parties = parties;
@@ -55,20 +56,50 @@ final class OpenDisputes {
   private final Env env;
   private final Job job;
   private final SelfTest selfTest;
+  private final DisputeStore store;
   private final Map<Hash, Dispute> byBasis = new LinkedHashMap<>();
   private long settledMs = Long.MIN_VALUE;
 
-  OpenDisputes(Env env, Job job, SelfTest selfTest) {
+  OpenDisputes(Env env, Job job, SelfTest selfTest, DisputeStore store) {
+    this.store = store;
     this.selfTest = selfTest;
     this.env = env;
     this.job = job;
   }
 
+  void restore() {
+    store.of(job.id()).forEach(this::add);
+  }
+
   void hear(Identity from, SpecimenMessage.Dispute notice) {
     LieProof votes = Conviction.parse(notice.getVotes());
+    if (Conviction.parties(votes, env.trust()).getLast().equals(from)) {
+      learn(List.of(notice));
+      Dispute dispute = byBasis.get(Facts.hash(votes.getBasis()));
+      if (dispute != null && from.peer().equals(dispute.informants.peekFirst())) {
+        dispute.unanswered = 0;
+      }
+    }
+  }
+
+  /** Their votes are signed, so another keeper can pass them on. */
+  void learn(List<SpecimenMessage.Dispute> notices) {
+    try {
+      notices.stream().limit(2 * MAX_OPEN).forEach(this::add);
+    } finally {
+      save();
+    }
+  }
+
+  private void save() {
+    store.set(job.id(), byBasis.values().stream().flatMap(it -> it.notices.stream()).toList());
+  }
+
+  private void add(SpecimenMessage.Dispute notice) {
+    LieProof votes = Conviction.parse(notice.getVotes());
     List<Identity> parties = Conviction.parties(votes, env.trust());
+    Identity from = parties.getLast();
     if (!Facts.isOf(job, votes.getBasis())
-        || !parties.getLast().equals(from)
         || parties.size() != 2
         || job.electorate().count(parties) != 2) {
       return;
@@ -79,24 +110,27 @@ final class OpenDisputes {
         byBasis.values().stream()
             .filter(it -> it.parties.getLast().person().equals(from.person()))
             .count();
+    // Without its padding, if it has any.
+    var kept = SpecimenMessage.Dispute.newBuilder().setVotes(notice.getVotes());
     if (byBasis.size() < MAX_OPEN && told < MAX_PER_MEMBER && !byBasis.containsKey(basis)) {
       Dispute opened = new Dispute(parties, votes);
       if (notice.hasItem()
           && notice.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES) {
         Items.verifyAgainst(job, votes, notice.getItem(), env);
         opened.item = notice.getItem();
+        kept.setItem(notice.getItem());
       }
+      opened.notices.add(kept.build());
       byBasis.put(basis, opened);
     }
     Dispute dispute = byBasis.get(basis);
     if (dispute == null) {
       return;
     }
-    dispute.isSeconded |= !from.person().equals(dispute.parties.getLast().person());
-    if (from.peer().equals(dispute.informants.peekFirst())) {
-      dispute.unanswered = 0;
-    } else if (dispute.informants.size() < MAX_INFORMANTS
-        && !dispute.informants.contains(from.peer())) {
+    if (dispute.notices.size() == 1 && !from.person().equals(dispute.parties.getLast().person())) {
+      dispute.notices.add(kept.build());
+    }
+    if (dispute.informants.size() < MAX_INFORMANTS && !dispute.informants.contains(from.peer())) {
       dispute.informants.add(from.peer());
     }
   }
@@ -105,6 +139,7 @@ final class OpenDisputes {
     Dispute dispute = byBasis.get(basis);
     if (dispute != null && dispute.informants.remove(informant) && dispute.informants.isEmpty()) {
       byBasis.remove(basis);
+      save();
     }
   }
 
@@ -130,7 +165,7 @@ final class OpenDisputes {
   }
 
   boolean isAnySeconded() {
-    return byBasis.values().stream().anyMatch(it -> it.isSeconded);
+    return byBasis.values().stream().anyMatch(it -> it.notices.size() > 1);
   }
 
   /** When a conviction was last found to have closed one. */

@@ -104,26 +104,63 @@ final class Quarantine {
   private final SpecimenPasses passes;
   private final Map<PeerId, Vote> alarms = new LinkedHashMap<>();
   private final OpenDisputes disputes;
+
+  /** The keepers that have yet to say which disputes this one has missed. */
+  private final List<PeerId> unheardKeepers = new ArrayList<>(0);
+
   private State state = new Free();
   private long firstWitnessMs;
   private Clock.Timer timer = () -> {};
 
   /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
-  Quarantine(Env env, Job job, SelfTest selfTest, Supplier<List<PeerId>> keepers, Runnable over) {
+  Quarantine(
+      Env env,
+      Job job,
+      SelfTest selfTest,
+      DisputeStore store,
+      Supplier<List<PeerId>> keepers,
+      Runnable over) {
     this.env = env;
     this.job = job;
     this.selfTest = selfTest;
     this.keepers = keepers;
     this.over = over;
-    disputes = new OpenDisputes(env, job, selfTest);
+    disputes = new OpenDisputes(env, job, selfTest, store);
+    env.monitor().guard(disputes::restore);
     passes = new SpecimenPasses(env, job, keepers);
   }
 
   /** This keeper is new to the job or has restarted, and those who know more may go next. */
   void catchUp() {
+    keepers.get().stream()
+        .filter(it -> !it.equals(env.self().peer()) && env.network().protocolWith(it) != 4)
+        .forEach(unheardKeepers::add);
+    askForDisputes();
     if (selfTest.suspicionIn(job, 0).isPresent()) {
       passes.askOtherKeepers();
     }
+  }
+
+  private void askForDisputes() {
+    unheardKeepers.retainAll(keepers.get());
+    unheardKeepers.forEach(this::askForDisputes);
+  }
+
+  private void askForDisputes(PeerId keeper) {
+    WorkMessages.send(env, keeper, SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes()));
+  }
+
+  private void learn(PeerId keeper, SpecimenMessage.Disputes told) {
+    if (told.getAnyOpen() && told.getNoticesCount() == 0 && unheardKeepers.contains(keeper)) {
+      // It does not know of this keeper's seat yet.
+      env.clock().after(Timings.TICK_MS, () -> askForDisputes(keeper));
+    } else if (unheardKeepers.remove(keeper)) {
+      disputes.learn(told.getNoticesList());
+    }
+  }
+
+  boolean isKeeper(PeerId peer) {
+    return keepers.get().contains(peer);
   }
 
   /** The outcome has come, with its holder's last report. */
@@ -133,7 +170,9 @@ final class Quarantine {
     long stepMs = Math.clamp(report.getLongestStepMicros() / 1000, 0, ageMs);
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
-    long graceMs = outcome.getContested() ? Timings.BULLETIN_MS : auditMs;
+    askForDisputes();
+    boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
+    long graceMs = outcome.getContested() || isBehind ? Timings.BULLETIN_MS : auditMs;
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
     long fromMs = nowMs + SLACK_MS;
@@ -171,6 +210,7 @@ final class Quarantine {
   static @Nullable ByteString jobOf(SpecimenMessage message) {
     return switch (message.getKindCase()) {
       case DISPUTE -> message.getDispute().getJobId();
+      case DISPUTES -> message.getDisputes().getJobId();
       case DROPPED -> message.getDropped();
       case PASSED -> message.getPassed().getJobId();
       case WANT_PASSES -> message.getWantPasses();
@@ -183,6 +223,7 @@ final class Quarantine {
   void hear(Identity from, SpecimenMessage message) {
     switch (message.getKindCase()) {
       case DISPUTE -> disputes.hear(from, message.getDispute());
+      case DISPUTES -> learn(from.peer(), message.getDisputes());
       case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
       case PASSED -> passed(from, message);
       case WANT_PASSES -> passes.answer(from.peer());
@@ -290,8 +331,7 @@ final class Quarantine {
 
   /** Whether each certificate below the outcome has a voter who has passed. */
   private boolean isComplete(RollCall call) {
-    return call.listsAll()
-        && untested(call).map(Fact.Voter::getMember).distinct().count() <= job.collusion();
+    return call.listsAll() && FactSources.areTooFewToCertify(job, untested(call));
   }
 
   private void callRoll(RollCall call) {

@@ -22,6 +22,9 @@ public interface Roots {
   /** This keeper no longer needs the root. Work stops when none does. */
   void drop(Hash jobId);
 
+  /** This peer no longer has the job's record. */
+  default void forget(Hash jobId) {}
+
   Progress progress(Hash jobId);
 
   /** Whether a verified outcome may rest on convicted members alone, and should be made again. */

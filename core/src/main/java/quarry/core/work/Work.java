@@ -32,6 +32,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.FollowedClock;
 import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Lender;
 import quarry.core.members.Bulletins;
 import quarry.core.members.Eligibility;
@@ -66,6 +67,7 @@ public final class Work {
   private final Lender lender;
   private final Home home;
   private final LedgerLookups ledgerLookups;
+  private final PartScreen partScreen;
   private final LedgerPeeks glances;
   private final Holdings holdings;
   private final Handover handover;
@@ -114,7 +116,8 @@ public final class Work {
     lender = new Lender(env, standing);
     home = new Home(plain, provenance);
     ledgerLookups = new LedgerLookups(env, members);
-    glances = new LedgerPeeks(plain, members, provenance);
+    partScreen = new PartScreen(plain, members, selfTest);
+    glances = new LedgerPeeks(plain, members, provenance, partScreen);
     var services =
         new JobContext.Services(
             env,
@@ -131,12 +134,15 @@ public final class Work {
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));
     handover = new Handover(env, holdings);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
+    DisputeStore disputes = new DisputeStore(plain, lies);
     roots =
         new KeptRoots(
             env.monitor(),
             job ->
-                new KeptRoot(services, provenance, selfTest, holdings::isAccepting, arrivals, job),
+                new KeptRoot(
+                    services, provenance, selfTest, disputes, holdings::isAccepting, arrivals, job),
             provenance,
+            disputes,
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
     lies.onShun(() -> env.clock().after(0, this::doubt));
@@ -281,7 +287,11 @@ public final class Work {
 
   private void receive(Identity from, SpecimenMessage message) {
     ByteString keptJob = Quarantine.jobOf(message);
-    if (keptJob == null) {
+    partScreen.hear(from.peer(), message);
+    if (message.hasWantDisputes()) {
+      Hash jobId = Hash.from(message.getWantDisputes());
+      WorkMessages.send(env, from.peer(), roots.disputesFor(from.peer(), jobId));
+    } else if (keptJob == null) {
       selfTest.receive(from, message);
     } else {
       Optional.ofNullable(roots.of(Hash.from(keptJob)))

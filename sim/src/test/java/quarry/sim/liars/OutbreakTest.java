@@ -1,5 +1,6 @@
 package quarry.sim.liars;
 
+import java.util.LinkedHashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
@@ -40,7 +42,9 @@ import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.CheckMessage;
+import quarry.wire.ClientReply;
 import quarry.wire.Fact;
+import quarry.wire.Glance;
 import quarry.wire.MembersMessage.Bulletin;
 import quarry.wire.Message;
 import quarry.wire.Specimen;
@@ -58,6 +62,7 @@ class OutbreakTest {
   private static final long FIRST_SEED = Long.getLong("outbreak.seed", 1);
   private static final long SWEEPS = Long.getLong("outbreak.sweeps", 1);
 
+  private long firstSeed = FIRST_SEED;
   private Grid grid;
   private List<Host> pair;
   private List<Host> others;
@@ -587,6 +592,124 @@ class OutbreakTest {
     assertThat(grid.report("restarts").violations()).isEmpty();
   }
 
+  /** No panel sits until all who knew of the dissent have restarted. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "21, false", "41, false", "1, true", "21, true", "41, true"})
+  void aDisputeOutlivesABlackoutOrEveryKeeper(long seed, boolean inTurn) {
+    firstSeed = seed;
+    Order order = withAFalseCertificate(30_000, 0.4);
+    Faults faults = new Faults(grid);
+    pair.forEach(host -> faults.destroy(host, false));
+    grid.world().runFor(20_000);
+    others = List.copyOf(others);
+    SimNetwork.Undo deafness = openADispute();
+    others.subList(1, others.size()).forEach(host -> faults.destroy(host, false));
+    if (inTurn) {
+      for (Host host : List.copyOf(grid.hosts())) {
+        if (!host.isGone() && !others.contains(host)) {
+          faults.replace(host, false);
+          grid.world().runFor(15_000);
+        }
+      }
+      faults.crash(others.getFirst(), false, 1000);
+    } else {
+      grid.world().runFor(15_000);
+      faults.blackout(5000);
+    }
+    deafness.undo();
+    assertThat(order.isClosed()).isFalse();
+    assertThat(grid.world().log().count("lies_proven")).isZero();
+
+    assertThat(grid.finish(6_000_000)).isTrue();
+    assertThat(grid.report("forgotten dispute").violations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 21, 41})
+  void noFalsePartIsShownOnceVotesHaveDiffered(long seed) {
+    firstSeed = seed;
+    Order order = withAFalseCertificate(30_000, 0.4);
+    Set<ByteString> written = new LinkedHashSet<>(Set.of(order.chain().job().rootId().bytes()));
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          if (message.getWork().getHome().hasDeposit()) {
+            written.add(message.getWork().getHome().getDeposit().getTaskId());
+          }
+          return true;
+        });
+    grid.world().runFor(15_000);
+    List<ByteString> ledgers =
+        List.copyOf(written).stream().filter(it -> showsAFalsePart(order, it)).toList();
+    assertThat(ledgers).as("nothing speaks against it yet").isNotEmpty();
+    pair.forEach(host -> new Faults(grid).destroy(host, false));
+
+    SimNetwork.Undo deafness = openADispute();
+    assertThat(ledgers).noneMatch(it -> showsAFalsePart(order, it));
+    deafness.undo();
+    assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 900_000))
+        .isTrue();
+    for (int i = 0; i < 10; i++) {
+      grid.world().runFor(10_000);
+      assertThat(ledgers).noneMatch(it -> showsAFalsePart(order, it));
+    }
+  }
+
+  @Test
+  void partsAreShownAgainOnceTheirVotersHavePassed() {
+    infect(pair.getFirst(), 2000);
+    Order order = submit(4 * LEAVES, 2000);
+    runUntilDone(order, 0.2);
+    convict(pair.getFirst());
+    grid.world().runFor(15_000);
+
+    assertThat(order.isClosed()).isFalse();
+    assertThat(shown(order, order.chain().job().rootId().bytes())).isNotEmpty();
+  }
+
+  /** Or one that may be built on it. */
+  private boolean showsAFalsePart(Order order, ByteString taskId) {
+    return shown(order, taskId).stream()
+        .filter(Fact::hasOutcome)
+        .map(it -> FactSources.voters(List.of(it)).stream().map(Fact.Voter::getMachine).toList())
+        .anyMatch(
+            voters -> pair.stream().allMatch(it -> voters.contains(it.machine().id().bytes())));
+  }
+
+  private List<Fact> shown(Order order, ByteString taskId) {
+    Host gateway = grid.hosts().getFirst();
+    var glance = Glance.newBuilder().setSubmission(order.chain().job().submission());
+    List<ClientReply> replies = new ArrayList<>();
+    gateway
+        .peer()
+        .work()
+        .glances()
+        .serve(gateway.machine().env().self(), glance.setTaskId(taskId).build(), replies::add);
+    assertThat(grid.world().runUntil(() -> !replies.isEmpty(), 2000)).isTrue();
+    assertThat(replies.getFirst().hasSeen()).isTrue();
+    return replies.getFirst().getSeen().getFactsList();
+  }
+
+  /** Between the first of the others and a sound machine. No panel sits until this is undone. */
+  private SimNetwork.Undo openADispute() {
+    Set<ByteString> disputed = new HashSet<>();
+    SimNetwork.Undo deafness =
+        grid.world()
+            .network()
+            .filter((from, to, message) -> {
+              if (message.getWork().getSpecimen().hasDispute()) {
+                disputed.add(message.getWork().getSpecimen().getBasis());
+              }
+              boolean areFaulty = others.containsAll(List.of(grid.hostOf(from), grid.hostOf(to)));
+              return !asksAboutAFaultyTask(message.getWork().getCheck())
+                  || (disputed.isEmpty() && !areFaulty);
+            });
+    meetOne(others.subList(0, 1));
+    assertThat(grid.world().runUntil(() -> !disputed.isEmpty(), 300_000)).isTrue();
+    grid.world().runFor(1000);
+    return deafness;
+  }
+
   @Test
   void aDisputeThatNeverEndsDelaysAJobByEightStepsAndAFewSeconds() {
     Order plain = submit(2000);
@@ -701,8 +824,8 @@ class OutbreakTest {
 
   /** On some seeds the pair's value goes up too late for the bug to show again, or never. */
   private Order withAFalseCertificate(int leafMs, double mostDone) {
-    for (long seed = FIRST_SEED; ; seed++) {
-      assertThat(seed - FIRST_SEED).as("seeds without a false certificate").isLessThan(20);
+    for (long seed = firstSeed; ; seed++) {
+      assertThat(seed - firstSeed).as("seeds without a false certificate").isLessThan(20);
       makeGrid(seed);
       pair.forEach(host -> infect(host, leafMs));
       others.forEach(host -> infect(host, leafMs));

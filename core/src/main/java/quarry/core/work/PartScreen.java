@@ -1,0 +1,161 @@
+package quarry.core.work;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import quarry.core.cache.Lru;
+import quarry.core.checks.SelfTest;
+import quarry.core.facts.FactSources;
+import quarry.core.homes.LedgerPeeks;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+import quarry.wire.SpecimenMessage;
+
+/**
+ * The {@link Quarantine} of finished parts, at a gateway. None is shown while the job's keepers
+ * know of a dispute. After a proven lie, all but f of a part's voters must have passed the
+ * specimen.
+ */
+final class PartScreen implements LedgerPeeks.Screen {
+  private static final long WAIT_MS = 500;
+  private static final int KEEPERS_ASKED = 8;
+  private static final int MAX_PASSES = 4096;
+
+  private record Pass(PeerId voter, Hash specimen) {
+    static Pass of(Fact.Voter voter, Hash specimen) {
+      return new Pass(PeerId.from(voter.getMachine()), specimen);
+    }
+  }
+
+  private final Env env;
+  private final Members members;
+  private final SelfTest selfTest;
+  private final Lru<Pass, Boolean> passes = new Lru<>(MAX_PASSES);
+  private final List<Sifting> open = new ArrayList<>(0);
+
+  PartScreen(Env env, Members members, SelfTest selfTest) {
+    this.env = env;
+    this.members = members;
+    this.selfTest = selfTest;
+  }
+
+  @Override
+  public void sift(Job job, List<Fact> facts, Consumer<List<Fact>> done) {
+    if (facts.isEmpty()) {
+      done.accept(facts);
+    } else {
+      new Sifting(job, facts, done).begin();
+    }
+  }
+
+  void hear(PeerId from, SpecimenMessage message) {
+    if (message.hasPassed()) {
+      // One that comes late serves the next read.
+      Pass pass = new Pass(from, Hash.from(message.getBasis()));
+      passes.put(pass, true);
+      List.copyOf(open).forEach(sifting -> sifting.hear(pass));
+    } else if (message.hasDisputes()) {
+      List.copyOf(open).forEach(sifting -> sifting.hear(from, message.getDisputes()));
+    }
+  }
+
+  /** At f = 0 the convict's parts are void already, and nothing stands behind the others. */
+  private Optional<Hash> specimenOf(Job job) {
+    return selfTest
+        .suspicionIn(job, 0)
+        .filter(_ -> job.collusion() > 0)
+        .map(SelfTest.Suspicion::name);
+  }
+
+  private final class Sifting {
+    final Job job;
+    final List<Fact> facts;
+    final Consumer<List<Fact>> done;
+    final Set<PeerId> unheardKeepers = new LinkedHashSet<>();
+    final Set<Pass> awaited = new LinkedHashSet<>();
+    int asked;
+
+    Sifting(Job job, List<Fact> facts, Consumer<List<Fact>> done) {
+      this.job = job;
+      this.facts = facts;
+      this.done = done;
+    }
+
+    void begin() {
+      open.add(this);
+      env.clock().after(WAIT_MS, () -> end(hasHeardMost()));
+      members.surest(Job.keepersKey(job.id().a()), KEEPERS_ASKED).stream()
+          .map(Member::peer)
+          .filter(keeper -> env.network().protocolWith(keeper) != 4)
+          .forEach(unheardKeepers::add);
+      asked = unheardKeepers.size();
+      var question = SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes());
+      unheardKeepers.forEach(keeper -> WorkMessages.send(env, keeper, question));
+      specimenOf(job).ifPresent(this::callRoll);
+      endIfAllAreHeard();
+    }
+
+    private void callRoll(Hash specimen) {
+      facts.stream()
+          .flatMap(fact -> FactSources.voters(List.of(fact)).stream())
+          .map(voter -> Pass.of(voter, specimen))
+          .filter(pass -> !passes.containsKey(pass))
+          .distinct()
+          .limit(FactSources.MAX_VOTERS)
+          .forEach(awaited::add);
+      var call = SpecimenMessage.newBuilder().setBasis(specimen.bytes());
+      call.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(Long.MAX_VALUE);
+      awaited.forEach(pass -> WorkMessages.send(env, pass.voter(), call));
+    }
+
+    void hear(Pass pass) {
+      awaited.remove(pass);
+      endIfAllAreHeard();
+    }
+
+    void hear(PeerId keeper, SpecimenMessage.Disputes told) {
+      if (told.getJobId().equals(job.id().bytes())
+          && unheardKeepers.remove(keeper)
+          && told.getAnyOpen()) {
+        end(false);
+      }
+      endIfAllAreHeard();
+    }
+
+    private boolean hasHeardMost() {
+      return 2 * unheardKeepers.size() <= asked;
+    }
+
+    private void endIfAllAreHeard() {
+      if (unheardKeepers.isEmpty() && awaited.isEmpty()) {
+        end(true);
+      }
+    }
+
+    private void end(boolean isUndisputed) {
+      if (open.remove(this)) {
+        Optional<Hash> specimen = specimenOf(job);
+        done.accept(
+            facts.stream()
+                .filter(fact -> isUndisputed && specimen.map(it -> isTested(fact, it)).orElse(true))
+                .toList());
+      }
+    }
+
+    private boolean isTested(Fact fact, Hash specimen) {
+      List<Fact.Voter> voters = FactSources.voters(List.of(fact));
+      return FactSources.areAll(job, voters)
+          && FactSources.areTooFewToCertify(
+              job, voters.stream().filter(it -> !passes.containsKey(Pass.of(it, specimen))));
+    }
+  }
+}
