@@ -2,6 +2,7 @@ package quarry.core.certification;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,6 +72,7 @@ public final class Batcher implements Prover {
   private final LinkedHashMap<Node, OwnEvidence> queue = new LinkedHashMap<>();
 
   private final Map<Node, PendingClaim> asked = new HashMap<>();
+  private final Set<Node> overtaken = new HashSet<>(0);
   private final Map<Node, Crumbs> crumbs = new HashMap<>();
 
   /** Where each shortcut ends that is on its way to a certificate. */
@@ -137,6 +139,13 @@ public final class Batcher implements Prover {
   }
 
   @Override
+  public void overtaken(Node node) {
+    if (has(node) && jobQueue.job().collusion() > 0) {
+      overtaken.add(node);
+    }
+  }
+
+  @Override
   public void withdraw(Node node) {
     OwnEvidence queued = queue.remove(node);
     queuedWeight -= queued == null ? 0 : queued.weight();
@@ -144,7 +153,14 @@ public final class Batcher implements Prover {
     lastLinks.remove(node);
     unscreened.remove(node);
     PendingClaim pendingClaim = asked.remove(node);
-    if (pendingClaim != null) {
+    boolean isOvertaken = overtaken.remove(node);
+    if (isOvertaken && queued != null) {
+      pendingClaim = claimOf(node, queued, (_, _) -> {});
+      certifier.certify(jobQueue.job(), List.of(pendingClaim), false);
+    }
+    if (pendingClaim != null && isOvertaken) {
+      pendingClaim.seeThrough(env.clock());
+    } else if (pendingClaim != null) {
       pendingClaim.withdraw();
     }
   }
@@ -301,17 +317,18 @@ public final class Batcher implements Prover {
       weight += ownEvidence.weight();
       long askedMs = env.clock().nowMs();
       PendingClaim pendingClaim =
-          PendingClaim.of(
-              jobQueue.job(),
-              ownEvidence,
-              node.root().node().id(),
-              env.clock().wallMs(),
-              (fact, cost) -> settled(node, ownEvidence, fact, cost, askedMs));
+          claimOf(
+              node, ownEvidence, (fact, cost) -> settled(node, ownEvidence, fact, cost, askedMs));
       asked.put(node, pendingClaim);
       questions.add(pendingClaim);
     }
     queuedWeight -= weight;
     return questions;
+  }
+
+  private PendingClaim claimOf(Node node, OwnEvidence evidence, PendingClaim.Listener listener) {
+    return PendingClaim.of(
+        jobQueue.job(), evidence, node.root().node().id(), env.clock().wallMs(), listener);
   }
 
   private void settled(
@@ -325,6 +342,7 @@ public final class Batcher implements Prover {
       return;
     }
     PendingClaim pendingClaim = Objects.requireNonNull(asked.remove(node));
+    overtaken.remove(node);
     lastLinks.remove(node);
     if (node.isRoot() && ownEvidence.fact().hasOutcome()) {
       cost.getWaitsBuilder()

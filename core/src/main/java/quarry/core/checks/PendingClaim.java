@@ -18,6 +18,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Reasons;
 import quarry.core.kernel.Timings;
 import quarry.model.Hash;
@@ -51,6 +52,9 @@ public final class PendingClaim {
     }
   }
 
+  /** Enough for a first checker to be late, and a second to wait for a core and run. */
+  private static final int SEEN_THROUGH_RUNS = 8;
+
   CheckItem item;
   final Fact own;
   final Hash taskId;
@@ -62,7 +66,7 @@ public final class PendingClaim {
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
 
-  private final Listener listener;
+  private Listener listener;
   private final int collusion;
   private final Set<Hash> answers = new LinkedHashSet<>();
   private final Map<Hash, Fact> facts = new HashMap<>(2);
@@ -103,6 +107,17 @@ public final class PendingClaim {
       open = false;
       withdrawn.run();
     }
+  }
+
+  /**
+   * The answer is no longer needed, but is still compared with a checker's, for a while. That can
+   * fail no job.
+   */
+  public void seeThrough(Clock clock) {
+    listener = (_, _) -> {};
+    isSpecimen = true;
+    clock.after(
+        Timings.STRANDED_MS + SEEN_THROUGH_RUNS * item.getCpuMicros() / 1000, this::withdraw);
   }
 
   /** Why it was settled with no certificate. */

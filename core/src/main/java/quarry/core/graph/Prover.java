@@ -7,5 +7,8 @@ public interface Prover {
 
   boolean isAsked(Node node);
 
+  /** Another run has won. The node's evidence is to be checked even if it is withdrawn. */
+  default void overtaken(Node node) {}
+
   void withdraw(Node node);
 }

@@ -284,6 +284,11 @@ public final class TaskGraph {
         });
   }
 
+  /** The runs that led to the node's outcome may be the only sign of a bug, so they are checked. */
+  public void overtaken(Node node) {
+    node.subtree(it -> it.root == node.root).forEach(prover()::overtaken);
+  }
+
   /** Retracts it, and places it again. */
   public void redo(Node node) {
     retract(node);
@@ -537,6 +542,9 @@ public final class TaskGraph {
     if (node.evidence instanceof OwnEvidence ownEvidence && !outcome.equals(node.outcome)) {
       node.root.add(
           Progress.newBuilder().setReworkCpuMicros(ownEvidence.cpuMicros()), clock.nowMs());
+    }
+    if (evidence instanceof Certified && node.outcome != null && !outcome.equals(node.outcome)) {
+      overtaken(node);
     }
     placer().withdraw(node, false);
     prover().withdraw(node);

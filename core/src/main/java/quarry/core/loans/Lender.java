@@ -34,7 +34,10 @@ public final class Lender {
   private final Map<Long, Loan> loans = new LinkedHashMap<>();
   private final Map<Long, Loan> lost = new HashMap<>();
 
-  /** Lost loans whose tasks are not needed, so that a holder that wakes can be told so. */
+  /**
+   * Lost loans whose tasks are not needed, and whether each was overtaken, so that a holder that
+   * wakes can be told so.
+   */
   private final Lru<Long, Boolean> needless = new Lru<>(1024);
 
   /** Finished loans, whose holders keep their results until this peer's homes have them. */
@@ -191,13 +194,14 @@ public final class Lender {
   void forget(Loan gone, boolean stillNeeded) {
     lost.remove(gone.ticket);
     if (!stillNeeded) {
-      needless.put(gone.ticket, true);
+      needless.put(gone.ticket, gone.isOvertaken);
     }
   }
 
   void release(Loan loan, boolean handedOn) {
     forget(loan, handedOn);
     var release = LoanMessage.Release.newBuilder().addTickets(loan.ticket).setHandedOn(handedOn);
+    release.setOvertaken(loan.isOvertaken);
     send(loan.holder, LoanMessage.newBuilder().setRelease(release.setHeir(loan.lending.heir)));
   }
 
@@ -234,6 +238,7 @@ public final class Lender {
     Loan loan = loans.get(ticket);
     if (loan == null && atWork && needless.containsKey(ticket)) {
       var release = LoanMessage.Release.newBuilder().addTickets(ticket);
+      release.setOvertaken(needless.getOrDefault(ticket, false));
       send(from.peer(), LoanMessage.newBuilder().setRelease(release));
     }
     return loan != null && loan.holder.equals(from.peer()) ? loan : null;

@@ -48,6 +48,9 @@ public final class Loan {
    */
   @Nullable Outcome hint;
 
+  /** Whether another run has won, which is not known to agree with this one. */
+  boolean isOvertaken;
+
   Loan(long ticket, TaskLoans lending, PeerId holder, long sinceMs) {
     this.ticket = ticket;
     this.lending = lending;

@@ -5,10 +5,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.FactStore;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.wire.LoanMessage;
+import quarry.wire.Outcome;
 
 /**
  * All the loans of one task. Two peers may hold a task at any time, but two that have both spawned
@@ -187,6 +190,12 @@ public final class TaskLoans {
     }
   }
 
+  /** A run has won, with this outcome if that is known. */
+  public void overtakenBy(@Nullable Outcome outcome) {
+    Stream.concat(loans.stream(), lost.stream())
+        .forEach(it -> it.isOvertaken = outcome == null || !outcome.equals(it.hint));
+  }
+
   /** Ends every loan but this one. */
   public void keepOnly(Loan winner) {
     noteOutrun(winner);
@@ -249,6 +258,7 @@ public final class TaskLoans {
       // The first past the step wins. An older run stays, in case the newer holder lies.
       for (Loan later : List.copyOf(loans.subList(loans.indexOf(loan) + 1, loans.size()))) {
         if (wasFirst && later.backup) {
+          later.isOvertaken = true;
           remove(later);
           lender.release(later, false);
         }
@@ -301,6 +311,7 @@ public final class TaskLoans {
 
   /** An honest holder hands a spawned task over, and corrects a hint before a backup does. */
   void noteOutrun(Loan winner) {
+    overtakenBy(winner.hint);
     for (Loan other : List.copyOf(loans)) {
       if (winner.backup
           && other.sinceMs < winner.sinceMs

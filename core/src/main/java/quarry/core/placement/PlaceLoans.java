@@ -164,6 +164,9 @@ final class PlaceLoans implements LendableTask {
       }
       node.root().add(cost, site.nowMs());
     }
+    if (!handedOn && !node.isDropped()) {
+      lending.overtakenBy(null);
+    }
     lending.close(handedOn);
   }
 

@@ -126,6 +126,9 @@ final class Holding {
       claims.bequeath(ticket, PeerId.from(release.getHeir()));
     }
     claims.remove(ticket);
+    if (release.getOvertaken() && node().outcome() != null) {
+      share.graph.overtaken(node());
+    }
     if (!handedOn) {
       become(State.RELEASED);
     }

@@ -1,6 +1,5 @@
 package quarry.sim.liars;
 
-import java.util.LinkedHashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -283,17 +283,39 @@ class OutbreakTest {
           }
           return !isPanelDeaf[0] || order.isClosed() || !message.getWork().hasCheck();
         });
-    // A backup may overtake a faulty run before anyone has compared it.
-    for (int i = 0; i < 4 && !isPanelDeaf[0]; i++) {
-      meetOne(pair.subList(0, 1));
-      grid.world().runUntil(() -> isPanelDeaf[0], 5_000);
-    }
+    meetOne(pair.subList(0, 1));
+    grid.world().runUntil(() -> isPanelDeaf[0], 20_000);
     assertThat(isPanelDeaf[0]).isTrue();
     grid.world().runFor(100);
     order.cancel();
     grid.world().runFor(60_000);
 
     assertThat(order.isClosed()).isTrue();
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
+  }
+
+  /** No checker hears of the faulty run until its lender has released it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aRunThatABackupOvertookIsCompared(int seed) {
+    makeGrid(seed);
+    Host faulty = pair.getFirst();
+    infect(faulty, 2000);
+    advice = ByteString.copyFromUtf8("only on a host");
+    Order order = submit(32, 2000);
+    meetOne(pair);
+    SimNetwork.Undo delay =
+        grid.world()
+            .network()
+            .filter((from, to, message) ->
+                !List.of(from, to).contains(faulty.machine())
+                    || !asksAboutAFaultyTask(message.getWork().getCheck()));
+    assertThat(grid.world().runUntil(order::isClosed, 60_000)).isTrue();
+    assertThat(faultyTasks).hasSize(1);
+    assertThat(grid.world().log().count("lies_proven")).isZero();
+    delay.undo();
+    grid.world().runFor(60_000);
+
     assertThat(grid.world().log().count("lies_proven")).isPositive();
   }
 
@@ -479,7 +501,6 @@ class OutbreakTest {
           servers.add(from);
           return servers.size() == 1 || !from.equals(servers.getFirst());
         });
-    keepFaultyRunsFromBeingWithdrawn();
     meetOne(pair);
 
     assertThat(grid.finish(400_000)).isTrue();
@@ -868,7 +889,6 @@ class OutbreakTest {
   }
 
   private void convict(Host infected) {
-    keepFaultyRunsFromBeingWithdrawn();
     meetOne(List.of(infected));
     assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 60_000))
         .isTrue();
@@ -898,29 +918,12 @@ class OutbreakTest {
                 || seated.contains(to)
                 || (seated.size() < 2 && seated.add(to))
                 || grid.world().log().count("lies_proven") > 0);
-    keepFaultyRunsFromBeingWithdrawn();
     meetOne(others);
   }
 
   private boolean asksAboutAFaultyTask(CheckMessage check) {
     return check.getRequest().getEntriesList().stream()
         .anyMatch(it -> faultyTasks.contains(it.getItem().getTask().getBody()));
-  }
-
-  /** Or a backup could overtake the faulty run while its check is still queued. */
-  private void keepFaultyRunsFromBeingWithdrawn() {
-    Set<Long> inquiries = new HashSet<>();
-    grid.world()
-        .network()
-        .filter((_, _, message) -> {
-          CheckMessage check = message.getWork().getCheck();
-          if (asksAboutAFaultyTask(check)) {
-            inquiries.add(check.getInquiry());
-          }
-          return !check.hasWithdraw()
-              || !inquiries.contains(check.getInquiry())
-              || grid.world().log().count("lies_proven") > 0;
-        });
   }
 
   /** For a while the pair can be checked only by each other, as chance has it for some task. */
