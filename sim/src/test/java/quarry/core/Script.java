@@ -88,7 +88,7 @@ public final class Script {
     return answer.build();
   }
 
-  private Signer signer(int host) {
+  public Signer signer(int host) {
     return grid.hosts().get(host).machine().env().signer();
   }
 }

@@ -20,6 +20,7 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Hints;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.SignedNotes;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
 import quarry.core.graph.Prover;
@@ -236,7 +237,8 @@ public final class Batcher implements Prover {
     }
     while (!queue.isEmpty()
         && (due || queuedWeight >= fullMicros || awaited || !isBusy)
-        && !certifier.isFull(jobQueue)) {
+        && !certifier.isFull(jobQueue)
+        && !certifier.awaitsScreening(jobQueue.job())) {
       certifier.certify(jobQueue.job(), cut(fullMicros), isHungry);
     }
   }
@@ -343,7 +345,7 @@ public final class Batcher implements Prover {
     }
     PendingClaim pendingClaim = Objects.requireNonNull(asked.remove(node));
     overtaken.remove(node);
-    lastLinks.remove(node);
+    Node lastLink = lastLinks.remove(node);
     if (node.isRoot() && ownEvidence.fact().hasOutcome()) {
       cost.getWaitsBuilder()
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
@@ -353,8 +355,21 @@ public final class Batcher implements Prover {
     }
     if (fact == null) {
       unproven.accept(node, pendingClaim.whyUnproven());
+    } else if (lacksOnlyScreenedVotes(fact, ownEvidence)) {
+      enqueue(node, ownEvidence);
+      if (lastLink != null) {
+        lastLinks.put(node, lastLink);
+      }
     } else {
       graph.acceptProof(node, ownEvidence, stamp.apply(fact, ownEvidence));
     }
+  }
+
+  /** Its votes came before the news of an outbreak, or a checker says that they did. */
+  private boolean lacksOnlyScreenedVotes(Certified fact, OwnEvidence evidence) {
+    return SignedNotes.areRequiredIn(jobQueue.job())
+        && selfTest.hasOutbreak(jobQueue.job())
+        && !fact.fact().getScreened()
+        && evidence.facts().stream().allMatch(it -> it.fact().getScreened());
   }
 }

@@ -13,6 +13,7 @@ import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -33,6 +34,13 @@ import quarry.wire.Vote;
 
 /** Turns this peer's own answers into certified facts, a batch at a time. */
 public final class Certifier {
+  /** Where this peer stands with the specimen of a job's outbreak. */
+  enum Screening {
+    NEEDLESS,
+    DUE,
+    PASSED
+  }
+
   /** In one batch. */
   public static final int MAX_ITEMS = 256;
 
@@ -62,6 +70,7 @@ public final class Certifier {
   final LoadedJobs library;
   private final Map<Long, VoteCollector> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
+  private Function<Job, Screening> screening = _ -> Screening.NEEDLESS;
   private int disputes;
   private int inCrews;
 
@@ -95,6 +104,23 @@ public final class Certifier {
   /** The listener hears of each lie that is proven here. */
   public void onProof(Consumer<Specimen> listener) {
     onProof = listener;
+  }
+
+  void screenBy(Function<Job, Screening> screening) {
+    this.screening = screening;
+  }
+
+  /** Whether this peer's votes would certify nothing in the job, until it has passed a specimen. */
+  public boolean awaitsScreening(Job job) {
+    return SignedNotes.areRequiredIn(job) && screening.apply(job) == Screening.DUE;
+  }
+
+  /** What this peer signs beside its answer to a verified item. */
+  Hash notesOn(Job job, CheckItem item) {
+    return SignedNotes.of(item)
+        .digest(
+            screening.apply(job) == Screening.PASSED
+                && item.getFactsList().stream().allMatch(Fact::getScreened));
   }
 
   public void tick() {
@@ -252,12 +278,19 @@ public final class Certifier {
   }
 
   void carried(Job job, PendingClaim pendingClaim, Hash answer, List<Vote> votes) {
-    Fact fact =
+    Fact.Builder fact =
         pendingClaim.answer(answer).toBuilder()
             .addAllVotes(votes)
-            .setContested(!pendingClaim.against(answer).isEmpty())
-            .build();
-    pendingClaim.settle(Certified.verify(job, fact, env.trust().signatures()));
+            .setContested(!pendingClaim.against(answer).isEmpty());
+    if (SignedNotes.areRequiredIn(job)) {
+      pendingClaim.notes.addTo(job, fact);
+      if (!pendingClaim.notes.areSignedOn(job, fact.build())) {
+        // Only in a dispute, whose accused may have signed any notes.
+        pendingClaim.settle(null);
+        return;
+      }
+    }
+    pendingClaim.settle(Certified.verify(job, fact.build(), env.trust().signatures()));
   }
 
   void closed(VoteCollector inquiry) {

@@ -214,7 +214,8 @@ public final class Checker {
         || !hasRoomFor(from, job, bytes)
         || (!key.isAudit()
             && backlog.isLong(from.owner(), job.collusion(), backlogMicros(job, request)))
-        || (!key.isAudit() && !mayFetch(from, job))) {
+        || (!key.isAudit() && !mayFetch(from, job))
+        || (!request.getDispute() && certifier.awaitsScreening(job))) {
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       key.over(false);
       return;
@@ -653,12 +654,16 @@ public final class Checker {
 
     private void vote(List<Optional<Fact>> facts) {
       List<Facts.Claim> own = new ArrayList<>();
+      List<Hash> notes = new ArrayList<>();
       for (int i = 0; i < facts.size(); i++) {
-        Hash basis = claims.get(i).basis();
-        facts.get(i).ifPresent(fact -> own.add(Facts.Claim.of(fact, basis, env.self().peer())));
+        Fact fact = facts.get(i).orElse(null);
+        if (fact != null) {
+          own.add(Facts.Claim.of(fact, claims.get(i).basis(), env.self().peer()));
+          notes.add(certifier.notesOn(job, evaluations.get(i).item));
+        }
       }
       ArrayDeque<Vote> votes =
-          new ArrayDeque<>(own.isEmpty() ? List.of() : Facts.sign(own, env.signer()));
+          new ArrayDeque<>(own.isEmpty() ? List.of() : Facts.sign(own, notes, env.signer()));
       CheckMessage.Verdict.Builder verdict = CheckMessage.Verdict.newBuilder();
       boolean hasDiffered = false;
       for (int i = 0; i < facts.size(); i++) {

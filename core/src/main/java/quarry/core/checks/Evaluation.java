@@ -46,6 +46,8 @@ final class Evaluation implements QueuedStep.Errand {
   /** What the joins of all checks on a peer may take. It is more than one holder's can. */
   static final long MAX_JOIN_BYTES = 160 << 20;
 
+  private static final long MAX_CLAIMED_MICROS = 1L << 40;
+
   final CheckItem item;
 
   /** What its host says that it takes. An audit allows it far more. */
@@ -77,10 +79,16 @@ final class Evaluation implements QueuedStep.Errand {
     fuelLeft =
         Math.min(
             item.getFuel(),
-            (1 + Math.clamp(item.getCpuMicros(), 0, 1L << 40)) * OwnEvidence.MAX_FUEL_PER_MICRO);
+            (1 + Math.clamp(item.getCpuMicros(), 0, MAX_CLAIMED_MICROS))
+                * OwnEvidence.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     derivation.limitCopies(room, this::mayHold);
     Items.verify(job, item, signatures).forEach(derivation::know);
+  }
+
+  /** For a caller that bounds its time. */
+  void liftFuelBound() {
+    fuelLeft = MAX_CLAIMED_MICROS * OwnEvidence.MAX_FUEL_PER_MICRO;
   }
 
   void advance() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -60,6 +61,7 @@ public final class PendingClaim {
   final Hash taskId;
   Hash basis;
   final Hash ownAnswer;
+  final SignedNotes notes;
   final List<Payload> payloads;
   final Progress.Builder cost = Progress.newBuilder();
 
@@ -96,6 +98,7 @@ public final class PendingClaim {
     taskId = Hash.from(own.getTaskId());
     basis = Facts.hash(Facts.basis(job, item));
     ownAnswer = Facts.answer(own);
+    notes = SignedNotes.of(item);
     collusion = job.collusion();
     answers.add(ownAnswer);
     facts.put(ownAnswer, own);

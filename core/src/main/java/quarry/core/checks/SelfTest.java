@@ -35,7 +35,7 @@ import quarry.wire.Vote;
 
 /**
  * Tests this machine on {@link Specimens}, in the jobs whose data it has anyway. After an outbreak
- * a host must pass the job's specimen before its facts count, so that no fact rests on machines
+ * a peer must pass the job's specimen before its votes count, so that no fact rests on machines
  * with the bug alone, wherever those are by then. journal/bugs-in-large-jobs.md has the odds.
  */
 public final class SelfTest {
@@ -126,6 +126,14 @@ public final class SelfTest {
     largeItems = new LargeItems(env);
     specimens = new Specimens(env, bulletins, certifier.lies, this::heard);
     certifier.dissents.silenceBy(this::hasOutbreak);
+    certifier.screenBy(this::screening);
+  }
+
+  private Certifier.Screening screening(Job job) {
+    if (!hasOutbreak(job)) {
+      return Certifier.Screening.NEEDLESS;
+    }
+    return admit(job) ? Certifier.Screening.PASSED : Certifier.Screening.DUE;
   }
 
   /** Spreads a lie that this peer has proven. */

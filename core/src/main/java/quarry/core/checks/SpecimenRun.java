@@ -68,6 +68,8 @@ final class SpecimenRun implements Evaluation.Within {
     jobQueue = scheduler.open(job);
     CopyRoom room = CopyRoom.ofChecker(item.getSerializedSize());
     evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
+    // No vote covers the bound, so whoever passed the item on may have lowered it.
+    evaluation.liftFuelBound();
     for (Vote vote : proof.getPanelList()) {
       certifier.payloads.heldBy(job, Items.payloads(item), Facts.signerOf(vote).peer());
     }

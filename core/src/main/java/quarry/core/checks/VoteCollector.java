@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import quarry.core.cores.JobQueue;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -150,7 +151,8 @@ final class VoteCollector {
         questions.stream()
             .map(q -> new Facts.Claim(q.taskId, q.basis, Facts.mask(q.ownAnswer, self)))
             .toList();
-    List<Vote> votes = Facts.sign(claims, env.signer());
+    List<Hash> notes = questions.stream().map(q -> certifier.notesOn(job, q.item)).toList();
+    List<Vote> votes = Facts.sign(claims, notes, env.signer());
     for (int i = 0; i < claims.size(); i++) {
       questions.get(i).record(env.self(), claims.get(i).mask(), votes.get(i));
       questions.get(i).whenWithdrawn(this::closeIfOver);
@@ -306,6 +308,7 @@ final class VoteCollector {
         Facts.voter(claim, entry.getVote(), env.trust().signatures()).equals(from)
             && fact.getTaskId().equals(pendingClaim.own.getTaskId())
             && entry.getVote().getBasis().equals(basis.bytes())
+            && (!SignedNotes.areRequiredIn(job) || pendingClaim.notes.areIn(entry.getVote()))
             && !(witnessed && entry.hasDissent()),
         "a verdict is on something else");
     pendingClaim.record(from, mask, entry.getVote());

@@ -5,6 +5,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.model.Hash;
+import quarry.model.Malformed;
 import quarry.wire.Fact;
 
 /** A fact whose votes this peer has verified. */
@@ -21,7 +22,12 @@ public final class Certified implements Evidence.Sound {
 
   /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
   public static Certified verify(Job job, Fact fact, Signatures signatures) {
-    return new Certified(fact, Facts.requireVotes(job, job.electorate(), fact, signatures));
+    List<Identity> voters = Facts.requireVotes(job, job.electorate(), fact, signatures);
+    Malformed.unless(
+        !SignedNotes.areRequiredIn(job)
+            || new SignedNotes(fact.getVotersBelowList()).areSignedOn(job, fact),
+        "a fact's voters did not sign its notes");
+    return new Certified(fact, voters);
   }
 
   public Hash taskId() {
@@ -38,7 +44,7 @@ public final class Certified implements Evidence.Sound {
     return fact;
   }
 
-  /** {@code notes} has only fields that are not signed, and takes the place of the fact's own. */
+  /** {@code notes} takes the place of the fact's own, and must repeat those that are signed. */
   Certified annotated(Fact notes) {
     Fact.Builder signed =
         fact.toBuilder().clearSources().clearVotersBelow().clearScreened().clearContested();

@@ -2,7 +2,9 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
@@ -84,6 +86,9 @@ public final class Facts {
         Hash.BYTES + fact.getOutcome().getSerializedSize() + fact.getGraph().getSerializedSize();
     for (Vote vote : fact.getVotesList()) {
       bytes += vote.getSerializedSize();
+    }
+    for (Fact.Voter voter : fact.getVotersBelowList()) {
+      bytes += voter.getSerializedSize();
     }
     return bytes;
   }
@@ -171,14 +176,23 @@ public final class Facts {
 
   /** One vote for each claim, all under one signature. */
   public static List<Vote> sign(List<Claim> claims, Signer signer) {
-    MerkleTree tree = new MerkleTree(claims.stream().map(Claim::leaf).toList());
+    return sign(claims, Collections.nCopies(claims.size(), SignedNotes.NONE), signer);
+  }
+
+  /** With the digest of each claim's {@link SignedNotes}. */
+  public static List<Vote> sign(List<Claim> claims, List<Hash> notes, Signer signer) {
+    MerkleTree tree =
+        new MerkleTree(
+            IntStream.range(0, claims.size())
+                .mapToObj(i -> MerkleTree.pair(claims.get(i).leaf(), notes.get(i)))
+                .toList());
     Signature signature = signer.sign(batchDigest(tree.root()));
     List<Vote> votes = new ArrayList<>();
     for (int i = 0; i < claims.size(); i++) {
       votes.add(
           Vote.newBuilder()
               .setSignature(signature)
-              .setPath(tree.path(i))
+              .setPath(notes.get(i).bytes().concat(tree.path(i)))
               .setBasis(claims.get(i).basis().bytes())
               .build());
     }

@@ -54,7 +54,7 @@ final class MerkleTree {
     return path;
   }
 
-  private static Hash pair(Hash one, Hash other) {
+  static Hash pair(Hash one, Hash other) {
     boolean inOrder = one.compareTo(other) <= 0;
     return Hasher.of("pair 1").add(inOrder ? one : other).add(inOrder ? other : one).hash();
   }

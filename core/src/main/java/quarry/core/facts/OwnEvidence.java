@@ -144,10 +144,7 @@ public final class OwnEvidence implements Evidence.Sound {
           CheckItem.Step.newBuilder().setTask(id.a()).setCut(step.cut()).setAdvice(step.advice()));
       item.setFuel(item.getFuel() + step.fuel());
     });
-    parts
-        .facts
-        .values()
-        .forEach(fact -> item.addFacts(fact.fact().toBuilder().clearSources().clearVotersBelow()));
+    parts.facts.values().forEach(fact -> item.addFacts(fact.fact().toBuilder().clearSources()));
     item.setCpuMicros(Math.max(parts.cpuMicros, item.getFuel() / MAX_FUEL_PER_MICRO));
     return item.addAllWitnesses(parts.witnesses).build();
   }

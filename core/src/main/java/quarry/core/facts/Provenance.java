@@ -38,7 +38,7 @@ public final class Provenance {
 
   /**
    * The fact with the {@link FactSources} and marks of those that it was built on, in place of any
-   * it had. In an outbreak, its host must have passed the specimen.
+   * unsigned ones that it had. In an outbreak, its host must have passed the specimen.
    */
   public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
     List<Fact> parts = builtOn.stream().map(Certified::fact).toList();
@@ -50,7 +50,13 @@ public final class Provenance {
     if (job.collusion() == 0) {
       notes.addAllSources(FactSources.uncheckedHosts(job, parts));
     } else {
-      notes.addAllVotersBelow(FactSources.voters(parts));
+      if (SignedNotes.areRequiredIn(job)) {
+        notes
+            .addAllVotersBelow(fact.fact().getVotersBelowList())
+            .setScreened(fact.fact().getScreened());
+      } else {
+        notes.addAllVotersBelow(FactSources.voters(parts));
+      }
       knownVoters.add(job, fact);
       builtOn.forEach(part -> knownVoters.add(job, part));
     }

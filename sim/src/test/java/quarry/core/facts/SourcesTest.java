@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Script;
 import quarry.core.job.Job;
 import quarry.model.Malformed;
+import quarry.wire.CheckItem;
 import quarry.wire.Fact;
 
 class SourcesTest {
@@ -60,13 +60,46 @@ class SourcesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the list of voters is unsigned", withExceptions = AssertionError.class)
   void aHostCannotHideTheVotersBelowIt() {
-    Fact stripped = above(fact(3, 4)).toBuilder().clearVotersBelow().build();
+    Fact whole = signedAbove(fact(3, 4), false, false);
+    Fact stripped = whole.toBuilder().clearVotersBelow().build();
 
-    assertThatThrownBy(
-            () -> Certified.verify(script.job, stripped, script.env.trust().signatures()))
-        .isInstanceOf(Malformed.class);
+    assertThat(verify(whole).fact().getVotersBelowList()).hasSize(2);
+    assertRefused(stripped);
+    assertRefused(stripped.toBuilder().setVotes(0, fact(1).getVotes(0)).build());
+    assertRefused(padded(whole, 1));
+  }
+
+  @Test
+  void norMarkAFactAsScreenedAlone() {
+    Fact half = signedAbove(fact(3, 4), true, false);
+
+    assertThat(verify(signedAbove(fact(3, 4), true, true)).fact().getScreened()).isTrue();
+    assertThat(verify(half).fact().getScreened()).isFalse();
+    assertRefused(half.toBuilder().setScreened(true).build());
+  }
+
+  /** With a vote of host 1, 2 and so on for each mark. */
+  private Fact signedAbove(Fact part, boolean... screened) {
+    SignedNotes notes = SignedNotes.of(CheckItem.newBuilder().addFacts(part).build());
+    Fact.Builder fact = fact().toBuilder();
+    for (int i = 0; i < screened.length; i++) {
+      var claim = Facts.Claim.of(fact(), script.job.id(), script.id(i + 1));
+      fact.addAllVotes(
+          Facts.sign(List.of(claim), List.of(notes.digest(screened[i])), script.signer(i + 1)));
+    }
+    notes.addTo(script.job, fact);
+    return fact.build();
+  }
+
+  private Certified verify(Fact fact) {
+    return Certified.verify(script.job, fact, script.env.trust().signatures());
+  }
+
+  private void assertRefused(Fact fact) {
+    assertThatThrownBy(() -> verify(fact))
+        .isInstanceOf(Malformed.class)
+        .hasMessageContaining("notes");
   }
 
   private Fact fact(int... voters) {

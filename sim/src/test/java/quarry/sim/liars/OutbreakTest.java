@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
@@ -41,6 +40,7 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
+import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.ClientReply;
 import quarry.wire.Fact;
@@ -330,6 +330,30 @@ class OutbreakTest {
   }
 
   @Test
+  void aSpecimenWhoseFuelWasLoweredOnItsWayStillShowsTheBug() {
+    grid.hosts().forEach(host -> changeMessages(host, (_, message) -> lowerFuel(message)));
+    pair.forEach(host -> infect(host, 2000));
+    runUntilDone(submit(2000), 0.3);
+    convict(pair.getFirst());
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(grid.world().log().count("checks_specimens_failed")).isPositive();
+    assertThat(grid.world().log().count("checks_alarms")).isZero();
+    assertThat(grid.report("spoilt specimen").violations()).isEmpty();
+  }
+
+  private static void lowerFuel(Message.Builder message) {
+    if (!message.getMembers().hasBulletins()) {
+      return;
+    }
+    // A field that comes again is merged into the earlier one.
+    var change = Specimen.newBuilder().setItem(CheckItem.newBuilder().setFuel(1)).build();
+    message.getMembersBuilder().getBulletinsBuilder().getBulletinsBuilderList().stream()
+        .filter(it -> it.getTopic().equals("specimens"))
+        .forEach(it -> it.setNews(it.getNews().concat(change.toByteString())));
+  }
+
+  @Test
   void aLoneLiarVoidsNothingAndMakesNoOutsiderFetchTheJob() {
     infect(pair.getFirst(), 2000);
     Order order = submit(2000);
@@ -546,7 +570,6 @@ class OutbreakTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the list of voters is unsigned", withExceptions = AssertionError.class)
   void aLoneLiarWhoPadsItsListsOfVotersGetsNothingDoneAgain() {
     Set<PeerId> madeUp = new HashSet<>();
     Set<PeerId> called = new HashSet<>();
@@ -577,7 +600,8 @@ class OutbreakTest {
     meetOne(pair);
 
     assertThat(grid.finish(400_000)).isTrue();
-    assertThat(called).containsAnyElementsOf(madeUp);
+    assertThat(madeUp).isNotEmpty();
+    assertThat(called).isNotEmpty().doesNotContainAnyElementsOf(madeUp);
     assertThat(grid.report("padded").violations()).isEmpty();
     assertThat(grid.world().log().count("checks_outbreaks")).isZero();
   }
