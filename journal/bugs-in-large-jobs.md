@@ -75,5 +75,5 @@ On real processes, `LargeJobOutbreakTest` has two agreeing liars among ten peers
 
 ## Not covered
 
-The model takes draws to be uniform, and the bug to repeat on the same task. It leaves out liars who work beside the bug: a decoy in the same ten seconds hides a true specimen, and a peer that passes one on can spoil its unsigned bound on fuel.
+The model takes draws to be uniform, and the bug to repeat on the same task. It leaves out liars who work beside the bug: a decoy in the same ten seconds hides a true specimen.
 Two jobs that share one of the board's 128 places displace each other's specimens.

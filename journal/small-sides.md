@@ -37,7 +37,7 @@ Eight faulty machines that are cut off together, or four for over 15 minutes, ca
 
 ## The unsigned list of voters
 
-A lone liar could get itself convicted, list made-up voters, and so have the job done again.
+A lone liar could get itself convicted, list made-up voters, and so have the job done again. The list [is now signed](bugs/unsigned-voters.md). Release 0.4.0 had weighed these:
 
 | Option | Why not, or why |
 |---|---|

@@ -8,8 +8,8 @@
 
 **Fix.** An outcome is released only if its list is whole and at most f members on it are untested. Otherwise the job is done again. Redoing only those members' steps needs every item to be kept, which [is not built](../cost-of-a-conviction.md).
 
-**Still open.** The list is unsigned. A job of a 0.4.0 runtime keeps the lapse of alarms at 12 hours, since its old hosts would never screen their facts after that. A specimen ends with its shunning, after a week.
+**Still open.** A job of a 0.4.0 runtime keeps the lapse of alarms at 12 hours, since its old hosts would never screen their facts after that. A specimen ends with its shunning, after a week.
 
 **Test.** `OutbreakTest.alsoIfTheyLeaveItAlone` and `alsoInALargeOrOldJobOrIfNobodyRemembersThem`.
 
-**Cost.** High. One conviction and one lost voter double a job, as does one conviction in a job with 256 voting machines, or a liar who pads its list. `CostOfAConvictionTest` demanded under 1% with a lost peer, which is exactly the unsafe case. It now demands that with no lost peer, and one redo with one. Its old demand, and `OutbreakTest`'s on padding, are expected to fail.
+**Cost.** High. One conviction and one lost voter double a job, as does one conviction in a job with 256 voting machines. `CostOfAConvictionTest` demanded under 1% with a lost peer, which is exactly the unsafe case. It now demands that with no lost peer, and one redo with one. Its old demand is expected to fail.
