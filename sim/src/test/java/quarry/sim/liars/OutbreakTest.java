@@ -302,7 +302,7 @@ class OutbreakTest {
     Host faulty = pair.getFirst();
     infect(faulty, 2000);
     advice = ByteString.copyFromUtf8("only on a host");
-    Order order = submit(32, 2000);
+    Order order = submit(2000);
     meetOne(pair);
     SimNetwork.Undo delay =
         grid.world()
@@ -596,12 +596,14 @@ class OutbreakTest {
           });
     }
     infect(pair.getFirst(), 2000);
-    runUntilDone(submit(2000), 0.6);
-    meetOne(pair);
+    submit(2000);
+    // Before all lenders distrust it for its forgeries.
+    grid.world().runUntil(() -> !madeUp.isEmpty(), 60_000);
+    convict(pair.getFirst());
 
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(madeUp).isNotEmpty();
-    assertThat(called).isNotEmpty().doesNotContainAnyElementsOf(madeUp);
+    assertThat(called).doesNotContainAnyElementsOf(madeUp);
     assertThat(grid.report("padded").violations()).isEmpty();
     assertThat(grid.world().log().count("checks_outbreaks")).isZero();
   }
