@@ -17,6 +17,9 @@ public interface Placer {
   /** It needs no place any more. {@code handedOn} says that another peer will carry on. */
   void withdraw(Node node, boolean handedOn);
 
+  /** Another run has won here or above. Its holders are told so when they are released. */
+  default void overtaken(Node node) {}
+
   /** A holder has hinted at its outcome. */
   default void hinted(Node node, Outcome outcome) {}
 

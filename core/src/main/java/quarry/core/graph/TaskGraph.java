@@ -286,7 +286,10 @@ public final class TaskGraph {
 
   /** The runs that led to the node's outcome may be the only sign of a bug, so they are checked. */
   public void overtaken(Node node) {
-    node.subtree(it -> it.root == node.root).forEach(prover()::overtaken);
+    for (Node below : node.subtree(it -> it.root == node.root)) {
+      prover().overtaken(below);
+      placer().overtaken(below);
+    }
   }
 
   /** Retracts it, and places it again. */
@@ -543,7 +546,7 @@ public final class TaskGraph {
       node.root.add(
           Progress.newBuilder().setReworkCpuMicros(ownEvidence.cpuMicros()), clock.nowMs());
     }
-    if (evidence instanceof Certified && node.outcome != null && !outcome.equals(node.outcome)) {
+    if (node.outcome != null && !outcome.equals(node.outcome)) {
       overtaken(node);
     }
     placer().withdraw(node, false);

@@ -193,7 +193,7 @@ public final class TaskLoans {
   /** A run has won, with this outcome if that is known. */
   public void overtakenBy(@Nullable Outcome outcome) {
     Stream.concat(loans.stream(), lost.stream())
-        .forEach(it -> it.isOvertaken = outcome == null || !outcome.equals(it.hint));
+        .forEach(it -> it.isOvertaken |= outcome == null || !outcome.equals(it.hint));
   }
 
   /** Ends every loan but this one. */

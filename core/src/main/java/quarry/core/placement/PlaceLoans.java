@@ -165,7 +165,7 @@ final class PlaceLoans implements LendableTask {
       node.root().add(cost, site.nowMs());
     }
     if (!handedOn && !node.isDropped()) {
-      lending.overtakenBy(null);
+      lending.overtakenBy(node.outcome());
     }
     lending.close(handedOn);
   }

@@ -147,6 +147,14 @@ public final class Placement implements Placer {
   }
 
   @Override
+  public void overtaken(Node node) {
+    Place place = places.get(node);
+    if (place != null && !place.loans.isEmpty()) {
+      place.loans.lending().overtakenBy(null);
+    }
+  }
+
+  @Override
   public void hinted(Node node, Outcome outcome) {
     Place place = places.get(node);
     if (place != null && !place.loans.isEmpty()) {
