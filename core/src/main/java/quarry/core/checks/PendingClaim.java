@@ -112,13 +112,9 @@ public final class PendingClaim {
     }
   }
 
-  /**
-   * The answer is no longer needed, but is still compared with a checker's, for a while. That can
-   * fail no job.
-   */
+  /** The answer is no longer needed, but is still compared with a checker's, for a while. */
   public void seeThrough(Clock clock) {
     listener = (_, _) -> {};
-    isSpecimen = true;
     clock.after(
         Timings.STRANDED_MS + SEEN_THROUGH_RUNS * item.getCpuMicros() / 1000, this::withdraw);
   }
