@@ -63,6 +63,7 @@ class OutbreakTest {
   private static final long SWEEPS = Long.getLong("outbreak.sweeps", 1);
 
   private long firstSeed = FIRST_SEED;
+  private boolean areVotersForgotten;
   private Grid grid;
   private List<Host> pair;
   private List<Host> others;
@@ -90,6 +91,15 @@ class OutbreakTest {
     faultyTasks.clear();
     falseFacts.clear();
     meetsOne = _ -> false;
+    if (areVotersForgotten) {
+      grid.hosts().forEach(host -> changeMessages(host, (_, message) -> forgetVoters(message)));
+    }
+  }
+
+  private static void forgetVoters(Message.Builder message) {
+    if (message.getWork().getSpecimen().hasPassed()) {
+      message.getWorkBuilder().getSpecimenBuilder().getPassedBuilder().clearVoters();
+    }
   }
 
   /** Two machines vouch for a false value, and only one other task ever shows their bug. */
@@ -466,16 +476,17 @@ class OutbreakTest {
   @ParameterizedTest
   @CsvSource({"250000, 0, false", "2000, 13, false", "2000, 0, true"})
   void alsoInALargeOrOldJobOrIfNobodyRemembersThem(int leafMs, int ageHours, boolean forget) {
+    areVotersForgotten = forget;
     Order order = withAFalseCertificate(leafMs, 0.93);
     Faults faults = new Faults(grid);
     pair.forEach(host -> faults.destroy(host, false));
+    if (!hasAQuorumOfSoundKeepers(order)) {
+      // Four keepers that go at once would strand the job.
+      grid.world().runFor(15_000);
+    }
     others.subList(1, others.size()).forEach(host -> faults.destroy(host, false));
     others = others.subList(0, 1);
     grid.hosts().forEach(host -> host.machine().shiftWallClock(ageHours * 3_600_000L));
-    grid.world()
-        .network()
-        .filter(
-            (_, _, it) -> !forget || it.getWork().getSpecimen().getPassed().getVotersCount() == 0);
     runUntilDone(order, 0.8);
     showTheBugToASoundChecker();
 
