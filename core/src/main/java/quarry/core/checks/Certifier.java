@@ -1,5 +1,7 @@
 package quarry.core.checks;
 
+import quarry.core.members.Members;
+import quarry.core.facts.Conviction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +198,27 @@ public final class Certifier {
   /** Someone has been shunned, which may end a dispute. */
   public void doubt() {
     dissents.dropSettled();
+    inquiries.values().stream()
+        .map(inquiry -> inquiry.account)
+        .distinct()
+        .map(JobQueue::job)
+        .filter(this::hasConvictedMost)
+        .forEach(job -> discords.report(job, CheckItem.getDefaultInstance(), List.of()));
     List.copyOf(inquiries.values()).forEach(VoteCollector::advance);
+  }
+
+  /** One side of a job with two answers may convict the other before any panel splits. */
+  private boolean hasConvictedMost(Job job) {
+    Members members = standing.members();
+    List<Conviction> convictions = lies.convictions();
+    return 2 * convictions.size() > members.size()
+        && !gridSize.hasHalved()
+        && job.reliesOn(env.self(), env.trust())
+        && 2 * convictions.stream()
+                    .filter(it -> members.isAlive(it.liar().peer()))
+                    .filter(it -> Facts.isOf(job, Conviction.parse(it.proof()).getBasis()))
+                    .count()
+            > members.size();
   }
 
   public void unreachable(PeerId peer) {

@@ -18,7 +18,7 @@ public interface Placer {
   void withdraw(Node node, boolean handedOn);
 
   /** Another run has won here or above. Its holders are told so when they are released. */
-  default void overtaken(Node node) {}
+  default void overtakeLoans(Node node) {}
 
   /** A holder has hinted at its outcome. */
   default void hinted(Node node, Outcome outcome) {}

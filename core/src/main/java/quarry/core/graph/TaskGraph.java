@@ -288,7 +288,7 @@ public final class TaskGraph {
   public void overtaken(Node node) {
     for (Node below : node.subtree(it -> it.root == node.root)) {
       prover().overtaken(below);
-      placer().overtaken(below);
+      placer().overtakeLoans(below);
     }
   }
 

@@ -147,7 +147,7 @@ public final class Placement implements Placer {
   }
 
   @Override
-  public void overtaken(Node node) {
+  public void overtakeLoans(Node node) {
     Place place = places.get(node);
     if (place != null && !place.loans.isEmpty()) {
       place.loans.lending().overtakenBy(null);
