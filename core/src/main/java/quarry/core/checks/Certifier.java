@@ -1,7 +1,5 @@
 package quarry.core.checks;
 
-import quarry.core.members.Members;
-import quarry.core.facts.Conviction;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +11,7 @@ import quarry.core.cores.JobQueue;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.SignedNotes;
@@ -24,6 +23,7 @@ import quarry.core.kernel.Invariant;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Eligibility;
+import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Crew;
 import quarry.model.Hash;
@@ -214,7 +214,8 @@ public final class Certifier {
     return 2 * convictions.size() > members.size()
         && !gridSize.hasHalved()
         && job.reliesOn(env.self(), env.trust())
-        && 2 * convictions.stream()
+        && 2
+                * convictions.stream()
                     .filter(it -> members.isAlive(it.liar().peer()))
                     .filter(it -> Facts.isOf(job, Conviction.parse(it.proof()).getBasis()))
                     .count()

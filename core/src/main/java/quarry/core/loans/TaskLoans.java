@@ -250,7 +250,9 @@ public final class TaskLoans {
     } else if (stage == LoanMessage.Stage.CHECKING && checkMs < 0) {
       // Its parts are done, so a backup has nothing to take over until their last checks are late.
       checkMs = 0;
-      checkedByMs = lender.nowMs() + BackupDeadline.ofStep(lent.pace().stepMs());
+      // Each step has f checks, so the queues at the checkers grow with f.
+      int checks = Math.max(1, lent.job().collusion());
+      checkedByMs = lender.nowMs() + checks * BackupDeadline.ofStep(lent.pace().stepMs());
     }
     boolean wasFirst = isInFirstStep();
     if (stage == LoanMessage.Stage.SPAWNED || stage == LoanMessage.Stage.CHECKING) {

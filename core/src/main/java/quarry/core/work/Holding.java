@@ -126,8 +126,8 @@ final class Holding {
       claims.bequeath(ticket, PeerId.from(release.getHeir()));
     }
     claims.remove(ticket);
-    if (release.getOvertaken() && node().outcome() != null) {
-      share.graph.overtaken(node());
+    if (release.getOvertaken()) {
+      overtaken();
     }
     if (!handedOn) {
       become(State.RELEASED);
@@ -138,6 +138,13 @@ final class Holding {
         depositor.update();
       }
       end(false);
+    }
+  }
+
+  /** Another run has won. This one is still checked, if it is finished. */
+  void overtaken() {
+    if (node().outcome() != null) {
+      share.graph.overtaken(node());
     }
   }
 

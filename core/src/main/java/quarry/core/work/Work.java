@@ -366,6 +366,9 @@ public final class Work {
           holdings.endedJobs.add(job);
           JobShare share = holdings.shareOf(job);
           if (share != null) {
+            if (end.getOutcome().getOutcome().hasValue()) {
+              share.holdings.values().forEach(Holding::overtaken);
+            }
             List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
           }
           checker.drop(job, end.hasOutcome());
