@@ -60,6 +60,14 @@ class SourcesTest {
   }
 
   @Test
+  void aFullListMayLackVoters() {
+    assertThat(FactSources.areAll(script.job, FactSources.voters(List.of(padded(fact(), 255)))))
+        .isTrue();
+    assertThat(FactSources.areAll(script.job, FactSources.voters(List.of(padded(fact(), 256)))))
+        .isFalse();
+  }
+
+  @Test
   void aHostCannotHideTheVotersBelowIt() {
     Fact whole = signedAbove(fact(3, 4), false, false);
     Fact stripped = whole.toBuilder().clearVotersBelow().build();

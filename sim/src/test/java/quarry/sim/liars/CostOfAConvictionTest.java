@@ -55,6 +55,7 @@ class CostOfAConvictionTest {
     assertThat(grid.finish(3_000_000)).isTrue();
     assertThat(grid.report("convictions").violations()).isEmpty();
     assertThat(grid.hosts().getFirst().peer().work().lies().convictions()).hasSize(LIARS);
+    assertThat(grid.world().log().count("checks_outbreaks") > 0).isEqualTo(redos > 0);
     Books.Totals totals = order.books().totals();
     long onceUs = 2 * order.answer().cpuUs();
     long discreditedUs = order.books().discreditedUs();
