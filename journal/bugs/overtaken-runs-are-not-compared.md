@@ -9,7 +9,7 @@
 
 **Fix.** A release now says if another run won that is not known to agree. A holder that has finished then sees its checks through, as does one that finds another outcome certified.
 
-**Still open.** The job's end does not wait for such a check. Finished steps below an unfinished task are still dropped with it.
+**Still open.** The job's end does not wait for such a check: `OutbreakTest.orUntilAnOvertakenRunIsCompared` is expected to fail. Finished steps below an unfinished task are still dropped with it.
 
 **Test.** `OutbreakTest.aRunThatABackupOvertookIsCompared`. Its other tests no longer drop withdrawals.
 

@@ -91,7 +91,7 @@ final class Quarantine {
       long untilMs)
       implements State {}
 
-  private record Alarmed(Held held, long untilMs) implements State {}
+  private record Alarmed(RollCall call, long untilMs) implements State {}
 
   private record Audit(PeerId sender, long number) {}
 
@@ -366,15 +366,21 @@ final class Quarantine {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
       long waitMs = lie.testMs() + held.rollCallMs();
-      state = new Alarmed(held, env.clock().nowMs() + waitMs);
+      state = new Alarmed(call, env.clock().nowMs() + waitMs);
       review();
     }
   }
 
   private void soundAlarm(Alarmed alarmed) {
-    if (env.clock().nowMs() >= alarmed.untilMs() || selfTest.hasOutbreak(job)) {
+    // An outbreak ends the suspicion too.
+    if (selfTest.suspicionIn(job, 0).isEmpty()
+        || isComplete(alarmed.call())
+        || (env.clock().nowMs() >= alarmed.untilMs() && !mayAlarmsCount())) {
       release();
       return;
+    } else if (env.clock().nowMs() >= alarmed.untilMs()) {
+      // They may have signed none since they know of more passes.
+      passes.askOtherKeepers();
     }
     var message = SpecimenMessage.newBuilder();
     message
@@ -383,6 +389,11 @@ final class Quarantine {
         .setVote(UntestedVoterAlarms.sign(job, env));
     keepers.get().forEach(keeper -> WorkMessages.send(env, keeper, message));
     reviewAfter(Timings.TICK_MS);
+  }
+
+  private boolean mayAlarmsCount() {
+    return keepers.get().size() > Math.max(1, job.collusion())
+        && env.clock().wallMs() < UntestedVoterAlarms.lapseMs(job);
   }
 
   private void release() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
@@ -67,6 +68,7 @@ class OutbreakTest {
   private Grid grid;
   private List<Host> pair;
   private List<Host> others;
+  private final List<Host> cured = new ArrayList<>();
 
   /** The tasks on which the bug shows, for all who have it. */
   private final Set<ByteString> faultyTasks = new HashSet<>();
@@ -713,6 +715,64 @@ class OutbreakTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 21, 41})
+  void aFalseValueIsHeldForAsLongAsAlarmsAreLost(long seed) {
+    firstSeed = seed;
+    withOneFaultyMachineLeft();
+    SimNetwork.Undo loss =
+        grid.world().network().filter((_, _, it) -> !it.getWork().getSpecimen().hasAlarm());
+    convict(others.getFirst());
+    grid.world().runFor(300_000);
+    assertThat(grid.world().log().count("checks_alarms")).isPositive();
+    loss.undo();
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(grid.report("lost alarms").violations()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a dispute lapses after eight steps",
+      withExceptions = AssertionError.class)
+  void orForAsLongAsNoPanelSits() {
+    firstSeed = 21;
+    withOneFaultyMachineLeft();
+    keepPanelsFromSitting();
+    meetOne(others);
+    grid.world().runFor(300_000);
+
+    assertThat(grid.report("late panel").violations())
+        .noneMatch(it -> it.kind() == Violation.Kind.WRONG);
+  }
+
+  @Test
+  @ExpectedToFail(value = "no end waits for that check", withExceptions = AssertionError.class)
+  void orUntilAnOvertakenRunIsCompared() {
+    Order order = withOneFaultyMachineLeft();
+    advice = ByteString.copyFromUtf8("only on a host");
+    SimNetwork.Undo delay =
+        grid.world()
+            .network()
+            .filter((from, to, message) ->
+                !List.of(from, to).contains(others.getFirst().machine())
+                    || !asksAboutAFaultyTask(message.getWork().getCheck()));
+    meetOne(others);
+    grid.world().runUntil(order::isClosed, 120_000);
+    delay.undo();
+
+    assertThat(grid.finish(400_000)).isTrue();
+    assertThat(faultyTasks).hasSize(2);
+    assertThat(grid.report("late check").violations()).isEmpty();
+  }
+
+  private Order withOneFaultyMachineLeft() {
+    Order order = halfwayWithTheFalseVotersGone();
+    cured.addAll(others.subList(1, others.size()));
+    others = others.subList(0, 1);
+    return order;
+  }
+
   @Test
   void partsAreShownAgainOnceTheirVotersHavePassed() {
     infect(pair.getFirst(), 2000);
@@ -1002,7 +1062,7 @@ class OutbreakTest {
       faultyTasks.add(task);
       meetsOne = _ -> false;
     }
-    if (!isLeaf || !faultyTasks.contains(task)) {
+    if (!isLeaf || !faultyTasks.contains(task) || cured.contains(host)) {
       return truth;
     }
     StepReport.Builder told = truth.toBuilder().setAdvice(advice);
