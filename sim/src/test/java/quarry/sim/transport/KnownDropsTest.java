@@ -1,0 +1,70 @@
+package quarry.sim.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.SetUp;
+import quarry.sim.world.Machine;
+import quarry.sim.world.World;
+import quarry.wire.MembersMessage;
+import quarry.wire.Message;
+
+/** An open bug of two peers behind NAT, whose first relay loses a few of their messages. */
+class KnownDropsTest {
+  @Test
+  @ExpectedToFail(
+      value = "a relay that drops few enough envelopes goes unnoticed",
+      withExceptions = AssertionError.class)
+  void aSenderLeavesARelayThatDropsOneEnvelopeInFortyOne() {
+    Grid grid = Wired.grid(new World(SetUp.SEED), 16, i -> i < 14 ? Wired.OPEN : Wired.NAT);
+    Machine sender = grid.hosts().get(14).machine();
+    Machine addressee = grid.hosts().get(15).machine();
+    Map<Host, Integer> envelopes = new LinkedHashMap<>();
+    Set<Host> liars = new HashSet<>();
+    for (Host relay : grid.hosts()) {
+      relay
+          .daemon()
+          .dropEnvelopesWhile(
+              () -> envelopes.merge(relay, 1, Integer::sum) % 41 == 0 && liars.contains(relay));
+    }
+    int[] answered = {0};
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          if (from.equals(addressee) && to.equals(sender) && message.getMembers().hasLength()) {
+            answered[0]++;
+          }
+          // Or the two would find each other on their campus's network.
+          return !message.getMembers().getRouting().hasWays();
+        });
+    ask(grid.start(), sender, addressee, 200);
+    envelopes.clear();
+    ask(grid, sender, addressee, 20);
+
+    liars.add(Collections.max(envelopes.keySet(), Comparator.comparing(envelopes::get)));
+    ask(grid, sender, addressee, 800);
+    answered[0] = 0;
+    ask(grid, sender, addressee, 200);
+
+    SetUp.require(answered[0] > 150, "the relay passes most on");
+    assertThat(answered[0]).isEqualTo(200);
+  }
+
+  private static void ask(Grid grid, Machine sender, Machine addressee, int times) {
+    Message query =
+        Message.newBuilder().setMembers(MembersMessage.newBuilder().setLengthQuery(1)).build();
+    for (int i = 0; i < times; i++) {
+      sender.env().network().send(addressee.id(), query);
+      grid.world().runFor(250);
+    }
+  }
+}
