@@ -240,7 +240,7 @@ All 20 lines ran, but no one commit had them all. Twelve ran on e3bf1a4a, and fi
 
 | Fault | State at its last run |
 |---|---|
-| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | seen up to b443ed0e, and not at 4398d87f or ce57c613. The README's [known issues](../docs/limits.md#known-issues) have the cases that remain, which the check does not make |
+| On five members, two restored backups and a split give a job two ends. The two count each other's answers when they catch up | seen up to b443ed0e, and not at 4398d87f or ce57c613. The README's [known issues](../README.md#known-issues) have the cases that remain, which the check does not make |
 | `quarry leave` erased a seat after 3 s, handed over or not. With 70 MiB of input and links of 20 Mbit/s, four who left in turn stranded a job | mended by 0a98b7b0, where half of such leavers are refused although peers have room. The runs at 28b7b4f6 and 81b58466 had no violation |
 | One researcher's results that wait for room fill the caches, and another's job stalls | seen up to 0f532a49, and not in one run at 81a0d396 |
 | A recursion 99,000 deep does not end in 150 s, and a formula of 90,000 tasks not in 90 | seen up to 060dc036. Each took 1 s at e0a40d86 |

@@ -331,3 +331,97 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A search's test passed or failed by the garbage collector](budget-depended-on-the-collector.md)
 - [The first machine to see a credential paid for it](first-to-see-a-credential.md)
 - [A liar's loan overflowed the oracle's stack](oracle-stack-overflow.md)
+
+## Of release 0.4.0
+
+- [A true task of an `any` hid another's write (open for outer readers)](any-hides-a-write.md)
+- [An argument ran another constructor, or lost a letter](argument-picks-another-constructor.md)
+- [An array as a C state was cut to one element](array-state-is-cut.md)
+- [A sound backup was set aside as damaged](backup-beside-a-later-log.md)
+- [`bestMove` gave the last move for the first](best-move-after-a-cycle.md)
+- [A value that a constructor made became another value](constructors-handles.md)
+- [False parts were shown as certified during a dispute](doubted-parts-are-shown.md)
+- [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
+- [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
+- [Shared tasks with equal hash sets are not shared (open)](equal-hash-sets-are-not-shared.md)
+- [Seventeen failed jobs locked their researcher out](failed-jobs-fill-the-share.md)
+- [A restart forgot a dispute, and a false value won](forgotten-disputes.md)
+- [A frozen worker was never replaced](frozen-worker.md)
+- [Half a surrogate pair in an exception's message became `?`](half-a-pair-in-a-message.md)
+- [A `HashMap` lost keys, and addresses decided what a key was asked](hash-table-loses-keys.md)
+- [The HTTP API missed a renewal, and told a revoked member to retry](http-misses-a-members-standing.md)
+- [Breaking ties by identity hash code dropped elements](identity-hash-ties.md)
+- [An input that was replaced during a submission arrived cut or mixed](input-replaced-while-read.md)
+- [Inputs were let go before the end that frees them was written](inputs-freed-before-the-end.md)
+- [A failed job's large inputs were never repaired](large-inputs-not-repaired.md)
+- [A failed job may keep fewer than 16 MiB of its earlier parts (open)](large-parts-before-a-failure.md)
+- [A queued deletion removed a confirmed copy](late-deletion.md)
+- [`leave` deleted a database that was set aside](leave-deletes-damaged-db.md)
+- [Liars could take keepers' seats by calling themselves steady](liars-take-seats.md)
+- [Ranges of a file with bare carriage returns had the wrong lines](lines-that-end-with-a-return.md)
+- [A subclass of `HashSet` got the linked class's methods](linked-methods-leak.md)
+- [Long methods were refused as not valid](long-methods-refused.md)
+- [Lost alarms released a false value](lost-alarms-release-a-false-value.md)
+- [A lost or shared upload gave "refused" or "busy" for a valid job](lost-upload-is-a-refusal.md)
+- [`@PerTask` on a class broke `==` with its constants](marked-constant-travels.md)
+- [A peer ignored the mended release for a day](mended-release-ignored.md)
+- [Method references threw false `ClassCastException`s](method-references-cast.md)
+- [A sweep misread its table](misread-tables.md)
+- [A multi-release library ran its oldest classes](multi-release-jar.md)
+- [After a clock was put back 14 s, a name gave the older job](name-after-the-clock-steps-back.md)
+- [Joins with a function nested only 50,000 deep](narrow-joins-count-twice.md)
+- [Seconds at the limit of processes broke a peer until it restarted](no-new-thread.md)
+- [A failed migration left a folder that the old release refused](no-way-back-from-a-migration.md)
+- [A replaced release key became valid again](old-release-key-returns.md)
+- [A job with two answers ended with one of them](one-side-convicts-the-other.md)
+- [A run that a backup overtook was never compared](overtaken-runs-are-not-compared.md)
+- [At f = 0, a parent ran its 10,000 children again and again](own-graph-redone.md)
+- [The page showed three false things](page-shows-false-things.md)
+- [`result --partial --output` wrote an outcome that is not final to the final file](partial-output-looks-final.md)
+- [Each `$ref` in a sweep's row pointed to the wrong place](pointers-in-a-sweeps-row.md)
+- [`join` and `leave` destroyed a user's files, and left the peer's open to others](profile-in-a-users-folder.md)
+- [A progress callback hung or failed every thread of the Java client](progress-callback-holds-the-client.md)
+- [A publication from a fast clock blocked `release stop` and `renew`](publication-from-tomorrow.md)
+- [Python fetched a slow value again and again](python-fetches-a-slow-value-again.md)
+- [`members` showed a volunteer who could still run jobs](renew-leaves-the-right.md)
+- [`renew` let a revoked member back in](renew-unrevokes.md)
+- [A confirmed renewal or release was lost if the peers crashed at once](renewal-lost-in-a-crash.md)
+- [`renew` from a restored folder withdrew others' renewals, and `rotate` withdrew all](renewals-withdrawn.md)
+- [A repeated `--input-result` name dropped a result](repeated-result-name.md)
+- [Requests with one key were answered after up to 26 s](requests-wait-for-one-key.md)
+- [A backup that was copied back in place went unnoticed](restore-in-place.md)
+- [A result that was read as a file gave its encoding](result-read-as-a-file.md)
+- [A result's strings and lambdas became those of the job that read it](result-read-with-another-jobs-numbers.md)
+- [`release retire` took the newest runtime](retire-newest.md)
+- [With two of eight keepers lost, no retry of a running job succeeded](retry-needs-fresh-receipts.md)
+- [The same request with the same key got 409](retry-resolves-a-name-again.md)
+- [`revoke`, `shares` and `join` confirmed what had no effect](revoke-of-a-mistyped-key.md)
+- [A large roster locked the operator out of the root key](roster-locks-operator-out.md)
+- [In Rust, a file read as empty](rust-files-read-as-empty.md)
+- [Rust's numbers changed between tasks and in results](rusts-numbers-changed.md)
+- [Branch and bound forgot its best solution (open for later solutions)](search-forgets-its-bound.md)
+- [A task that was both shared and checked was never shared](shared-and-checked.md)
+- [Small differences from plain Java (some open)](small-differences-from-java.md)
+- [A reader that stalled kept its HTTP connection for ever](stalled-http-readers.md)
+- [A hung release outlived its launcher, and launchd cut a hand-over short](stopping-a-peer.md)
+- [A repeated sweep ignored its new name, priority and memory](sweep-ignores-new-settings.md)
+- [A sweep reported rows that its output lacked](sweep-output-replaced.md)
+- [A sweep took its own files for inputs](sweep-reads-its-own-files.md)
+- [A C++ task read another base class of its state](task-reads-another-base.md)
+- [Text that was not UTF-8 was changed, and fields vanished](text-that-is-not-utf-8.md)
+- [`quarry_any` took the integer 1 for false](truth-as-an-integer.md)
+- [A worker that could not be confined ran all the same](unconfined-by-default.md)
+- [Some calls did unbounded work before they paid (open for shared lists)](unpaid-work-in-the-jdk.md)
+- [One part that could not be printed hid a job's other parts](unprintable-part-hides-others.md)
+- [A liar can give a job a false state in `quarry list` (open)](unproved-states-in-a-list.md)
+- [An unreadable sector kept a peer from starting](unreadable-sector.md)
+- [One liar could hide a shared bug's voters](unsigned-voters.md)
+- [A shared bug won if its voters left](untested-voters-win.md)
+- [`usage` left out cancelled steps](usage-omits-cancelled-steps.md)
+- [`verify` accepted some changed exports](verify-accepts-a-changed-export.md)
+- [One valid job exhausted the heaps of its peers](waiters-exhaust-heaps.md)
+- [Three ways of reading a result lost the warning about convicted members](warning-of-convictions-is-lost.md)
+- [Tasks of a second failed as ten minutes long](whole-operands-are-charged.md)
+- [A release ran after it was withdrawn](withdrawn-release-runs.md)
+- [A worker whose pipe got no thread kept its steps for good](worker-without-a-thread.md)
+- [A wrong date deleted every copy of a result](wrong-date-deletes-results.md)
