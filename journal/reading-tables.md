@@ -4,11 +4,13 @@ A table does not say which separator it has, or how many titles stand above its 
 
 - The candidates are the rows that name the most components.
 - A candidate fits if no row below is wider, and at least half have its separator. Two that fit are a refusal.
-- A later candidate replaces one that does not fit only if it is wider than all above it, and all rows below are full. Otherwise one bad row could make a row of data the header.
+- A later candidate replaces the first only if no row lies between them, and every row below has more cells than any above, not counting blank ones at its end. An earlier rule counted those, so in a padded table one remark made a row of data the header.
+- Under a title that is taken for the header, the true header is a row, which a column of numbers or enums refuses. So for such a column, a later candidate counts only if it has numbers below it. A column of Y and N is then no rival to `n`.
 - A rarer separator in the header is a rival even if it names nothing. `Dose, mg;Patient` and `dose;note, long` have the same shape, and only the rarity of semicolons in text tells them apart.
 
 Rejected:
 
-- Refusing every later row that names a component. A list of words under `word` may hold "word". A name in its own column is data, unless its row follows the first at once, or after a gap, and has no number. It is a rival too if it is spelt otherwise and the first row has a number, as titles do. The property test found that case.
+- Refusing every later row that names a component. A list of words under `word` may hold "word". A name in its own column is data, unless its row has several cells and no number. It is a rival too if it is spelt otherwise and the first row has a number, as titles do. The property test found that case.
 - Letting semicolons win for one column of `2,5`. It would read an American `1,000` as 1.
-- Using the components' types. They do not help for text, and `2,5` is a number under both readings.
+- Ignoring the components' types. They do not help for text or for `2,5` as a fraction, but without them plain tables of whole numbers were refused.
+- Never replacing the first candidate. It refused 555 of the property test's 3,000 tables.

@@ -42,7 +42,7 @@ from audit.promises.machines import CHECKOUT, CONTACTS, QUARRY, Liar, Peer, each
 
 SETTLE_S = 120.0  # How long a healed grid gets for jobs that need a few seconds.
 HTTP_REPLIES = {200: "ok", 201: "saved", 202: "running", 503: "busy", 504: "unknown"}
-HTTP_REPLIES |= {403: "refused", 404: "refused", 410: "unknown", 422: "refused", 0: "silence"}
+HTTP_REPLIES |= {403: "refused", 404: "refused", 422: "refused", 0: "silence"}
 CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: "busy"}
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"
@@ -351,13 +351,18 @@ class Run:
         fields = dict(status=status, reply=reply, body=body, by_name=job.name in words)
         return self.answered(op, job, t0, by, excused=False, **fields)
 
-    def by_http(self, op: str, job: Job, host: Peer, *request: Any) -> str:
+    def by_http(
+        self, op: str, job: Job, host: Peer, *request: Any, disks: int | None = None
+    ) -> str:
+        """`disks` is the host's count from before an upload, which only an erasure may lose."""
         t0, was_up, disturbances = self.now(), host.up, host.disturbances
         status, body = host.get(*request)
         reply = HTTP_REPLIES.get(status, "undocumented")
         excused = not was_up or disturbances != host.disturbances
         if excused and status == 401:
             reply = "silence"
+        if status == 410 and disks not in (None, host.disks):
+            reply = "unknown"
         fields = dict(status=status, reply=reply, body=body, excused=excused)
         return self.answered(op, job, t0, f"http {host.name}", **fields)
 
@@ -410,6 +415,7 @@ class Run:
         """Sends all files ahead as one upload, whose ranges the job then names."""
         host, files = job.host, files_of(job.kind, job.seed, job.size)
         t0, was_up, disturbances = self.now(), host.up, host.disturbances
+        disks = host.disks
         status, body = host.upload(job.name, b"".join(files.values()))
         if status != 200:
             excused = not was_up or disturbances != host.disturbances
@@ -424,7 +430,7 @@ class Run:
             for (name, data), offset in zip(files.items(), offsets, strict=False)
         }
         request |= self.code_of(job)
-        return self.by_http("submit", job, host, "/v1/jobs", request, job.name)
+        return self.by_http("submit", job, host, "/v1/jobs", request, job.name, disks=disks)
 
     def attempt(self, job: Job) -> str:
         request = self.request(job)

@@ -6,10 +6,10 @@
 
 **Cause.** Constructors were compared only if they differed in their kinds of number, and the alphabet decided the rest. Python sent only each value's text.
 
-**Fix.** `Overloads` follows Java's phases, but never rounds a whole number that another constructor can take. A tie is refused, unless the record's own constructor is in it. Python keeps a float's point, marks lists and text that could be misread, and sends fields' names.
+**Fix.** `Overloads` follows Java's phases, but never rounds a whole number that another constructor can take. A tie is refused, unless the record's own constructor is in it. Python keeps a float's point, sends each value's type, and sends fields' names.
 
 The first version also widened the items of a list, so whole numbers went to `double[]` before `List<Long>`. A model that tested the change found that.
 
 **Test.** `ArgumentsTest`, which compares seeded choices with javac's; `test_arguments.py`; `test_an_arguments_type_picks_the_constructor`.
 
-**Cost.** Python needs a peer of its own release for such arguments.
+**Cost.** Python needs a peer of its own release for text, lists and large numbers.

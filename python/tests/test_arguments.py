@@ -27,7 +27,7 @@ class ArgumentsTest(unittest.TestCase):
     def test_numbers_text_and_paths_arrive_whole(self):
         self.assertEqual(
             sent(Decimal("2.50"), "é字*", pathlib.PurePosixPath("a/b.txt"), [1, 2.5], True),
-            ["2.50", "é字*", "a/b.txt", {"list": "1,2.5"}, "true"],
+            [{"decimal": "2.50"}, {"text": "é字*"}, {"text": "a/b.txt"}, {"list": "1,2.5"}, True],
         )
 
     def test_an_object_is_not_passed_as_its_description(self):
@@ -47,15 +47,19 @@ class ArgumentsTest(unittest.TestCase):
             bits = draw.randbytes(8)
             for value in struct.unpack("d", bits)[0], float(struct.unpack("q", bits)[0]):
                 (word,) = sent(value)
-                self.assertEqual(repr(json.loads(word)), repr(value))
+                arrived = json.loads(word["number"]) if isinstance(word, dict) else word
+                self.assertEqual(repr(arrived), repr(value))
 
     def test_text_and_lists_that_look_like_numbers_say_what_they_are(self):
-        self.assertEqual(sent("007", [7], 7), [{"text": "007"}, {"list": "7"}, "7"])
+        self.assertEqual(sent("007", [7], 7), [{"text": "007"}, {"list": "7"}, 7])
+        self.assertEqual(sent(["007"]), [{"texts": "007"}])
 
     def test_a_rows_fields_keep_their_names(self):
         row = collections.namedtuple("Row", "steps rate")
-        self.assertEqual(sweep.table([row(9, 2)]), (["steps", "rate"], b'["9","2"]', 1))
+        self.assertEqual(sweep.table([row(9, 2)]), ({"fields": ["steps", "rate"]}, b"[9,2]", 1))
+        self.assertEqual(sweep.table([{"steps": 9}]), ({"columns": ["steps"]}, b"[9]", 1))
 
     def test_titles_are_not_taken_for_rows(self):
         frame = type("Frame", (list,), {"columns": ["text"]})(["text"])
         self.assertRaises(TypeError, sweep.table, frame)
+        self.assertRaises(TypeError, sweep.table, {"text": ["a", "b"]})

@@ -18,6 +18,7 @@ import time
 import unittest
 import weakref
 import zipfile
+from collections import namedtuple
 from concurrent import futures
 from decimal import Decimal
 from json import loads
@@ -79,6 +80,27 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(value_of(self.client.submit(source, value)), how)
         rows = [(value,) for value in cases.values()]
         self.assertEqual(list(self.client.map(source, rows)), list(cases))
+
+    def test_a_type_comes_before_the_records_own_constructor(self):
+        source = self.scratch / "Own.java"
+        source.write_text("""import quarry.api.*;
+            public record Own(String how) implements Task<String> {
+              public Own(double x) { this("double"); }
+              public Own(java.math.BigDecimal x) { this("decimal"); }
+              public Own(int[] x) { this("numbers"); }
+              public Own(String[] x) { this("texts"); }
+              public Step<String> run() { return Step.done(how); }
+            }""")
+        cases = {"007": "007", "double": 7, "decimal": Decimal(7), "numbers": [7], "texts": ["7"]}
+        rows = [(value,) for value in cases.values()]
+        self.assertEqual(list(self.client.map(source, rows)), list(cases))
+
+    def test_a_tuples_fields_need_not_be_the_components_but_may_not_belie_them(self):
+        def swept(fields):
+            return list(self.client.map(LOGISTIC, [namedtuple("Row", fields)(2, 99)]))
+
+        self.assertEqual(swept("first second"), [0.5])
+        self.assertRaisesRegex(quarry.Refused, "no column", swept, "first rate")
 
     def test_any_text_and_number_come_back_as_they_went(self):
         source = self.scratch / "Same.java"

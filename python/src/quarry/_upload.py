@@ -4,7 +4,6 @@ import base64
 import codecs
 import json
 import os
-import re
 import zipfile
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -18,7 +17,6 @@ from .errors import Refused
 
 _MAX_CODE_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
-_UNLIKE_TEXT = re.compile(r"\s*[-+.]*(\d|nan|infinity|true|false)|.?$|.*,", re.I | re.S)
 
 
 def body(
@@ -105,13 +103,17 @@ def _base64(data: bytes) -> str:
     return base64.b64encode(data).decode()
 
 
-def word(value: object) -> str | dict[str, str]:
-    """An argument, with its form if a constructor might take it for something else."""
+def word(value: object) -> float | dict[str, str]:
+    """An argument with its type, which picks among constructors."""
     text, value = argument(value), plain(value)
     if isinstance(value, list | tuple):
-        return {"list": text}
-    is_text = isinstance(value, str | os.PathLike)
-    return {"text": text} if is_text and _UNLIKE_TEXT.match(text) else text
+        has_text = any(isinstance(item, str | os.PathLike) for item in value)
+        return {"texts" if has_text else "list": text}
+    if isinstance(value, str | os.PathLike):
+        return {"text": text}
+    if isinstance(value, int | float) and abs(value) < _ROUNDED_IN_PRINT:
+        return value
+    return {"decimal" if isinstance(value, Decimal) else "number": text}
 
 
 def argument(value: object) -> str:

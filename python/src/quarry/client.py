@@ -96,10 +96,10 @@ class Client:
         A row is one argument, a tuple or list of them, or a dictionary by the names of the root's
         components. `args` are the other arguments, for all rows. The rest is as for `submit`.
         """
-        columns, cells, count = table(rows)
+        names, cells, count = table(rows)
         if count == 0:
             return Sweep(self._peer, "", 0, return_exceptions, final)
-        rest = _upload.body(job, args, {**_settings(**settings), "columns": columns})
+        rest = _upload.body(job, args, {**_settings(**settings), **names})
 
         def body(given: object) -> bytes:
             return b'{"rows":[%b],%b' % (cells, rest(given)[1:])

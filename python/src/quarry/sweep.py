@@ -31,19 +31,25 @@ def _by_name(row: Any) -> object:
     return dict(zip(names, row, strict=True))
 
 
-def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
-    """The names of the columns if the rows have any, the rows as JSON, and their number."""
+def table(rows: Iterable[object]) -> tuple[dict[str, object], bytes, int]:
+    """The setting that names the rows' cells, the rows as JSON, and their number."""
     columns = None
     text = bytearray()
     count = 0
-    if hasattr(rows, "columns"):
-        # Iterating over a data frame gives its titles.
-        raise TypeError('rows must be a sequence of rows, such as frame.to_dict("records")')
-    for count, row in enumerate(map(_by_name, rows), 1):
+    if hasattr(rows, "columns") or isinstance(rows, Mapping):
+        # Iterating over a data frame, or a dictionary of columns, gives its titles.
+        raise TypeError(
+            'rows must be a sequence of rows, such as frame.to_dict("records") or a list of keys'
+        )
+    setting = "fields"
+    for count, given in enumerate(rows, 1):
+        row = _by_name(given)
         names = list(row) if isinstance(row, Mapping) else None
         columns = names if count == 1 else columns
         if set(names or ()) != set(columns or ()):
             raise Refused(f"row {count - 1} has other names than row 0")
+        if isinstance(given, Mapping) or names != columns:
+            setting = "columns"  # Their order means nothing.
         if isinstance(row, Mapping):
             cells = [row[name] for name in columns or ()]
         else:
@@ -54,7 +60,7 @@ def table(rows: Iterable[object]) -> tuple[list[str] | None, bytes, int]:
         except (TypeError, Refused) as error:
             raise type(error)(f"row {count - 1}: {error}") from None
         text += b"," + json.dumps(words, separators=(",", ":")).encode()
-    return columns, bytes(text[1:]), count
+    return {setting: columns}, bytes(text[1:]), count
 
 
 class Sweep:

@@ -15,6 +15,10 @@ record CsvLine(long number, List<String> cells, boolean hasQuotes) {
 
   /** Leaves out those that are blank and have no quotes. Close the stream. */
   static Stream<CsvLine> read(Reader text, char separator) {
+    return readAll(text, separator).filter(line -> line.hasQuotes || line.width() > 0);
+  }
+
+  static Stream<CsvLine> readAll(Reader text, char separator) {
     var quotes =
         new FieldModifier() {
           long lastLine;
@@ -37,8 +41,7 @@ record CsvLine(long number, List<String> cells, boolean hasQuotes) {
             new CsvLine(
                 it.getStartingLineNumber(),
                 it.getFields(),
-                quotes.lastLine == it.getStartingLineNumber()))
-        .filter(line -> line.hasQuotes || line.width() > 0);
+                quotes.lastLine == it.getStartingLineNumber()));
   }
 
   static String trimmed(String cell) {

@@ -7,6 +7,7 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.peer.keys.PrivateFiles;
@@ -34,6 +35,17 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     Reader open() throws IOException;
   }
 
+  /** What the cells under a title are read as. */
+  public enum Cells {
+    UNREAD,
+    /** Anything fits, even a title. */
+    TEXT,
+    /** Fractions or lists, which "2,5" may fit. */
+    WITH_COMMAS,
+    /** Whole numbers, booleans or enums. */
+    PLAIN
+  }
+
   /** What it takes to read a table of any size. Its titles and cells keep their spaces. */
   public record Layout(char separator, long headerLine, List<String> titles) {
     /** The rows below the header, and among them blank ones that have quotes. Close the stream. */
@@ -47,6 +59,21 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
                   line.number(),
                   line.cells()
                       .subList(0, Math.clamp(titles.size(), line.width(), line.cells().size()))));
+    }
+
+    /** In a single column of text, a line of spaces may be a cell or an empty row. */
+    public void requireNoLineOfSpaces(Path file, Reader text) {
+      try (Stream<CsvLine> lines = CsvLine.readAll(text, separator)) {
+        lines
+            .filter(line -> line.number() > headerLine && !line.hasQuotes() && line.width() == 0)
+            .filter(line -> !line.cells().getFirst().isEmpty())
+            .findFirst()
+            .ifPresent(line -> {
+              throw Problem.usage(
+                  "%s has only spaces in line %d. If they are a cell, put them in quotes. If not, delete them"
+                      .formatted(file, line.number()));
+            });
+      }
     }
   }
 
@@ -72,12 +99,18 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
    */
   public static Layout layoutOf(Path file, Text text, String column, Predicate<String> isColumn)
       throws IOException {
-    return new TableReadings(file, text).naming(column, isColumn);
+    return typedLayoutOf(file, text, column, it -> isColumn.test(it) ? Cells.TEXT : Cells.UNREAD);
   }
 
   /** For a table whose columns may have any names. The header is its first row. */
   public static Layout layoutOf(Path file, Text text) throws IOException {
     return new TableReadings(file, text).unnamed();
+  }
+
+  /** The header is the row with the most titles whose cells are read. */
+  public static Layout typedLayoutOf(
+      Path file, Text text, String column, Function<String, Cells> cellsUnder) throws IOException {
+    return new TableReadings(file, text).naming(column, cellsUnder);
   }
 
   private static boolean isLastLine(Path file, CsvLine row) {

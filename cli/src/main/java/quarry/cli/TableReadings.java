@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.cli.Spreadsheet.Cells;
 import quarry.cli.Spreadsheet.Layout;
 import quarry.runtime.codec.Titles;
 
@@ -28,6 +30,9 @@ final class TableReadings {
   private static final int MAX_ECHOED_CHARS = 100;
   private static final Pattern DIGIT = Pattern.compile("\\b\\d");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
+  private static final Pattern DECIMAL_COMMA =
+      Pattern.compile("[-+]?\\d[\\d.'\\h]*,\\d+([eE][-+]?\\d+)?");
+  private static final Pattern PARTING_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)|,.*,");
 
   /** How the rows below a header suit it. */
   private enum Fit {
@@ -70,7 +75,8 @@ final class TableReadings {
   }
 
   /** The header is a row that names the most columns. {@code column} puts the test in words. */
-  Layout naming(String column, Predicate<String> isColumn) throws IOException {
+  Layout naming(String column, Function<String, Cells> cellsUnder) throws IOException {
+    Predicate<String> isColumn = title -> cellsUnder.apply(title) != Cells.UNREAD;
     long most = candidates.stream().mapToLong(it -> names(it, isColumn)).max().orElse(0);
     if (most == 0) {
       throw badQuotes != null
@@ -86,14 +92,21 @@ final class TableReadings {
         continue;
       }
       Fit fit = fit(other);
-      if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
+      if (other.headerLine() > chosen.headerLine()) {
+        if (fit == Fit.FULL && fit(chosen) == Fit.NONE && isTitleOf(chosen, other)) {
+          chosen = other;
+        } else if (fit.compareTo(Fit.RAGGED) >= 0
+            && !isRuledOutByTypes(other, chosen, cellsUnder)) {
+          throw ambiguous(chosen, other);
+        }
+      } else if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
         throw ambiguous(chosen, other);
-      } else if (fit == Fit.FULL && isWiderThanAllAbove(other)) {
+      } else if (fit == Fit.FULL) {
         chosen = other;
       }
     }
     requireNoRarerSeparator(chosen);
-    if (most == 1) {
+    if (most == 1 && chosen.titles().stream().map(cellsUnder).noneMatch(Cells.PLAIN::equals)) {
       requireNoDecimalCommas(chosen);
     }
     return chosen;
@@ -139,20 +152,37 @@ final class TableReadings {
           .filter(it -> it.separator() == first.separator())
           .allMatch(it -> splitsATitle(later, it));
     }
-    boolean isNext =
-        candidates.stream()
-            .noneMatch(it ->
-                it.separator() == first.separator()
-                    && it.headerLine() > first.headerLine()
-                    && it.headerLine() == later.headerLine() - 1);
     List<Integer> places = places(first, isColumn);
     return !places(later, isColumn).equals(places)
         || later.titles().size() > first.titles().size()
         || (first.titles().stream().anyMatch(DIGIT.asPredicate())
             && !later.titles().get(places.getFirst()).equals(first.titles().get(places.getFirst())))
-        || (isNext
-            && later.titles().size() > 1
+        || (later.titles().size() > 1
             && later.titles().stream().map(CsvLine::trimmed).noneMatch(NUMBER.asMatchPredicate()));
+  }
+
+  /**
+   * Under a title that was taken for the header, the true header is a row. A column that takes no
+   * text refuses that row, so only a header with numbers below it could go unnoticed.
+   */
+  private boolean isRuledOutByTypes(Layout later, Layout first, Function<String, Cells> cellsUnder)
+      throws IOException {
+    Predicate<String> takesNoText =
+        title -> cellsUnder.apply(title) != Cells.UNREAD && cellsUnder.apply(title) != Cells.TEXT;
+    List<Integer> places = places(later, takesNoText);
+    return !places.isEmpty()
+        && !places(first, takesNoText).isEmpty()
+        && !hasRow(
+            later,
+            row ->
+                places.stream()
+                    .allMatch(i -> i < row.width() && DIGIT.matcher(row.cells().get(i)).find()));
+  }
+
+  private boolean hasRow(Layout layout, Predicate<CsvLine> test) throws IOException {
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), layout.separator())) {
+      return lines.filter(line -> line.number() > layout.headerLine()).anyMatch(test);
+    }
   }
 
   private static List<Integer> places(Layout layout, Predicate<String> isColumn) {
@@ -174,10 +204,16 @@ final class TableReadings {
     return candidates.stream().filter(it -> it.headerLine() == layout.headerLine()).toList();
   }
 
-  private boolean isWiderThanAllAbove(Layout layout) {
-    return candidates.stream()
-        .filter(it -> it.separator() == layout.separator() && it.headerLine() < layout.headerLine())
-        .allMatch(it -> it.titles().size() < layout.titles().size());
+  /** No row of data may lie between the two, and a few bad rows must not be enough. */
+  private boolean isTitleOf(Layout first, Layout later) throws IOException {
+    List<Layout> above =
+        candidates.stream()
+            .filter(
+                it -> it.separator() == later.separator() && it.headerLine() < later.headerLine())
+            .toList();
+    int width = above.stream().mapToInt(it -> it.titles().size()).max().orElse(0);
+    return above.stream().allMatch(it -> it.headerLine() <= first.headerLine())
+        && !hasRow(later, row -> row.width() <= width);
   }
 
   /** "Dose, mg;Patient" names a dose only if it is cut in the wrong place. */
@@ -198,18 +234,17 @@ final class TableReadings {
         || !chosen.titles().get(1).startsWith(" ")) {
       return;
     }
-    try (Stream<CsvLine> lines = CsvLine.read(text.open(), ',')) {
-      if (lines
-              .filter(line -> line.number() > chosen.headerLine())
-              .allMatch(line ->
-                  !line.hasQuotes() && NUMBER.matcher(String.join(",", line.cells())).matches())
-          && fit(chosen) != Fit.NONE) {
-        throw ambiguous(
-            chosen,
-            new Layout(';', chosen.headerLine(), List.of(String.join(",", chosen.titles()))),
-            "If the commas part columns, take the spaces out of the header. If they are decimal, write points");
-      }
+    if (hasRow(chosen, row -> !row.hasQuotes() && DECIMAL_COMMA.matcher(joined(row)).matches())
+        && !hasRow(chosen, row -> row.width() > 1 && PARTING_COMMA.matcher(joined(row)).find())) {
+      throw ambiguous(
+          chosen,
+          new Layout(';', chosen.headerLine(), List.of(String.join(",", chosen.titles()))),
+          "If the commas part columns, take the spaces out of the header. If they are decimal, write points");
     }
+  }
+
+  private static String joined(CsvLine row) {
+    return CsvLine.trimmed(String.join(",", row.cells()));
   }
 
   private Fit fit(Layout layout) throws IOException {
@@ -243,7 +278,7 @@ final class TableReadings {
         other,
         one.headerLine() == other.headerLine()
             ? "Take the separators out of its titles"
-            : "If the first is a title, delete it. If it is the header, move the second to the end");
+            : "If the first is a title, delete it. If it is the header, move the second to the end, or reword each cell that spells a column's name");
   }
 
   private Problem ambiguous(Layout one, Layout other, String advice) {

@@ -41,6 +41,12 @@ class SpreadsheetTest {
         "Dose, mg;Patient/2,5;a/0,75;b | commas | semicolons",
         "Dose, mg\tPatient/2,5\ta/0,75 | commas | tabs",
         "Dose, mg/2,5/3 | commas | semicolons",
+        "Dose, mg/2,5/1.250,5 | commas | semicolons",
+        "Dose, mg/2,5 /3,75 | commas | semicolons",
+        "dose,count,/dose,3,check this/run,2, | line 1 | line 2",
+        "dose,count,/the,5,/dose,3,check this/run,2, | line 1 | line 3",
+        "dose/hello/some,dose/more,stuff | line 1 | line 3",
+        "Dose,March run/Operator,Kim/Dose,note/Ann,x | line 1 | line 3",
         "Dose,batch 7/id,dose/1,hello | line 1 | line 2",
         "Dose,batch 7/dose,id/hello,1 | line 1 | line 2",
         "Dose, by patient/dose;patient/2,5;a | line 1 | line 2"

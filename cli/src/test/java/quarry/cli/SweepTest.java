@@ -130,6 +130,9 @@ class SweepTest {
         "String a, String b | \"<\" + a + b + \">\" | a,b/x,\" \"/y, /\"\",\"\"/, | x, ,<x >,/y, ,<y >,/,,<>,",
         "String a | a.length() | a/x/\"\"//\" \" | x,1,/,0,/ ,1,",
         "int a, int b | a + b | a,b/\"1\",\"2\"/\"\",\"\" | 1,2,3,",
+        "int n | n | n,control/10,N/20,N/30,Y | 10,N,10,/20,N,20,/30,Y,30,",
+        "int n | n | n, seed/10,1/20,2 | 10,1,10,/20,2,20,",
+        "int n | n | n/1/\"\"/2 | 1,1,/2,2,",
         "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
       })
   void noCellIsLostOnTheWayInOrOut(String components, String value, String lines, String expected)
@@ -145,6 +148,50 @@ class SweepTest {
     Files.writeString(table(), "xs;note\n1,2,3;a\n2, 5;b\n2,5;c\n");
     assertThat(sweep(job("double[] xs", "return Step.done(xs);")).expect(Exit.USAGE).err())
         .contains("row 4: 2,5 may be the list 2.5 or 2, 5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "char x | x/a/ /b | only spaces in line 3",
+        "double[] x | x;note/1.234,5;a | may be the list 1234.5 or 1.234, 5",
+        "int x | X,trial/2024,x/1,2 | two ways",
+        "int x | X,trial/id,x/1,a | must be a whole number"
+      })
+  void cellsWithTwoReadingsAreRefused(String component, String lines, String why)
+      throws IOException {
+    Files.writeString(table(), lines.replace('/', '\n'));
+    assertThat(sweep(job(component, "return Step.done(x);")).expect(Exit.USAGE).err())
+        .contains(why);
+  }
+
+  @Test
+  void aRowMayBeAsDeepAsAJobsValue() throws IOException {
+    Files.writeString(table(), "n\n400\n0\n");
+    String nest = "Object it = 1; for (int i = 0; i < n; i++) it = java.util.List.of(it);";
+    String id =
+        sweep(job("int n", nest + "return Step.done(it);"), "--json").expect(Exit.OK).text("id");
+    assertThat(values())
+        .hasContent("n,value,error\n400," + "[".repeat(400) + 1 + "]".repeat(400) + ",\n0,1,\n");
+    ask("result", id, "--export", folder.resolve("e.json")).expect(Exit.OK);
+    ask("verify", folder.resolve("e.json")).expect(Exit.OK);
+  }
+
+  @Test
+  void aRepeatedSweepDoesNotReadItselfUnderItsInputsName() throws Exception {
+    ask("submit", example("Fib"), "--name", "model", "--", 3).expect(Exit.OK);
+    Files.writeString(table(), "n\n1\n");
+    Path job = job("int n", "return Step.done(Inputs.result(\"r\"));");
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () -> sweep(job, "--input-result=r=model", "--name=model", "--memory=900g"));
+    assertThat(Patience.await(PATIENCE, () -> Files.exists(values()) && Files.size(values()) > 0))
+        .isTrue();
+    ask("cancel", "model");
+    waiting.join().expect(Exit.FAILED);
+    sweep(job, "--input-result=r=model", "--name=model").expect(Exit.OK);
+    assertThat(values()).hasContent("n,value,error\n1,2,\n");
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quarry.cli.Problem;
 import quarry.core.job.Job;
+import quarry.model.Hash;
 import quarry.model.inputs.InputPacker;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobOptions;
@@ -17,6 +18,11 @@ import quarry.runtime.job.RefusedJob;
 
 /** The options of the commands that save a job. */
 final class JobSettings {
+  /** Finds the job that an ID or a name means. */
+  interface Lookup {
+    Hash resolve(String reference) throws IOException;
+  }
+
   @Option(
       names = "--input-result",
       paramLabel = "NAME=ID",
@@ -63,12 +69,12 @@ final class JobSettings {
   }
 
   /** The source's inputs, and the results that were named. */
-  InputPacker inputs(JobSource source, InputPacker.Filter filter, GridClient client)
+  InputPacker inputs(JobSource source, InputPacker.Filter filter, GridClient client, Lookup lookup)
       throws IOException, RefusedJob {
     NativeSha256.install();
     InputPacker inputs = source.inputs(filter);
     for (Map.Entry<String, String> result : resultsByName().entrySet()) {
-      client.addResult(inputs, result.getKey(), client.resolve(result.getValue()));
+      client.addResult(inputs, result.getKey(), lookup.resolve(result.getValue()));
     }
     return inputs;
   }

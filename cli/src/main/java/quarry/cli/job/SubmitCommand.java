@@ -127,7 +127,9 @@ public final class SubmitCommand implements Callable<Integer> {
   private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
     boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
     JobPackage job =
-        isGiven ? source.prepare(settings.inputs(source, _ -> true, client), output) : null;
+        isGiven
+            ? source.prepare(settings.inputs(source, _ -> true, client, client::resolve), output)
+            : null;
     client.deduct(Startup.elapsed());
     Draft draft = options.draft(job, client);
     long bytes = draft.body().getCode().getSize() + draft.body().getInputTree().getBytes();

@@ -80,7 +80,11 @@ public final class SweepCommand implements Callable<Integer> {
       client.warm();
       JobPackage job =
           source.prepareSweep(
-              settings.inputs(source, file -> !folder.owns(file), client),
+              settings.inputs(
+                  source,
+                  file -> !folder.owns(file),
+                  client,
+                  it -> folder.input(it, client.resolve(it))),
               table,
               folder.tasks,
               output);

@@ -3,18 +3,26 @@ package quarry.cli.job;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Problem;
+import quarry.core.job.Job;
+import quarry.model.Hash;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.WholeFiles;
 import quarry.wire.JobRecord;
+import quarry.wire.Submission;
 
-/** What an unfinished sweep keeps beside its output. Only its signed job outlasts the command. */
+/**
+ * What an unfinished sweep keeps beside its output. Only its signed job, and the IDs of the results
+ * that it reads, outlast the command.
+ */
 final class SweepFolder implements AutoCloseable {
   /** A copy, since the user may edit the table while its sweep runs. */
   final Path table;
@@ -23,6 +31,8 @@ final class SweepFolder implements AutoCloseable {
   private final Path output;
   private final Path folder;
   private final Path job;
+  private final Path results;
+  private final Properties resultIds = new Properties();
   private final Path lockFile;
   private final FileChannel lock;
 
@@ -32,6 +42,7 @@ final class SweepFolder implements AutoCloseable {
     table = folder.resolve("table");
     tasks = folder.resolve("tasks");
     job = folder.resolve("job");
+    results = folder.resolve("results");
     lockFile = folder.resolve("lock");
     lock = FileChannel.open(lockFile, CREATE, WRITE);
     if (lock.tryLock() == null) {
@@ -50,9 +61,40 @@ final class SweepFolder implements AutoCloseable {
     return Presence.exists(job) ? JobRecord.parseFrom(Files.readAllBytes(job)) : null;
   }
 
+  /** The job to read for a reference. A name that the sweep itself has taken means what it did. */
+  Hash input(String reference, Hash found) throws IOException {
+    JobRecord signed = signed();
+    Hash id =
+        signed != null && hasTaken(signed, reference, found) ? earlierInput(reference) : found;
+    resultIds.setProperty(reference, id.hex());
+    return id;
+  }
+
+  private static boolean hasTaken(JobRecord signed, String name, Hash found) {
+    Submission.Body body = signed.getSubmission().getBody();
+    return body.getName().equals(name.strip())
+        && (Job.idOf(body).equals(found) || body.getResumes().equals(found.bytes()));
+  }
+
+  private Hash earlierInput(String name) throws IOException {
+    Properties earlier = new Properties();
+    if (Presence.exists(results)) {
+      earlier.load(new ByteArrayInputStream(Files.readAllBytes(results)));
+    }
+    String id = earlier.getProperty(name);
+    if (id == null) {
+      throw Problem.usage(
+          name + " now names this sweep itself: give --input-result the ID of its input");
+    }
+    return Hash.fromHex(id);
+  }
+
   /** Call it before any peer gets the job. */
   void keep(JobRecord signed) {
     try {
+      if (!resultIds.isEmpty()) {
+        WholeFiles.write(results, out -> resultIds.store(out, null));
+      }
       WholeFiles.write(job, signed::writeTo);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -61,6 +103,7 @@ final class SweepFolder implements AutoCloseable {
 
   void forget() throws IOException {
     Files.deleteIfExists(job);
+    Files.deleteIfExists(results);
   }
 
   @Override

@@ -14,11 +14,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
+import quarry.cli.Spreadsheet.Cells;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.job.Sweep;
 
@@ -53,19 +54,37 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   @Override
   public Sweep.Table open(SequencedMap<String, Class<?>> types) throws IOException {
     Set<String> components = types.keySet();
-    Predicate<String> isColumn =
-        title -> components.stream().anyMatch(it -> Sweep.names(title, it));
+    Function<String, Cells> cellsUnder =
+        title ->
+            types.entrySet().stream()
+                .filter(it -> Sweep.names(title, it.getKey()))
+                .map(it -> cellsOf(it.getValue()))
+                .findFirst()
+                .orElse(Cells.UNREAD);
     layout =
         components.isEmpty()
             ? Spreadsheet.layoutOf(name, this::text)
-            : Spreadsheet.layoutOf(name, this::text, String.join("\" or \"", components), isColumn);
+            : Spreadsheet.typedLayoutOf(
+                name, this::text, String.join("\" or \"", components), cellsUnder);
     takesBlankRows =
-        titles().size() == 1
-            || (!components.isEmpty()
-                && components.stream()
-                    .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
-                    .allMatch(it -> mayBeBlank(requireNonNull(types.get(it)))));
+        components.isEmpty()
+            ? titles().size() == 1
+            : components.stream()
+                .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
+                .allMatch(it -> mayBeBlank(requireNonNull(types.get(it))));
+    if (titles().size() == 1 && cellsUnder.apply(titles().getFirst()) == Cells.TEXT) {
+      layout.requireNoLineOfSpaces(name, text());
+    }
     return new Sweep.Table(titles(), rows(), layout.separator() == ';');
+  }
+
+  private static Cells cellsOf(Class<?> type) {
+    if (type.isArray()) {
+      return cellsOf(type.getComponentType()) == Cells.TEXT ? Cells.TEXT : Cells.WITH_COMMAS;
+    } else if (mayBeBlank(type)) {
+      return Cells.TEXT;
+    }
+    return Sweep.FRACTIONS.contains(type) ? Cells.WITH_COMMAS : Cells.PLAIN;
   }
 
   private static boolean mayBeBlank(Class<?> type) {

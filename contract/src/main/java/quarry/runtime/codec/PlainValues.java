@@ -27,6 +27,9 @@ public final class PlainValues extends Reader {
 
   static final String TOO_MANY_REPEATS = "it repeats more than 256 MiB of its parts";
 
+  /** A sweep puts each value in an attempt and in its list, after the value was proofread. */
+  private static final int LEVELS_AROUND_A_ROW = 2;
+
   private boolean hasPlainObjects;
   private final List<Built> built = new ArrayList<>();
 
@@ -39,8 +42,15 @@ public final class PlainValues extends Reader {
   /** No limit stops the reading, as for what lies behind a face, which is not written out. */
   private boolean isHidden;
 
+  private final int maxHeight;
+
   PlainValues(Parcel value) {
-    super(value, 0);
+    this(value, LEVELS_AROUND_A_ROW);
+  }
+
+  private PlainValues(Parcel value, int spareLevels) {
+    super(value, -spareLevels);
+    maxHeight = Sizes.MAX_DEPTH + spareLevels;
   }
 
   /**
@@ -55,7 +65,7 @@ public final class PlainValues extends Reader {
   /** Throws {@link TaskFailure} unless {@link #decode} can read it, as it must a job's value. */
   public static void proofread(Parcel value) {
     try {
-      new PlainValues(value).readTree();
+      new PlainValues(value, 0).readTree();
     } catch (Malformed e) {
       throw TaskFailure.limit(
           "the job's value cannot be written out, since "
@@ -72,7 +82,7 @@ public final class PlainValues extends Reader {
     // One that is past a limit is still read to its end, where the next begins.
     isHidden = true;
     Object value = readValue();
-    return height > Sizes.MAX_DEPTH || repeatedBytes > Values.MAX_REPEATED_BYTES
+    return height > maxHeight || repeatedBytes > Values.MAX_REPEATED_BYTES
         ? PlainElements.UNPRINTABLE
         : unfoldedPart(value);
   }
@@ -110,7 +120,7 @@ public final class PlainValues extends Reader {
     Object value = super.read(tag);
     // A mark is no level.
     height += Tag.rank(tag) == 0 || Tag.startsObject(tag) ? 1 : 0;
-    Malformed.unless(height <= Sizes.MAX_DEPTH || isHidden, Sizes.TOO_DEEP);
+    Malformed.unless(height <= maxHeight || isHidden, Sizes.TOO_DEEP);
     if (Tag.startsObject(tag)) {
       long bytes = Math.min(position() + repeatedBytes - start, Values.MAX_REPEATED_BYTES);
       built.add(new Built(value, bytes, height));

@@ -64,6 +64,7 @@ final class Packager implements AutoCloseable {
             .addAllArgs(upload.args.getCellsList())
             .addAllArgForms(upload.args.getFormsList())
             .addAllColumns(upload.columns)
+            .setHasTuples(upload.hasTuples)
             .setRows(upload.rows)
             .build();
     if (start.getSerializedSize() > ChildProtocol.MAX_PACKAGING_BYTES) {

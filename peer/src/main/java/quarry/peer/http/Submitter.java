@@ -139,9 +139,9 @@ final class Submitter implements AutoCloseable {
       claim.setCompiling(upload.resume == null && !upload.inputs.hasResults());
       draft = signed != null ? draftAgain(upload, share, signed) : draft(upload, share);
     } catch (GridException.Refused refused) {
-      return withoutDraft(Router.explain(refused), claim, isRepeated, deadline);
+      return withoutDraft(Router.explain(refused), upload, claim, isRepeated, deadline);
     } catch (Problem problem) {
-      return withoutDraft(problem, claim, isRepeated, deadline);
+      return withoutDraft(problem, upload, claim, isRepeated, deadline);
     } finally {
       claim.setCompiling(false);
     }
@@ -166,7 +166,7 @@ final class Submitter implements AutoCloseable {
 
   /** The key's job may be saved, though its upload is deleted or its code is now refused. */
   private Ticket withoutDraft(
-      Problem why, Retries.Claim claim, boolean isRepeated, AnswerDeadline deadline)
+      Problem why, Upload upload, Retries.Claim claim, boolean isRepeated, AnswerDeadline deadline)
       throws IOException {
     claim.setCompiling(false);
     boolean isLost = why.kind() == Kind.UPLOAD_LOST;
@@ -176,6 +176,13 @@ final class Submitter implements AutoCloseable {
     } else if (!isRepeated) {
       // "Refused" would say that the key has saved nothing.
       throw isLost ? why.with("id", bare.id().hex()) : Retries.reused(bare.id());
+    } else if (!isLost && !upload.inputs.uploads().isEmpty()) {
+      // The request's digest does not cover its uploads, which may have been made anew.
+      throw new Problem(
+              Kind.KEY_REUSED,
+              "this Idempotency-Key belongs to a job that may have other data, since this one is refused: "
+                  + why.getMessage())
+          .with("id", bare.id().hex());
     }
     try {
       if (isLost) {

@@ -10,7 +10,6 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +58,7 @@ final class Upload {
   PackagingRequest.Row args = PackagingRequest.Row.getDefaultInstance();
   final List<String> perTask = new ArrayList<>();
   final List<String> columns = new ArrayList<>();
+  boolean hasTuples;
 
   /** A sweep's, as {@link PackagingRequest#getRows}. As strings, a million would fill the heap. */
   ByteString rows = ByteString.EMPTY;
@@ -133,7 +133,11 @@ final class Upload {
       case "module" -> readFiles(key, ".wasm", in);
       case "inputs" -> inputs.read(in);
       case "args" -> args = words(key, in);
-      case "columns" -> columns.addAll(words(key, in).getCellsList());
+      case "columns", "fields" -> {
+        require(columns.isEmpty(), "give columns or fields, but not both");
+        columns.addAll(words(key, in).getCellsList());
+        hasTuples = key.equals("fields");
+      }
       case "rows" -> readRows(in);
       case "per_task" -> readPerTask(in);
       case "still_clock" -> {
@@ -164,7 +168,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, module, folder, inputs, args, rows, columns, per_task, still_clock, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, module, folder, inputs, args, rows, columns, fields, per_task, still_clock, name, collusion, priority, memory and resume");
     }
   }
 
@@ -185,22 +189,26 @@ final class Upload {
     String kinds =
         "each of "
             + key
-            + " must be a string, a number or a boolean, or a string in {\"text\": ...} or {\"list\": ...}";
+            + " must be a string, a number or a boolean, or a string with its type, as in {\"text\": ...} or {\"list\": ...}";
     while (in.nextToken() != JsonToken.END_ARRAY) {
       require(words.getCellsCount() < MAX_ARGS, "a job takes at most " + MAX_ARGS + " arguments");
       if (in.hasToken(JsonToken.START_OBJECT)) {
-        String form = in.nextName();
-        require(
-            ("text".equals(form) || "list".equals(form))
-                && in.nextToken() == JsonToken.VALUE_STRING,
-            kinds);
-        words.addAllForms(
-            Collections.nCopies(words.getCellsCount() - words.getFormsCount(), WordForm.ANY_WORD));
-        words.addForms("text".equals(form) ? WordForm.TEXT_WORD : WordForm.LIST_WORD);
+        words.addForms(
+            switch (String.valueOf(in.nextName())) {
+              case "text" -> WordForm.TEXT_WORD;
+              case "texts" -> WordForm.TEXTS_WORD;
+              case "list" -> WordForm.LIST_WORD;
+              case "number" -> WordForm.NUMBER_WORD;
+              case "decimal" -> WordForm.DECIMAL_WORD;
+              default -> throw Problem.bad(kinds);
+            });
+        require(in.nextToken() == JsonToken.VALUE_STRING, kinds);
         words.addCells(whole(key, in.getString()));
         require(in.nextToken() == JsonToken.END_OBJECT, kinds);
       } else {
         require(in.currentToken().isScalarValue() && !in.hasToken(JsonToken.VALUE_NULL), kinds);
+        words.addForms(
+            in.hasToken(JsonToken.VALUE_STRING) ? WordForm.ANY_WORD : WordForm.NUMBER_WORD);
         words.addCells(whole(key, in.getString()));
       }
     }

@@ -87,6 +87,26 @@ class TrueRepliesTest {
   }
 
   @Test
+  void aKeysJobIsNotGivenForOtherDataThatItsRootRefuses() {
+    String source =
+        """
+        import quarry.api.*;
+        public record J(int n) implements Task<Integer> {
+          public J() { this(Integer.parseInt(Inputs.text("d"))); }
+          public Step<Integer> run() { return Step.done(n); }
+        }
+        """;
+    Map<String, Object> job =
+        Map.of(
+            "sources", Map.of("J.java", source), "inputs", Map.of("d", Map.of("upload", "anew")));
+    api.send("PUT", "/v1/uploads/anew", "1");
+    api.save(job, KEY, "anew");
+    api.send("DELETE", "/v1/uploads/anew", "");
+    api.send("PUT", "/v1/uploads/anew", "x");
+    api.submit(409, job, KEY, "anew");
+  }
+
+  @Test
   void anUploadGoesOnWhereItIsSaidToHoweverOldItIs() throws IOException {
     api.send("PUT", "/v1/uploads/old", "one");
     Path file = daemon.profile().folder().resolve(StagedUploads.FOLDER_NAME).resolve("u-old");

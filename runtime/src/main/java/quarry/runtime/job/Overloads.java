@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quarry.wire.WordForm;
 
-/** Chooses among constructors that the same words fit, as Java does for literals. */
+/**
+ * Chooses among constructors that the same words fit: by the sender's types, then the record's own,
+ * and then as Java does for literals.
+ */
 final class Overloads {
   /** The best first, for a word such as 5. */
   private static final List<Class<?>> FOR_WHOLE =
@@ -122,7 +125,8 @@ final class Overloads {
       return fitting.getFirst();
     }
     List<Candidate> all = fitting.stream().map(it -> candidate(it, words, forms)).toList();
-    List<Candidate> rivals = withLeast(withLeast(all, Candidate::formsIgnored), Candidate::phase);
+    List<Candidate> rivals =
+        withLeast(besideOwn(withLeast(all, Candidate::formsIgnored), words), Candidate::phase);
     List<Constructor<?>> best =
         rivals.stream()
             .filter(it -> rivals.stream().noneMatch(other -> other.beats(it)))
@@ -151,9 +155,77 @@ final class Overloads {
     };
   }
 
+  private static Class<?> elementOf(Constructor<?> constructor, int parameter) {
+    return elementOf(
+        Arguments.isCanonical(constructor)
+            ? constructor.getDeclaringClass().getRecordComponents()[parameter].getGenericType()
+            : constructor.getGenericParameterTypes()[parameter]);
+  }
+
   private static List<Candidate> withLeast(List<Candidate> all, ToIntFunction<Candidate> measure) {
     int least = all.stream().mapToInt(measure).min().orElseThrow();
     return all.stream().filter(it -> measure.applyAsInt(it) == least).toList();
+  }
+
+  /** If the record's own is among them, it and those that may take the words from it. */
+  private static List<Candidate> besideOwn(List<Candidate> all, List<String> words) {
+    for (Candidate own : all) {
+      if (Arguments.isCanonical(own.constructor)) {
+        return all.stream()
+            .filter(
+                it -> it.equals(own) || hasNearerNumbers(it.constructor, own.constructor, words))
+            .toList();
+      }
+    }
+    return all;
+  }
+
+  /** Whether they differ only in kinds of number, and the other's are nearer to those written. */
+  private static boolean hasNearerNumbers(
+      Constructor<?> other, Constructor<?> own, List<String> words) {
+    int gain = 0;
+    for (int i = 0; i < words.size(); i++) {
+      Class<?> from = elementOf(own, i);
+      Class<?> to = elementOf(other, i);
+      if ((from == own.getParameterTypes()[i]) != (to == other.getParameterTypes()[i])) {
+        return false;
+      } else if (from != to) {
+        List<String> items = items(words.get(i));
+        if (!FOR_WHOLE.containsAll(List.of(from, to))
+            || (from == BigDecimal.class && items.stream().anyMatch(Overloads::isLongFraction))) {
+          return false;
+        }
+        gain += rankOfItems(items, from) - rankOfItems(items, to);
+      }
+    }
+    return gain > 0;
+  }
+
+  /** Whether it has a point or an exponent, and digits that a double would lose. */
+  private static boolean isLongFraction(String word) {
+    BigDecimal exact = new BigDecimal(word.replace("_", ""));
+    double near = exact.doubleValue();
+    return !WHOLE.matcher(word).matches()
+        && Double.isFinite(near)
+        && exact.compareTo(BigDecimal.valueOf(near)) != 0
+        && exact.compareTo(new BigDecimal(near)) != 0;
+  }
+
+  /** How much of what the sender knows about a word the parameter would ignore. */
+  private static int ignored(WordForm form, String word, Class<?> type, Class<?> element) {
+    boolean isList = type != element;
+    return switch (form) {
+      case ANY_WORD, UNRECOGNIZED -> 0;
+      case TEXT_WORD -> isText(type) ? 0 : isText(element) ? 1 : 2;
+      case LIST_WORD -> !isList ? 2 : isText(element) && !word.isEmpty() ? 1 : 0;
+      case TEXTS_WORD -> !isList ? 2 : isText(element) ? 0 : 1;
+      case NUMBER_WORD -> isText(element) ? 2 : isList ? 1 : 0;
+      case DECIMAL_WORD -> isList || isText(type) ? 2 : type == BigDecimal.class ? 0 : 1;
+    };
+  }
+
+  private static boolean isText(Class<?> type) {
+    return type == String.class || type == char.class || type == Character.class || type.isEnum();
   }
 
   private static Candidate candidate(
@@ -162,23 +234,14 @@ final class Overloads {
     int ignored = 0;
     for (int i = 0; i < matches.length; i++) {
       Class<?> type = constructor.getParameterTypes()[i];
-      Class<?> element =
-          elementOf(
-              Arguments.isCanonical(constructor)
-                  ? constructor.getDeclaringClass().getRecordComponents()[i].getGenericType()
-                  : constructor.getGenericParameterTypes()[i]);
+      Class<?> element = elementOf(constructor, i);
       WordForm form = i < forms.size() ? forms.get(i) : WordForm.ANY_WORD;
       String word = words.get(i).strip();
-      boolean isList = type != element;
-      boolean isText =
-          type == String.class || type == char.class || type == Character.class || type.isEnum();
-      ignored +=
-          (form == WordForm.LIST_WORD && !isList) || (form == WordForm.TEXT_WORD && !isText)
-              ? 1
-              : 0;
-      if (isList) {
-        matches[i] = ofList(word, element, form == WordForm.LIST_WORD || word.contains(","));
-      } else if (isText && (form == WordForm.TEXT_WORD || !isLiteral(word))) {
+      ignored += ignored(form, word, type, element);
+      if (type != element) {
+        boolean isSentAsOne = form == WordForm.LIST_WORD || form == WordForm.TEXTS_WORD;
+        matches[i] = ofList(word, element, isSentAsOne || word.contains(","));
+      } else if (isText(type) && (form == WordForm.TEXT_WORD || !isLiteral(word))) {
         // Java would need quotes or a class's name here, so it has no rule to follow.
         matches[i] =
             new Match(
@@ -197,9 +260,11 @@ final class Overloads {
     return new Candidate(constructor, List.of(matches), ignored);
   }
 
-  private static Match ofList(String word, Class<?> element, boolean isWrittenAsOne) {
-    List<String> items =
-        Stream.of(word.split(",", -1)).map(String::strip).filter(it -> !it.isEmpty()).toList();
+  private static List<String> items(String word) {
+    return Stream.of(word.split(",", -1)).map(String::strip).filter(it -> !it.isEmpty()).toList();
+  }
+
+  private static int rankOfItems(List<String> items, Class<?> element) {
     boolean isWhole = items.stream().allMatch(WHOLE.asMatchPredicate());
     int rank =
         (isWhole ? FOR_WHOLE_ITEMS : FOR_REAL)
@@ -207,6 +272,11 @@ final class Overloads {
     if (rank < 0 || items.stream().anyMatch(it -> conversion(it, element) == Conversion.ROUNDING)) {
       rank = FOR_WHOLE.size() + rank("0.0", element);
     }
+    return rank;
+  }
+
+  private static Match ofList(String word, Class<?> element, boolean isWrittenAsOne) {
+    int rank = rankOfItems(items(word), element);
     if (isWrittenAsOne) {
       return new Match(Conversion.WIDENING, rank);
     }

@@ -184,7 +184,8 @@ public final class Packaging {
             .mapToObj(number -> nextRow(in, number))
             .takeWhile(Optional::isPresent)
             .map(Optional::orElseThrow);
-    return new Sweep.Table(request.getColumnsList(), rows.iterator(), false);
+    return new Sweep.Table(
+        request.getColumnsList(), rows.iterator(), false, request.getHasTuples());
   }
 
   private static Optional<Sweep.Row> nextRow(InputStream in, long number) {

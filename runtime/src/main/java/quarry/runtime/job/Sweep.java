@@ -18,6 +18,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
@@ -45,8 +46,14 @@ public final class Sweep {
    *
    * @param columns their titles. If there are none, the cells are the first arguments in order
    * @param hasDecimalCommas whether 2,5 is a number
+   * @param hasTuples whether the cells go in order if the titles are not the components' names
    */
-  public record Table(List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas) {}
+  public record Table(
+      List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas, boolean hasTuples) {
+    public Table(List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas) {
+      this(columns, rows, hasDecimalCommas, false);
+    }
+  }
 
   /**
    * Finds a table for a root task that has these components. With none, cells are arguments in
@@ -60,7 +67,11 @@ public final class Sweep {
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d+,\\d+([eE][-+]?\\d+)?");
   private static final Pattern POINT_BEFORE_THREE_DIGITS =
       Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
-  private static final Set<Class<?>> FRACTIONS =
+  private static final Pattern THOUSANDS_POINT =
+      Pattern.compile("(?<=\\d)(?<!\\b0)\\.(?=(\\d{3}\\.){0,9}\\d{3},\\d++(?!\\.))");
+
+  /** The types that take a decimal comma. */
+  public static final Set<Class<?>> FRACTIONS =
       Set.of(double.class, Double.class, float.class, Float.class, BigDecimal.class);
 
   private final Program program;
@@ -199,7 +210,12 @@ public final class Sweep {
         missing.add(component);
       }
     }
-    if (missing.size() != shared.size()) {
+    if (missing.size() > shared.size()
+        && table.hasTuples()
+        && IntStream.range(0, columnOf.size())
+            .allMatch(i -> columnOf.get(i) < 0 || columnOf.get(i) == i)) {
+      columnOf.clear();
+    } else if (missing.size() != shared.size()) {
       throw new RefusedJob(
           missing.isEmpty()
               ? "the table has all of " + jobName() + "'s components, so it takes no arguments"
@@ -259,15 +275,21 @@ public final class Sweep {
     String word = unambiguous(cell.replace('\u00a0', ' ').strip());
     if (table.hasDecimalCommas()
         && !FRACTIONS.contains(type)
-        && FRACTIONS.contains(arguments.elementTypeOf(component))
-        && DECIMAL_COMMA.matcher(word).find()
-        && Stream.of(word.split(",\\s+", -1))
+        && FRACTIONS.contains(arguments.elementTypeOf(component))) {
+      requireOneList(word);
+    }
+    return FRACTIONS.contains(type) ? withDecimalPoint(word) : word;
+  }
+
+  private static void requireOneList(String word) throws RefusedJob {
+    String bare = THOUSANDS_POINT.matcher(word).replaceAll("");
+    if (DECIMAL_COMMA.matcher(bare).find()
+        && Stream.of(bare.split(",\\s+", -1))
             .allMatch(it -> !it.contains(",") || DECIMAL_COMMA.matcher(it).matches())) {
       throw new RefusedJob(
           "%s may be the list %s or %s in a table with semicolons: write one of those"
-              .formatted(word, word.replaceAll(",(?=\\d)", "."), word.replaceAll(",\\s*", ", ")));
+              .formatted(word, bare.replaceAll(",(?=\\d)", "."), word.replaceAll(",\\s*", ", ")));
     }
-    return FRACTIONS.contains(type) ? withDecimalPoint(word) : word;
   }
 
   private String unambiguous(String word) throws RefusedJob {

@@ -60,6 +60,35 @@ class ArgumentsTest {
         .hasMessageContaining(why);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "String[] | int[] | 007,010 | true",
+        "List<String> | char[] | a,b | true",
+        "String | int | 007 | true",
+        "long[] | long | 5 | true",
+        "BigInteger | double | 1152921504606846976 | true",
+        "Short | double | 5 | true",
+        "BigDecimal | double | 0.12345678901234567890123 | true",
+        "BigDecimal | double | 0.1 | false",
+        "BigInteger | int | 5 | false",
+        "Integer | double | 5.0 | false",
+        "double[] | int[] | 1,2 | false"
+      })
+  void theRecordsOwnConstructorYieldsOnlyToNearerNumbers(
+      String own, String other, String word, boolean isOwn) throws Exception {
+    String job =
+        """
+        public record Job(%s x) implements Task<Object> {
+          public Job(%s x) { this((%s) null); }
+          public Step<Object> run() { return Step.done(x != null); }
+        }
+        """
+            .formatted(own, other, own);
+    assertThat(answerOf(TestJobs.source(job, word))).isEqualTo(isOwn);
+  }
+
   @Test
   void theChoiceIsThatOfJavasCompiler() throws Exception {
     Random random = new Random(1);
