@@ -51,6 +51,9 @@ public final class Checker {
   /** A dissent on an item this short always calls a panel, and on a longer one only by chance. */
   private static final long CHEAP_MICROS = 1_000_000;
 
+  /** What the joins of all batches may take. It is more than one item's can. */
+  private static final long MAX_JOIN_BYTES = 160 << 20;
+
   /** A batch's joins may take this much, whatever the others' do. */
   private static final long ASSURED_JOIN_BYTES = 256 << 10;
 
@@ -520,12 +523,11 @@ public final class Checker {
 
     /** A batch that does not fit is refused, so that its host asks again and redoes nothing. */
     @Override
-    public boolean mayHold(Evaluation evaluation, long more) {
+    public boolean mayHold(long more) {
       joinBytes += more;
       if (isOpen()
           && joinBytes > ASSURED_JOIN_BYTES
-          && batches.values().stream().mapToLong(it -> it.joinBytes).sum()
-              > Evaluation.MAX_JOIN_BYTES) {
+          && batches.values().stream().mapToLong(it -> it.joinBytes).sum() > MAX_JOIN_BYTES) {
         refuse();
       }
       return isOpen();

@@ -37,14 +37,13 @@ final class Evaluation implements QueuedStep.Errand {
     }
 
     /** Whether a join may take so much more of this peer's heap. If not, nothing is found. */
-    boolean mayHold(Evaluation evaluation, long bytes);
+    default boolean mayHold(long bytes) {
+      return true;
+    }
 
     /** Takes the unsigned fact, or null if it could not be found. */
     void found(Evaluation evaluation, @Nullable Fact fact);
   }
-
-  /** What the joins of all checks on a peer may take. It is more than one holder's can. */
-  static final long MAX_JOIN_BYTES = 160 << 20;
 
   private static final long MAX_CLAIMED_MICROS = 1L << 40;
 
@@ -55,7 +54,6 @@ final class Evaluation implements QueuedStep.Errand {
 
   long cpuMicros;
   long bytesFetched;
-  long joinBytes;
   @Nullable QueuedStep turn;
 
   /** What this machine could not get, if that is why nothing was found. */
@@ -82,7 +80,7 @@ final class Evaluation implements QueuedStep.Errand {
             (1 + Math.clamp(item.getCpuMicros(), 0, MAX_CLAIMED_MICROS))
                 * OwnEvidence.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
-    derivation.limitCopies(room, this::mayHold);
+    derivation.limitCopies(room, batch::mayHold);
     Items.verify(job, item, signatures).forEach(derivation::know);
   }
 
@@ -96,6 +94,10 @@ final class Evaluation implements QueuedStep.Errand {
     StepOrder.Builder next;
     try {
       next = derivation.advance();
+    } catch (Derivation.TooLarge e) {
+      trouble = "its joins need more memory than a checker had free";
+      batch.found(this, null);
+      return;
     } catch (Malformed e) {
       // Only more than f liars can certify a graph that is none, or that copies without end.
       batch.found(this, null);
@@ -111,13 +113,6 @@ final class Evaluation implements QueuedStep.Errand {
       order = next.setMaxFuel(fuelLeft).build();
       queue();
     }
-  }
-
-  private boolean mayHold(long bytes) {
-    boolean may = batch.mayHold(this, bytes);
-    joinBytes += may ? bytes : 0;
-    trouble = may ? trouble : "its joins need more memory than a checker had free";
-    return may;
   }
 
   void queue() {

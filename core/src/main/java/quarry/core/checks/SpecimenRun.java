@@ -131,11 +131,6 @@ final class SpecimenRun implements Evaluation.Within {
   }
 
   @Override
-  public boolean mayHold(Evaluation evaluation, long bytes) {
-    return evaluation.joinBytes + bytes <= Evaluation.MAX_JOIN_BYTES;
-  }
-
-  @Override
   public boolean isOwnerServed() {
     return false;
   }

@@ -31,6 +31,13 @@ import quarry.wire.Vertex;
  * else.
  */
 public final class Derivation {
+  /** Its lists would take more of the heap than a holder's graphs can. */
+  public static final class TooLarge extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static final long MAX_JOIN_BYTES = 144 << 20;
+
   private final Job job;
   private final Map<Hash, Fact> known = new HashMap<>();
   private final Set<Hash> vouched = new HashSet<>();
@@ -54,6 +61,7 @@ public final class Derivation {
   private final TaskIds reached = new TaskIds();
   private final Hash taskId;
   private boolean resolvedAny;
+  private long joinBytes;
   private @Nullable CopyRoom room;
   private LongPredicate heap = _ -> true;
 
@@ -103,7 +111,7 @@ public final class Derivation {
 
   /**
    * Goes on until it needs a step, which it gives, or is over. Throws {@link Malformed} on a graph
-   * that is none.
+   * that is none, and {@link TooLarge}.
    */
   public StepOrder.@Nullable Builder advance() {
     while (!stack.isEmpty()) {
@@ -250,7 +258,10 @@ public final class Derivation {
       // An open vertex would make another answer than the host's, and so convict it.
       Malformed.unless(
           room == null || !unproven.contains(id) || room.take(bytes), "a graph copies too much");
-      Malformed.unless(heap.test(heapBytes), "a graph's joins take too much memory");
+      joinBytes += heapBytes;
+      if (joinBytes > MAX_JOIN_BYTES || !heap.test(heapBytes)) {
+        throw new TooLarge();
+      }
       return true;
     }
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
@@ -69,7 +70,8 @@ public final class OwnEvidence implements Evidence.Sound {
             report.getCpuMicros(),
             report.getVouched(),
             largeInputBytes(task)));
-    return result.hasOutcome() ? new OwnEvidence(task, result, parts) : parts.derive(job, task);
+    OwnEvidence derived = result.hasOutcome() ? null : parts.derive(job, task);
+    return derived == null ? new OwnEvidence(task, result, parts) : derived;
   }
 
   /** The size of an input that is in place, if it is large enough to add to a check's time. */
@@ -184,12 +186,19 @@ public final class OwnEvidence implements Evidence.Sound {
       return bytes;
     }
 
-    /** They must hold the task's own step or fact, and are not to be changed afterwards. */
-    public OwnEvidence derive(Job job, Task task) {
+    /**
+     * They must hold the task's own step or fact, and are not to be changed afterwards. Null if its
+     * lists take so much memory that no checker would vote on it.
+     */
+    public @Nullable OwnEvidence derive(Job job, Task task) {
       Derivation derivation = new Derivation(job, task, List.of(), witnesses);
       steps.values().forEach(step -> derivation.know(step.result(), step.vouched()));
       facts.values().forEach(fact -> derivation.know(fact.fact(), false));
-      derivation.advance();
+      try {
+        derivation.advance();
+      } catch (Derivation.TooLarge e) {
+        return null;
+      }
       return new OwnEvidence(task, Objects.requireNonNull(derivation.result()), this);
     }
 

@@ -57,11 +57,12 @@ public final class Folding {
         return null;
       }
     }
-    if (!folding.add(branches)) {
+    if (branches.isUncheckable || !folding.add(branches)) {
       return null;
     }
     OwnEvidence ownEvidence = folding.parts.derive(job, branches.node.task);
-    return ownEvidence.fact().hasOutcome() ? ownEvidence : null;
+    branches.isUncheckable = ownEvidence == null;
+    return ownEvidence != null && ownEvidence.fact().hasOutcome() ? ownEvidence : null;
   }
 
   /**
@@ -100,9 +101,10 @@ public final class Folding {
       return null;
     }
     OwnEvidence ownEvidence = folding.parts.derive(job, top.task);
-    if (RemainingGraph.bytesOf(ownEvidence.fact().getGraph()) > MAX_GRAPH_BYTES) {
+    if (ownEvidence == null
+        || RemainingGraph.bytesOf(ownEvidence.fact().getGraph()) > MAX_GRAPH_BYTES) {
       // With room for more facts, a later claim may leave less.
-      top.branches.isUncheckable = folding.isFull();
+      top.branches.isUncheckable = ownEvidence == null || folding.isFull();
       return null;
     }
     return ownEvidence.fact().getGraph().equals(top.branches.graph())

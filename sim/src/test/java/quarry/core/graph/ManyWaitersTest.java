@@ -1,16 +1,19 @@
 package quarry.core.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Derivation;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.RemainingGraph;
 import quarry.core.identity.PeerId;
@@ -94,6 +97,23 @@ class ManyWaitersTest {
     assertThat(placed.contains(TOP)).isFalse();
     assertThat(finishAll()).isLessThan(1100);
     assertThat(top.outcome()).isNotNull();
+  }
+
+  @Test
+  void aDerivationMakesOnlySoManyLists() {
+    Graph.Builder lists = Graph.newBuilder();
+    lists.addVerticesBuilder().setOutcome(Script.value("r".repeat(250)));
+    Vertex.Builder all = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
+    for (int v = 1; v <= 1000; v++) {
+      lists
+          .addVerticesBuilder()
+          .setKind(Vertex.Kind.ALL)
+          .addAllInputs(Collections.nCopies(1000, 0));
+      all.addInputs(v);
+    }
+    Derivation derivation = new Derivation(script.job, TOP, List.of(), List.of());
+    derivation.know(script.certified(TOP, Fact.newBuilder().setGraph(lists.addVertices(all))));
+    assertThatThrownBy(derivation::advance).isInstanceOf(Derivation.TooLarge.class);
   }
 
   private void start(String runtime, int collusion, int users) {
