@@ -3,7 +3,9 @@ package quarry.core.graph;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,7 +26,9 @@ public final class Node {
   final Task task;
   final Vertex.Kind kind;
   final long bornMs;
-  final List<Edge> parents = new ArrayList<>(1);
+
+  /** One graph may have a hundred thousand edges to it. */
+  final SequencedSet<Edge> parents = new LinkedHashSet<>(2);
 
   /** The task that this peer took on, and under which this one counts. */
   Root root;
@@ -239,11 +243,12 @@ public final class Node {
 
   /** Whether an elder sibling may yet make it needless. */
   public boolean isSpeculative() {
-    boolean speculative = !isRoot();
     for (Edge edge : parents) {
-      speculative &= edge.speculative;
+      if (!edge.speculative) {
+        return false;
+      }
     }
-    return speculative;
+    return !isRoot();
   }
 
   /**

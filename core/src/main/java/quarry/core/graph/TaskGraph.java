@@ -3,6 +3,7 @@ package quarry.core.graph;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,16 @@ public final class TaskGraph {
   /** Each input is hashed, so of the tasks that fire together only so much is placed at once. */
   private static final long MAX_FIRED_BYTES = 16 << 20;
 
+  /** What each of a node's many edges may call for, and is done once for all of them. */
+  private enum Chore {
+    REVIEW,
+    REVIEW_ROOT,
+    FOLD,
+    FOLD_PARENTS
+  }
+
+  private record Due(Node node, Chore chore) {}
+
   private final Job job;
   private final Clock clock;
 
@@ -55,6 +66,8 @@ public final class TaskGraph {
 
   /** Changes go through a queue, since a graph may be far deeper than the stack. */
   private final ArrayDeque<Runnable> agenda = new ArrayDeque<>();
+
+  private final Set<Due> due = new HashSet<>();
 
   /** The graphs that have deferred tasks, the latest last. */
   private final SequencedSet<Branches> backlog = new LinkedHashSet<>();
@@ -327,10 +340,12 @@ public final class TaskGraph {
 
   /** Certifies the values that a waiting task fired with, so that no false hint leads it astray. */
   public void wantInputs(Node node) {
-    for (Edge edge : node.parents) {
-      List<Integer> inputs = edge.from.graph().getVertices(edge.vertex).getInputsList();
-      edge.from.feeding(inputs).forEach(input -> on(input.child, () -> want(input.child)));
-    }
+    List.copyOf(node.parents).forEach(this::wantInputs);
+  }
+
+  private void wantInputs(Edge edge) {
+    List<Integer> inputs = edge.from.graph().getVertices(edge.vertex).getInputsList();
+    edge.from.feeding(inputs).forEach(input -> on(input.child, () -> want(input.child)));
   }
 
   /** Runs changes as one, so that nothing sees the graph halfway through. */
@@ -356,6 +371,23 @@ public final class TaskGraph {
         change.run();
       }
     });
+  }
+
+  private void once(Node node, Chore chore) {
+    Due queued = new Due(node, chore);
+    if (due.add(queued)) {
+      together(() -> {
+        due.remove(queued);
+        if (!node.dropped) {
+          switch (chore) {
+            case REVIEW -> placer().review(node);
+            case REVIEW_ROOT -> node.root.nodes().forEach(placer()::review);
+            case FOLD -> fold(node);
+            case FOLD_PARENTS -> node.parents.forEach(edge -> once(edge.parent(), Chore.FOLD));
+          }
+        }
+      });
+    }
   }
 
   private Node add(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root) {
@@ -449,7 +481,7 @@ public final class TaskGraph {
     Outcome result = branches.join.result();
     if (result == null) {
       if (branches.hasAny || branches.hasFirst) {
-        search.sortOut(branches, child -> on(child, () -> placer().review(child)));
+        search.sortOut(branches, child -> once(child, Chore.REVIEW));
       }
       return;
     }
@@ -504,7 +536,7 @@ public final class TaskGraph {
       child.wanted |= known == null;
       want(child);
       if (branches.hasAny) {
-        wantInputs(child);
+        wantInputs(edge);
       }
     }
     if (known == null) {
@@ -566,26 +598,43 @@ public final class TaskGraph {
       offerProof(node);
     }
     on(node, () -> fold(node));
-    on(node, () -> List.copyOf(node.parents).forEach(this::tell));
+    on(node, () -> tellParents(node));
     observe(node);
   }
 
-  private void tell(Edge edge) {
-    Outcome outcome = edge.child.outcome;
-    Node parent = edge.parent();
-    if (outcome == null || !edge.isLive() || parent.branches != edge.from) {
-      return;
-    } else if (edge.told == null) {
-      resolve(edge, outcome);
-      grow(edge.from);
-    } else if (edge.told.equals(outcome)) {
-      fold(parent);
-    } else {
-      if (edge.hinter != null) {
-        placer().overturned(edge.hinter);
-        forgetHints(edge.from, edge.hinter);
+  /** A graph grows or is folded once, after all its edges have been told. */
+  private void tellParents(Node node) {
+    Map<Branches, List<Edge>> byGraph = new LinkedHashMap<>();
+    node.parents.forEach(it -> byGraph.computeIfAbsent(it.from, _ -> new ArrayList<>()).add(it));
+    byGraph.forEach(this::tell);
+  }
+
+  private void tell(Branches branches, List<Edge> edges) {
+    boolean isNews = false;
+    boolean isConfirmed = false;
+    for (Edge edge : edges) {
+      Outcome outcome = edge.child.outcome;
+      if (outcome == null || !edge.isLive() || branches.node.branches != branches) {
+        continue;
       }
-      open(parent, edge.from.spawn, edge.from.isUnproven);
+      if (edge.told == null) {
+        resolve(edge, outcome);
+        isNews = true;
+      } else if (edge.told.equals(outcome)) {
+        isConfirmed = true;
+      } else {
+        if (edge.hinter != null) {
+          placer().overturned(edge.hinter);
+          forgetHints(branches, edge.hinter);
+        }
+        open(branches.node, branches.spawn, branches.isUnproven);
+        return;
+      }
+    }
+    if (isNews) {
+      grow(branches);
+    } else if (isConfirmed) {
+      fold(branches.node);
     }
   }
 
@@ -650,13 +699,13 @@ public final class TaskGraph {
     edge.from.setEdge(edge.vertex, null);
     child.parents.remove(edge);
     if (child.isRoot()) {
-      on(child, () -> child.root.nodes().forEach(placer()::review));
+      once(child, Chore.REVIEW_ROOT);
       return false;
     } else if (child.parents.isEmpty()) {
       return true;
     }
     moveTo(child, child.parents.getFirst().parent().root);
-    on(child, () -> child.parents.forEach(rest -> on(rest.parent(), () -> fold(rest.parent()))));
+    once(child, Chore.FOLD_PARENTS);
     return false;
   }
 

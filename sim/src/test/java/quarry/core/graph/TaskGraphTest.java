@@ -2,10 +2,14 @@ package quarry.core.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
@@ -140,6 +144,24 @@ class TaskGraphTest {
     step(LEFT, StepReport.newBuilder().setOutcome(X).setCpuMicros(2 * Timings.BATCH_MICROS));
     assertThat(top.outcome()).isEqualTo(list(X));
     assertThat(top.evidence()).isInstanceOf(Evidence.Hinted.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ALL", "ANY"})
+  void equalTasksCostInStepWithTheirNumber(Vertex.Kind gate) {
+    Task[] children = new Task[2000];
+    Arrays.setAll(children, i -> i % 2 == 0 ? LEFT : RIGHT);
+    Outcome no = Outcome.newBuilder().setValue(Values.FALSE).build();
+    spawn(TOP, gate, children);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    spawn(TOP, gate, Arrays.copyOf(children, children.length - 1));
+    step(LEFT, StepReport.newBuilder().setOutcome(no));
+    step(RIGHT, StepReport.newBuilder().setOutcome(no));
+
+    assertThat(top.outcome()).isNotNull();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(16 << 20);
   }
 
   private Node start() {

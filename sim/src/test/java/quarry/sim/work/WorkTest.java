@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -170,6 +171,16 @@ class WorkTest {
         .extracting(host -> host.peer().work().roots().progress(order.id()).getWaitReason())
         .anyMatch(reason -> reason.contains("is held") && reason.contains("out of memory"));
     finish(order);
+  }
+
+  @Test
+  @ExpectedToFail(value = "trouble is never an outcome", withExceptions = AssertionError.class)
+  void aJobWhoseTaskKillsEveryWorkerEnds() {
+    StepReport death = StepReport.newBuilder().setTrouble("out of memory").build();
+    grid.forEveryHost(host -> Misconduct.changeReports(host, _ -> death));
+    grid.start();
+    Order order = submit(JobSpec.of(Shape.BINARY, 2, 50), 1);
+    assertThat(grid.world().runUntil(order::isClosed, 1_800_000)).isTrue();
   }
 
   /** Idle peers take its parent over every few seconds, which is sooner than its next try. */
