@@ -14,8 +14,15 @@ final class GraphMemory {
   /** Room is asked for in such steps. */
   private static final long GRANT_BYTES = 2 << 20;
 
+  /**
+   * A job's graphs with their results. It is far above a researcher's share, since the deepest
+   * graph must go on when those above it have filled that: nothing else frees them.
+   */
+  private static final long MAX_BYTES_WITH_RESULTS = 640 << 20;
+
   private final LongPredicate hasRoomFor;
   private long totalBytes;
+  private long totalResultBytes;
 
   GraphMemory(LongPredicate hasRoomFor) {
     this.hasRoomFor = hasRoomFor;
@@ -25,6 +32,7 @@ final class GraphMemory {
     return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
   }
 
+  /** Without results. */
   long bytes() {
     return totalBytes;
   }
@@ -32,6 +40,7 @@ final class GraphMemory {
   /** One graph's part. */
   final class Share {
     private long bytes;
+    private long resultBytes;
     private long grantedBytes;
 
     Share(Graph graph) {
@@ -52,19 +61,25 @@ final class GraphMemory {
       return true;
     }
 
-    /** Whether more tasks may begin. Their results may take what is kept spare for small things. */
+    /** Whether more tasks may begin. */
     boolean mayGrow() {
-      return bytes <= GRANT_BYTES || hasRoomFor.test(ASSURED_BYTES);
+      return bytes + resultBytes <= GRANT_BYTES
+          || totalBytes + totalResultBytes <= MAX_BYTES_WITH_RESULTS;
     }
 
-    /** For what has arrived. */
-    void add(long more) {
+    void addResult(long more) {
+      resultBytes += more;
+      totalResultBytes += more;
+    }
+
+    private void add(long more) {
       bytes += more;
       totalBytes += more;
     }
 
     void release() {
       add(-bytes);
+      addResult(-resultBytes);
     }
   }
 }

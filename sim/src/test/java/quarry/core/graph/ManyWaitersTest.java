@@ -116,6 +116,15 @@ class ManyWaitersTest {
     assertThatThrownBy(derivation::advance).isInstanceOf(Derivation.TooLarge.class);
   }
 
+  @Test
+  void anOpenGraphGoesOnThoughThoseAboveItFillTheShare() {
+    start("java-25.5", 1, 3000);
+    finishPlaced(ROW);
+    roomBytes = 0;
+    assertThat(finishAll()).isEqualTo(3000);
+    assertThat(top.outcome()).isNotNull();
+  }
+
   private void start(String runtime, int collusion, int users) {
     Submission.Builder submission = script.job.submission().toBuilder();
     submission.getBodyBuilder().setRuntime(runtime).setCollusion(collusion);

@@ -1,0 +1,51 @@
+# Appeals against needless loans (tried, and not in the product)
+
+**Problem.** Needless loans that are renewed for ever [cost their lender nothing](credit.md). Their parts reach every idle peer, a busy peer never steals, and so the real job kept only the peers that it had.
+
+## Why no proof of need
+
+| Option | Why not |
+|---|---|
+| The lender's own lender vouches for it, by a signature or when asked | A liar with one real loan can lend anything under it, and one loan fills an idle grid in seconds |
+| A chain of certified graphs from the root | A liar lends true tasks with other cuts |
+| Either of them, while protocol 4 is spoken | A liar speaks that, and shows nothing |
+| A loan that lasts too long is a debt | Half of a real job lasts as long, and a debt stops no loan that is running |
+| Every busy peer steals now and then | It mostly gets more needless tasks, which pile up |
+
+## Appeals
+
+So the job gets a share, whatever else is lent in its name. The one thing that a liar cannot hide is that all its work has come through it. 
+
+- A loan lists the last 64 members through whom it has come, in four bytes each. The holder adds its lender, so a liar cannot remove its own name.
+- The root's holder finds its job crowded out if, for ten seconds and three steps, it has ready tasks and the boards count over 2(f + 1) cores for each of its running steps. Terms carry that flag down for five minutes.
+- A flagged holder with spare tasks appeals each second to the last 16 peers that granted one, and to a stranger of the crew at gaps of 1 to 16 s.
+- A busy peer grants one loan if some member is in the lists of all its work in that job, and not in the appeal's. It has one such guest for each core, whose first steps get at most three quarters of the time.
+
+Appeals at all times would split the loans of every full grid. They begin only when the root's holder sees cores that it cannot explain.
+
+One liar, and a job of 160 CPU seconds for each peer, in simulated seconds. Each row is one seed. No run without a liar made an appeal.
+
+| Job | No liar | Before | With appeals |
+|---|---|---|---|
+| Rounds, 8 peers | 341 | 2,499 | 563 |
+| Rounds, 24 peers | 357 | | 740 |
+| Wide rounds, 16 peers | 351 | | 941 |
+| A tree, 16 peers | 323 | | 399 |
+
+## Why it was left out
+
+Its longer loans moved two seeded tests into rework after hand-overs, whose cause was not found. Mend that first.
+
+- `WorkTest.itDoesOnEverySeed` gave 3.114 and 3.108 runs for each inner task, against 3.1. Release 0.4.0 gives 3.109 on seed 50. The extra runs came in the job's last four seconds, when several holders did not hand over to their backups.
+- `KeptWorkTest.junkAtEveryHomeAddsNoRework` had 18% rework on one seed of 24, and at most 3% on the others. One task had two lenders, each of whom made a backup.
+
+[Counting work by facts](bugs/miscounted-progress.md) was applied on top, by reverting db8cf8b8 without its change to failed roots' ledgers. The strict `ProfileTest` passed, and the first test above still failed.
+`OutbreakTest.alsoWhoeverIsDrawnToCheck` failed on seed 5, with a false failure of the job and three honest members shunned. That was not traced, and may be an older fault.
+
+## What appeals would leave open
+
+- The needless work goes on, in the researcher's share and on idle cores, until the job ends or the liar is revoked. Its messages still load the steady peers.
+- A liar who holds a real loan can report many running steps, and so hide the shortage until that loan is backed up.
+- A liar's own appeals can take three quarters of a job's time on peers that it could not reach before, but not on the root's holder.
+- A copy of the job's true root has no lenders, so its holder grants nothing. A guest that finds a long step running goes back.
+- No fleet of 1,000 was run.
