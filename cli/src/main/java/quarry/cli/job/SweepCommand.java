@@ -157,7 +157,8 @@ public final class SweepCommand implements Callable<Integer> {
           && asked.getMemoryMib() == had.getMemoryMib()) {
         return id;
       }
-      output.note("Its name, priority or memory has changed, so a new job takes over its work.");
+      output.note(
+          "Its name, priority or memory has changed, so it is cancelled, and a new job takes over its work. If that is not saved, run the same command again.");
       if (client.cancel(id).hasValue()) {
         return isRenamed ? saveNew(wanted, folder, client) : id;
       }
