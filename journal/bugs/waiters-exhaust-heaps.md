@@ -17,8 +17,8 @@
 
 A checker of 0.4.0 would find another graph for a shortcut with unmade lists, and convict its host. So jobs with that release's runtimes keep the old rule.
 
-**A fault of the first fix.** Results first counted against the researcher's share. Seven nested joins of 31 MB then filled it, and the deepest, which alone could free them, waited for good.
-A model testing the fix found that. Results now have a higher bound, for each job.
+**A fault of the first fix.** Lists and results first counted against the researcher's share. Seven nested joins of 31 MB then filled it, and the deepest, which alone could free them, waited for good.
+A model testing the fix found that. They now have a higher bound, for the whole peer.
 
 **Not done.** Moving shared values into payloads would make a value's bytes depend on its users, and leaves the same fault for values of 200 bytes.
 

@@ -5,6 +5,7 @@ import java.util.Collection;
 /** Shares out the part of the peer's own heap that open graphs may fill. */
 final class GraphRoom {
   private static final long TOTAL_BYTES = 400 << 20;
+  private static final long WITH_VALUES_BYTES = 640 << 20;
 
   /** A researcher has this much whatever the others hold, which is plenty for a usual job. */
   private static final long ASSURED_BYTES = 4 << 20;
@@ -33,6 +34,15 @@ final class GraphRoom {
             && own <= shareBeside(0) + SPARE_BYTES / 2
             && own + others <= TOTAL_BYTES + SPARE_BYTES;
     return fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others));
+  }
+
+  /**
+   * Lists and results have a bound far above a researcher's share. The deepest graph must go on
+   * when those above it have filled that, since nothing else frees them.
+   */
+  static boolean fitsValues(Collection<JobQueue> accounts, long bytes) {
+    return bytes + accounts.stream().mapToLong(it -> it.heapBytes.getAsLong()).sum()
+        <= WITH_VALUES_BYTES;
   }
 
   private static long shareBeside(long othersBytes) {

@@ -30,6 +30,7 @@ public final class JobQueue {
   int briefLoansOwed;
 
   LongSupplier graphBytes = () -> 0;
+  LongSupplier heapBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
   private final long sinceMs;
   private long attainedMicros;
@@ -60,8 +61,9 @@ public final class JobQueue {
     return job;
   }
 
-  /** Says what the job's open graphs take of this peer's own heap. */
-  public void weighBy(LongSupplier graphBytes) {
+  /** Says what the job's open graphs take of this peer's own heap: alone, and with their values. */
+  public void weighBy(LongSupplier graphBytes, LongSupplier heapBytes) {
+    this.heapBytes = heapBytes;
     this.graphBytes = graphBytes;
   }
 

@@ -129,6 +129,11 @@ public final class Scheduler {
     return GraphRoom.fits(accounts.values(), account, bytes);
   }
 
+  /** Whether the lists and results of open graphs may take so much more of it. */
+  public boolean hasRoomForValues(long bytes) {
+    return GraphRoom.fitsValues(accounts.values(), bytes);
+  }
+
   /** This machine could not do a task of the job, and asks for no more for a while. */
   public void cramp(JobQueue account) {
     heapBudget.cramp(account);

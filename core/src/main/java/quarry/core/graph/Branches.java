@@ -352,7 +352,7 @@ final class Branches implements Join.Listener {
   /** An open child's outcome is counted with its own graph. */
   void resolve(Edge edge, Outcome outcome) {
     boolean isCounted = edge.child.isOpen() || edge.child.parents.getFirst() != edge;
-    memory.addResult(isCounted ? 0 : RESULT_BYTES + (long) outcome.getSerializedSize());
+    memory.add(isCounted ? 0 : RESULT_BYTES + (long) outcome.getSerializedSize());
     join.resolve(edge.vertex, outcome);
   }
 

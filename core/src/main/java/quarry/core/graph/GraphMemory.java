@@ -9,20 +9,14 @@ final class GraphMemory {
   private static final int VERTEX_BYTES = 300;
 
   /** Small joins are never refused, since they end their graphs and so free far more. */
-  private static final long ASSURED_BYTES = 64 << 10;
+  private static final long ASSURED_BYTES = 256 << 10;
 
   /** Room is asked for in such steps. */
   private static final long GRANT_BYTES = 2 << 20;
 
-  /**
-   * A job's graphs with their results. It is far above a researcher's share, since the deepest
-   * graph must go on when those above it have filled that: nothing else frees them.
-   */
-  private static final long MAX_BYTES_WITH_RESULTS = 640 << 20;
-
   private final LongPredicate hasRoomFor;
   private long totalBytes;
-  private long totalResultBytes;
+  private long totalOpenBytes;
 
   GraphMemory(LongPredicate hasRoomFor) {
     this.hasRoomFor = hasRoomFor;
@@ -32,7 +26,10 @@ final class GraphMemory {
     return 2L * graph.getSerializedSize() + (long) VERTEX_BYTES * graph.getVerticesCount();
   }
 
-  /** Without results. */
+  long openBytes() {
+    return totalOpenBytes;
+  }
+
   long bytes() {
     return totalBytes;
   }
@@ -40,11 +37,14 @@ final class GraphMemory {
   /** One graph's part. */
   final class Share {
     private long bytes;
-    private long resultBytes;
+    private final long openBytes;
     private long grantedBytes;
 
     Share(Graph graph) {
-      add(bytesToOpen(graph));
+      openBytes = bytesToOpen(graph);
+      totalOpenBytes += openBytes;
+      // Its second copy lasts only while it is hashed or sent.
+      add(openBytes - graph.getSerializedSize());
       grantedBytes = Math.max(ASSURED_BYTES, bytes);
     }
 
@@ -63,23 +63,18 @@ final class GraphMemory {
 
     /** Whether more tasks may begin. */
     boolean mayGrow() {
-      return bytes + resultBytes <= GRANT_BYTES
-          || totalBytes + totalResultBytes <= MAX_BYTES_WITH_RESULTS;
+      return bytes <= GRANT_BYTES || hasRoomFor.test(0);
     }
 
-    void addResult(long more) {
-      resultBytes += more;
-      totalResultBytes += more;
-    }
-
-    private void add(long more) {
+    /** For what has arrived. */
+    void add(long more) {
       bytes += more;
       totalBytes += more;
     }
 
     void release() {
       add(-bytes);
-      addResult(-resultBytes);
+      totalOpenBytes -= openBytes;
     }
   }
 }

@@ -99,6 +99,11 @@ public final class TaskGraph {
 
   /** About what its open graphs take on the heap. */
   public long openBytes() {
+    return memory.openBytes();
+  }
+
+  /** The same with their lists and results. */
+  public long heapBytes() {
     return memory.bytes();
   }
 

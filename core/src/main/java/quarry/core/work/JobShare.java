@@ -55,9 +55,7 @@ final class JobShare {
             new FactStore(job, provenance),
             new Suspects(env, services.standing()),
             new StepTimes());
-    graph =
-        new TaskGraph(
-            job, env.clock(), bytes -> services.scheduler().hasRoomForGraph(site.account(), bytes));
+    graph = new TaskGraph(job, env.clock(), services.scheduler()::hasRoomForValues);
     placement =
         new Placement(
             site,
@@ -73,7 +71,7 @@ final class JobShare {
             (fact, own) -> provenance.stamp(job, fact, own.facts()),
             placement::unproven);
     graph.start(placement, batcher);
-    site.account().weighBy(graph::openBytes);
+    site.account().weighBy(graph::openBytes, graph::heapBytes);
     wants = new WantedPayloads(job, graph, services.payloads());
   }
 

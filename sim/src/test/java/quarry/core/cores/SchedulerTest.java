@@ -103,7 +103,7 @@ class SchedulerTest {
   /** Gives what they take. */
   private long fillWithGraphs(JobQueue account) {
     AtomicLong bytes = new AtomicLong();
-    account.weighBy(bytes::get);
+    account.weighBy(bytes::get, bytes::get);
     for (int i = 0; i < 1000 && scheduler.hasRoomForGraph(account, 2 << 20); i++) {
       bytes.addAndGet(2 << 20);
     }

@@ -60,9 +60,9 @@ class ManyWaitersTest {
   @Test
   void listsWaitForMemoryAndNothingRunsTwice() {
     start("java-25.5", 1, 3000);
-    roomBytes = 3 * graph.openBytes();
+    roomBytes = 3 * graph.heapBytes();
     int tasks = finishPlaced(ROW);
-    assertThat(graph.openBytes()).isLessThan(roomBytes);
+    assertThat(graph.heapBytes()).isLessThan(roomBytes);
     tasks += finishAll();
     assertThat(top.lacksMemory()).isTrue();
 
@@ -71,7 +71,7 @@ class ManyWaitersTest {
     assertThat(tasks + finishAll()).isEqualTo(ROWS + 3000);
     assertThat(top.outcome()).isNotNull();
     graph.release(top.root(), false);
-    assertThat(graph.openBytes()).isZero();
+    assertThat(graph.heapBytes()).isZero();
   }
 
   @Test
@@ -117,19 +117,19 @@ class ManyWaitersTest {
   }
 
   @Test
-  void anOpenGraphGoesOnThoughThoseAboveItFillTheShare() {
+  void listsAndResultsLeaveTheShareToDeeperGraphs() {
     start("java-25.5", 1, 3000);
+    long opened = graph.openBytes();
     finishPlaced(ROW);
-    roomBytes = 0;
-    assertThat(finishAll()).isEqualTo(3000);
-    assertThat(top.outcome()).isNotNull();
+    assertThat(graph.openBytes()).isEqualTo(opened);
+    assertThat(graph.heapBytes()).isGreaterThan(2 * opened);
   }
 
   private void start(String runtime, int collusion, int users) {
     Submission.Builder submission = script.job.submission().toBuilder();
     submission.getBodyBuilder().setRuntime(runtime).setCollusion(collusion);
     job = new Job(script.job.id(), script.job.owner(), submission.build(), script.job.scope());
-    graph = new TaskGraph(job, script.env.clock(), more -> graph.openBytes() + more <= roomBytes);
+    graph = new TaskGraph(job, script.env.clock(), more -> graph.heapBytes() + more <= roomBytes);
     Stub stub = new Stub();
     graph.start(stub, stub);
     top = graph.hold(TOP, false, () -> {}).node();
