@@ -13,3 +13,6 @@ The first version also widened the items of a list, so whole numbers went to `do
 **Test.** `ArgumentsTest`, which compares seeded choices with javac's; `test_arguments.py`; `test_an_arguments_type_picks_the_constructor`.
 
 **Cost.** Python needs a peer of its own release for text, lists and large numbers.
+
+**Later finds,** by a model testing these fixes. `5.0 1 2` ran `Job(int, int, int)`, since two whole words outweighed the real one: a word with a point now decides. Matching a named tuple by name dropped a field that was meant for another constructor: such a tuple now goes in order.
+The tests are `ArgumentsTest.oneRealAmongWholeNumbersPicksTheConstructorForReals` and `test_no_field_of_a_named_tuple_is_dropped`.

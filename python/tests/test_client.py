@@ -102,6 +102,16 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(swept("first second"), [0.5])
         self.assertRaisesRegex(quarry.Refused, "no column", swept, "first rate")
 
+    def test_no_field_of_a_named_tuple_is_dropped(self):
+        source = self.scratch / "Steps.java"
+        source.write_text("""import quarry.api.*;
+            public record Steps(double low, double step) implements Task<Double> {
+              public Steps(double low, double high, int n) { this(low, (high - low) / n); }
+              public Step<Double> run() { return Step.done(step); }
+            }""")
+        rows = [namedtuple("Row", "low high")(1, 6)]
+        self.assertEqual(list(self.client.map(source, rows, 10)), [0.5])
+
     def test_any_text_and_number_come_back_as_they_went(self):
         source = self.scratch / "Same.java"
         source.write_text("""import java.math.*; import java.util.*; import quarry.api.*;

@@ -31,7 +31,7 @@ final class TableReadings {
   private static final Pattern DIGIT = Pattern.compile("\\b\\d");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
   private static final Pattern DECIMAL_COMMA =
-      Pattern.compile("[-+]?\\d[\\d.'\\h]*,\\d+([eE][-+]?\\d+)?");
+      Pattern.compile("[-+]?(\\d+|[1-9]\\d{0,2}([.'\\h]\\d{3})+),\\d+([eE][-+]?\\d+)?");
   private static final Pattern PARTING_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)|,.*,");
 
   /** How the rows below a header suit it. */

@@ -132,6 +132,7 @@ class SweepTest {
         "int a, int b | a + b | a,b/\"1\",\"2\"/\"\",\"\" | 1,2,3,",
         "int n | n | n,control/10,N/20,N/30,Y | 10,N,10,/20,N,20,/30,Y,30,",
         "int n | n | n, seed/10,1/20,2 | 10,1,10,/20,2,20,",
+        "double x | x | x, seed/0.5,1/1.5,2 | 0.5,1,0.5,/1.5,2,1.5,",
         "int n | n | n/1/\"\"/2 | 1,1,/2,2,",
         "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
       })

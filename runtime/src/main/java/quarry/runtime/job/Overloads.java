@@ -184,6 +184,7 @@ final class Overloads {
   private static boolean hasNearerNumbers(
       Constructor<?> other, Constructor<?> own, List<String> words) {
     int gain = 0;
+    boolean keepsAReal = false;
     for (int i = 0; i < words.size(); i++) {
       Class<?> from = elementOf(own, i);
       Class<?> to = elementOf(other, i);
@@ -196,9 +197,15 @@ final class Overloads {
           return false;
         }
         gain += rankOfItems(items, from) - rankOfItems(items, to);
+        keepsAReal |=
+            isReal(to) && !isReal(from) && items.stream().anyMatch(it -> it.contains("."));
       }
     }
-    return gain > 0;
+    return gain > 0 || keepsAReal;
+  }
+
+  private static boolean isReal(Class<?> number) {
+    return FOR_REAL.subList(0, FOR_REAL.indexOf(int.class)).contains(number);
   }
 
   /** Whether it has a point or an exponent, and digits that a double would lose. */

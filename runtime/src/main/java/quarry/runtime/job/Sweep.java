@@ -210,7 +210,9 @@ public final class Sweep {
         missing.add(component);
       }
     }
-    if (missing.size() > shared.size()
+    // Nothing shows a tuple's other fields again, so none may be dropped.
+    boolean hasOtherFields = table.columns().size() > components.size() - missing.size();
+    if ((missing.size() > shared.size() || hasOtherFields)
         && table.hasTuples()
         && IntStream.range(0, columnOf.size())
             .allMatch(i -> columnOf.get(i) < 0 || columnOf.get(i) == i)) {

@@ -90,6 +90,18 @@ class ArgumentsTest {
   }
 
   @Test
+  void oneRealAmongWholeNumbersPicksTheConstructorForReals() throws Exception {
+    String job =
+        """
+        public record Job(int a, int b, int c) implements Task<Object> {
+          public Job(double a, double b, double c) { this(-1, 0, 0); }
+          public Step<Object> run() { return Step.done(a); }
+        }
+        """;
+    assertThat(answerOf(TestJobs.source(job, "5.0", "1", "2"))).isEqualTo(-1);
+  }
+
+  @Test
   void theChoiceIsThatOfJavasCompiler() throws Exception {
     Random random = new Random(1);
     for (int round = 0; round < 25; round++) {
