@@ -6,8 +6,8 @@
 
 **Cause.** The keys collided only in the sandbox. Their bucket became a tree, which the JDK searches by `compareTo`. An array in the same bucket could decide when.
 
-**Fix.** [A job's keys stay out of trees](../buckets.md). A clone gets its own hash code.
+**Fix.** [Such keys stay out of trees](../buckets.md). A clone gets its own hash code.
 
 **Test.** `BucketsTest`, and `ClonesHaveTheirOwnHashCodes` in `language.java.txt`.
 
-**Cost.** Comparable keys with one hash code take quadratic time, as other keys always did: 8 to 11 s for 50,000, where it was under 1 s.
+**Cost.** Comparable keys that hold arrays or hash by identity, and have one hash code, take quadratic time, as other keys always did: 8 to 11 s for 50,000, where it was under 1 s.

@@ -10,4 +10,4 @@
 
 **Test.** The cases of `language.java.txt` that begin with `Identity`, and `ManyLambdasInASet`. `KnownDifferencesTest.tasksReturnIdentityHashCodes` is expected to fail.
 
-**Cost.** `HashUses` judges a use by its own method, and by names. So a hand-written table that keeps the codes of arrays in a field without "hash" in its name now fails, and a code that passes through a text or other arithmetic is not checked. A task remembers at most 131,072 objects.
+**Cost.** `HashUses` judges a use by its own method, and by names. So a hand-written table that keeps the codes of arrays in a field without "hash" in its name now fails, and a code that passes through a text or other arithmetic is not checked. Nor is one passed to a constructor: checking those failed right hand-written tables. A task remembers at most 131,072 objects.

@@ -6,7 +6,7 @@
 
 **Cause.** Each task runs a marked initialiser again, so the constant that travelled was another task's. The oracle shares that definition.
 
-**Fix.** `Sentinels` finds the fields and classes that the job compares by identity. A task fails if it hands on such an object that a marked initialiser made.
+**Fix.** `Sentinels` finds the fields and classes that the job compares by identity. A task fails if it hands on such an object that a marked initialiser made. Lookups by a method reference, `distinct`, `groupingBy` and `toSet` count for the unchanging classes that their method names. Other comparisons inside the JDK are not seen.
 
 Keeping the first object for all tasks would give the plain value here, but would part it from what the initialiser also put in a list. Refusing the mark would fail jobs whose constants stay in their task.
 

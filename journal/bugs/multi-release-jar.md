@@ -6,8 +6,8 @@
 
 **Cause.** Packing skipped all of `META-INF`.
 
-**Fix.** The jar is opened for the running JDK, as a class path opens it.
+**Fix.** `Releases` takes each package's newest classes that add no forbidden call. Always taking the newest broke Jackson's long decimals, whose newer class makes a `VarHandle`.
 
 **Test.** `MultiReleaseTest`.
 
-**Cost.** A library's newer classes may make calls that jobs may not, and then fail.
+**Cost.** Such a package runs as it does on an older Java.

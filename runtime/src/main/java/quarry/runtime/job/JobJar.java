@@ -20,27 +20,28 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.JarInputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.engine.Language;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.classes.Releases;
 import quarry.runtime.sandbox.classes.UnpackedJar;
 
 /** Makes the one jar that a job travels as. Its bytes depend only on its {@link Contents}. */
@@ -48,9 +49,10 @@ final class JobJar {
   private static final int MAX_BYTES = 60 << 20;
   private static final int MAX_FILES_IN_FOLDER = 20_000;
   private static final Attributes.Name PER_TASK = new Attributes.Name("Quarry-Per-Task");
+  private static final Pattern VERSIONED = Pattern.compile("META-INF/versions/(\\d{1,9})/(.+)");
   private static final LocalDateTime FIXED_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
-  private final SortedMap<String, byte[]> classes = new TreeMap<>();
+  private final NavigableMap<String, byte[]> classes = new TreeMap<>();
   private int roomBytes = MAX_BYTES;
 
   /** The class files by their names in a jar, and the {@link PerTaskClasses} by binary name. */
@@ -239,19 +241,28 @@ final class JobJar {
 
   /**
    * As on a class path, the first class of each name wins, and a multi-release jar gives the newest
-   * that this JDK runs. Every peer has the API already.
+   * that a job may run. Every peer has the API already.
    */
   private void addClasses(Path jar) throws RefusedJob, IOException {
-    try (JarFile zip = new JarFile(jar.toFile(), false, ZipFile.OPEN_READ, Runtime.version())) {
-      for (ZipEntry entry : zip.versionedStream().toList()) {
-        String name = entry.getName();
-        if (name.endsWith(".class")
+    try (JarFile zip = new JarFile(jar.toFile(), false)) {
+      Map<String, NavigableMap<Integer, Map<String, byte[]>>> packages = new TreeMap<>();
+      for (ZipEntry entry : zip.stream().toList()) {
+        Matcher path = VERSIONED.matcher(entry.getName());
+        boolean isVersioned = zip.isMultiRelease() && path.matches();
+        int release = isVersioned ? Integer.parseInt(path.group(1)) : Releases.BASE;
+        String name = isVersioned ? path.group(2) : entry.getName();
+        if (release <= Runtime.version().feature()
+            && name.endsWith(".class")
             && !name.endsWith("-info.class")
             && !name.startsWith("META-INF/")
             && !name.startsWith("quarry/api/")) {
-          classes.putIfAbsent(name, readBounded(zip.getInputStream(entry)));
+          packages
+              .computeIfAbsent(name.substring(0, name.lastIndexOf('/') + 1), _ -> new TreeMap<>())
+              .computeIfAbsent(release, _ -> new TreeMap<>())
+              .putIfAbsent(name, readBounded(zip.getInputStream(entry)));
         }
       }
+      packages.values().forEach(it -> Releases.newestAllowed(it).forEach(classes::putIfAbsent));
     } catch (ZipException | EOFException | IllegalArgumentException e) {
       throw new RefusedJob(jar + " is not a sound jar: " + e.getMessage());
     }

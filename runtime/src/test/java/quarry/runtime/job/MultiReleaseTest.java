@@ -14,12 +14,24 @@ class MultiReleaseTest {
 
   @Test
   void aLibraryRunsItsNewestClasses() throws Exception {
+    assertThat(versionWhenTheNewestRuns("")).isEqualTo(17);
+  }
+
+  @Test
+  void classesThatAddAForbiddenCallGiveWayToOlderOnes() throws Exception {
+    assertThat(
+            versionWhenTheNewestRuns(
+                "java.lang.invoke.MethodHandles.arrayElementVarHandle(int[].class);"))
+        .isEqualTo(11);
+  }
+
+  private Object versionWhenTheNewestRuns(String statement) throws Exception {
     for (int release : new int[] {11, 17}) {
       Path source =
           Files.writeString(
               folder.resolve("Version.java"),
-              "package lib; public class Version { public static int number() { return %d; } }"
-                  .formatted(release));
+              "package lib; public class Version { public static int number() { %s return %d; } }"
+                  .formatted(release == 17 ? statement : "", release));
       run("javac", "--release", release, "-d", folder.resolve("" + release), source);
     }
     Path job = Files.createDirectory(folder.resolve("job"));
@@ -43,7 +55,7 @@ class MultiReleaseTest {
           public Step<Integer> run() { return Step.done(lib.Version.number()); }
         }
         """);
-    assertThat(TestJobs.answerOf(TestJobs.prepare(job))).isEqualTo(17);
+    return TestJobs.answerOf(TestJobs.prepare(job));
   }
 
   private static void run(String tool, Object... arguments) {

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.sandbox.classes.Refusal;
 
-/** Programs that neither have their plain value nor fail, and work that takes no fuel. */
+/**
+ * Programs that neither have their plain value nor fail, right ones that fail, and work that takes
+ * no fuel.
+ */
 class KnownDifferencesTest {
   @TempDir Path folder;
 
@@ -72,13 +76,110 @@ class KnownDifferencesTest {
     assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "any comparison of its class counts",
+      withExceptions = AssertionError.class)
+  void aMarkedTallyIsReturned() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final Tally OWN = new Tally(); }
+                return Step.forward((Task<Tally>) () -> { Marked.OWN.sum++; return Step.done(Marked.OWN); })
+                    .then(tally -> Step.done("" + new Tally().is(tally)));
+                """))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any tie of identity hash codes fails",
+      withExceptions = AssertionError.class)
+  void aQueueBreaksTiesThatDoNotMatter() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                Queue<int[]> queue = new PriorityQueue<>(Comparator.comparingInt(System::identityHashCode));
+                queue.addAll(List.of(new int[1], new int[1]));
+                return Step.done("" + queue.size());
+                """))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a store into an array is not checked",
+      withExceptions = AssertionError.class)
+  void identityHashCodesAreKeptInAnArray() throws IOException {
+    assertPlainOrStopped(
+        """
+        int[] codes = {System.identityHashCode(new int[1]), System.identityHashCode(new int[1])};
+        return Step.done("" + (codes[0] == codes[1]));
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such a helper is taken for part of a table",
+      withExceptions = AssertionError.class)
+  void aHelperNamedForHashesBreaksTies() throws IOException {
+    assertPlainOrStopped(
+        """
+        class Codes { static int hashOf(Object it) { return System.identityHashCode(it); } }
+        return Step.done("" + (Integer.compare(Codes.hashOf(new int[1]), Codes.hashOf(new int[1])) == 0));
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a record is taken to hash by its contents",
+      withExceptions = AssertionError.class)
+  void recordsOfArraysBreakTies() throws IOException {
+    assertPlainOrStopped(
+        """
+        record Row(int[] cells) {}
+        return Step.done("" + (Integer.compare(new Row(new int[1]).hashCode(), new Row(new int[1]).hashCode()) == 0));
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a comparison inside the JDK is seen only at some calls",
+      withExceptions = AssertionError.class)
+  void markedConstantsMeetInASet() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final Kind ODD = new Kind(); }
+                return Step.<Kind>all(2, _ -> () -> Step.done(Marked.ODD))
+                    .then(all -> Step.done("" + new HashSet<>(all).size()));
+                """))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "an int argument is not followed", withExceptions = AssertionError.class)
+  void aConstructorKeepsIdentityHashCodes() throws IOException {
+    assertPlainOrStopped(
+        """
+        record Entry(int tie) {}
+        return Step.done("" + new Entry(System.identityHashCode(new int[1])).equals(new Entry(System.identityHashCode(new int[1]))));
+        """);
+  }
+
   private void assertPlainOrStopped(String statements) throws IOException {
+    var _ = complaintAbout(statements);
+  }
+
+  private Optional<String> complaintAbout(String statements) throws IOException {
     String source =
         """
         import java.util.*; import quarry.api.*;
         public record Job() implements Task<String> { public Step<String> run() { %s } }
+        class Kind {}
+        class Tally { int sum; boolean is(Tally other) { return other == this; } }
         """
             .formatted(statements);
-    var _ = PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
+    return PlainJava.complaintAbout(Files.writeString(folder.resolve("Job.java"), source), "Job");
   }
 }

@@ -17,8 +17,11 @@ enum Verdict {
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
   /** It makes a call that is not on the allow-list. */
-  FORBIDDEN(
-      "tasks cannot read the clock|hands out a table|String.intern|extend LinkedHashMap|bits of a NaN"),
+  FORBIDDEN("tasks cannot read the clock|hands out a table|String.intern"),
+  /** It extends a hash table with a method that only a linked one would call. */
+  LINKED("extend LinkedHashMap"),
+  /** It asks for the bits of a NaN that has a payload. */
+  NAN("bits of a NaN"),
   /** It tells objects apart by identity hash codes, and two have the same. */
   TIE("two objects that have the same identity hash code"),
   /** An initialiser throws, which no job may catch. */

@@ -103,6 +103,7 @@ final class PlatformCall {
 
   private final int firstArgument;
   private final int[] slots;
+  private final int debtsSlot;
   private MethodTypeDesc type;
 
   PlatformCall(CodeBuilder code, InvokeInstruction call, Checker.Call use, int firstFreeSlot) {
@@ -116,6 +117,7 @@ final class PlatformCall {
     firstArgument = operands.size() - type.parameterCount();
     slots = new int[operands.size()];
     Arrays.setAll(slots, i -> firstFreeSlot + 2 * i);
+    debtsSlot = firstFreeSlot + 2 * slots.length;
   }
 
   /** The class that a job really gets when it makes this one. */
@@ -152,6 +154,9 @@ final class PlatformCall {
       // Streams may end within the call, in the job's functions.
       SupportCalls.call(code, Costs.class, "stopsEarly");
     }
+    if (rule.has("ends")) {
+      SupportCalls.call(code, Costs.class, "streamRuns").astore(debtsSlot);
+    }
     if (substitute != null) {
       SupportCalls.call(code, substitute);
     } else {
@@ -184,9 +189,7 @@ final class PlatformCall {
       SupportCalls.call(load(0), Costs.class, "ofTokenAhead");
     }
     if (rule.has("ends")) {
-      if (rule.has("stops")) {
-        SupportCalls.call(code, Costs.class, "stopsEarly");
-      }
+      code.aload(debtsSlot).loadConstant(rule.has("stops") ? 1 : 0);
       SupportCalls.call(code, Costs.class, "streamEnded");
     }
   }

@@ -2,11 +2,14 @@ package quarry.runtime.sandbox.rewrite;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import java.lang.classfile.Attributes;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +28,9 @@ import quarry.runtime.sandbox.support.RemadeConstants;
 final class Sentinels {
   private static final Pattern FINDS =
       Pattern.compile("equals|contains.*|get|getOrDefault|indexOf|lastIndexOf|remove|put|merge");
+
+  private static final Pattern HASHES_ELEMENTS =
+      Pattern.compile("java/util/stream/\\w+\\.(distinct|groupingBy.*|to(Unmodifiable)?Set)");
 
   private final Reach reach;
   private final Set<String> fields = new HashSet<>();
@@ -59,7 +65,44 @@ final class Sentinels {
         .toList();
   }
 
+  /** Whether the call compares objects whose class its operands do not show. */
+  private static boolean comparesErased(JobClass.Method method, InvokeInstruction call) {
+    String owner = call.owner().asInternalName();
+    return HASHES_ELEMENTS.matcher(owner + "." + call.name()).matches()
+        || (method.is(AccessFlag.SYNTHETIC)
+            && !method.name.startsWith("lambda$")
+            && owner.startsWith("java/")
+            && FINDS.matcher(call.name()).matches()
+            && call.type().stringValue().startsWith("(Ljava/lang/Object;"));
+  }
+
+  /** Adds the classes that the method casts to, or has as type arguments in its signature. */
+  private void addElementClasses(JobClass.Method method) {
+    String signature =
+        method
+            .model
+            .findAttribute(Attributes.signature())
+            .map(it -> it.signature().stringValue())
+            .orElse("");
+    List<ClassDesc> casts =
+        method.code().stream()
+            .filter(TypeCheckInstruction.class::isInstance)
+            .map(it -> ((TypeCheckInstruction) it).type().asSymbol())
+            .toList();
+    reach.present().stream()
+        .filter(it -> casts.contains(it.type()) || signature.contains("<L" + it.name + ";"))
+        // What can change is more likely a task's own tally than a constant.
+        .filter(it -> it.instanceFields().stream().allMatch(field -> field.is(AccessFlag.FINAL)))
+        .filter(it -> equalsOnlyItself(it.type()))
+        .forEach(types::add);
+  }
+
   private void read(JobClass.Method method) {
+    if (reach.classes.isAuthors(method.owner.name)
+        && method.code().stream()
+            .anyMatch(it -> it instanceof InvokeInstruction call && comparesErased(method, call))) {
+      addElementClasses(method);
+    }
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {

@@ -1,8 +1,12 @@
 package quarry.runtime.sandbox.support;
 
 import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_Integer;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.io.File;
 import java.io.IOException;
@@ -30,15 +34,19 @@ import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java agent that keeps a job's keys out of the trees in the JDK's hash tables. Such a tree finds
- * keys by {@code compareTo}, which need not hold still in keys that collide only in the sandbox,
- * and addresses decide when it forms. So only a bucket of the JDK's own comparable values, such as
- * numbers and strings, becomes one. Any other is a list. See journal/buckets.md.
+ * A Java agent that decides which keys get into the trees of the JDK's hash tables. Such a tree
+ * finds keys by {@code compareTo}, which need not hold still in keys that collide only in the
+ * sandbox, and addresses decide when it forms. So only a bucket of the JDK's own comparable values,
+ * such as numbers and strings, becomes one, or of {@link ValueKeys} in a table that has never held
+ * a key which may hash by its address. Any other is a list. See journal/buckets.md.
  */
 public final class Buckets {
   private static final ClassDesc MAP = ClassDesc.of("java.util.HashMap");
   private static final ClassDesc NODE = MAP.nested("Node");
   private static final ClassDesc TREE = MAP.nested("TreeNode");
+
+  /** A loaded class can get no new field, so any other load factor marks a table as mixed. */
+  private static final float UNMIXED = 0.75f;
 
   private Buckets() {}
 
@@ -72,7 +80,13 @@ public final class Buckets {
           }
         };
     jvm.redefineClasses(
-        changed(HashMap.class, inMethod("treeifyBin", startingWith(Buckets::stayAList))),
+        changed(
+            HashMap.class,
+            inMethod("treeifyBin", startingWith(Buckets::stayAList)),
+            inMethod("putVal", startingWith(code -> noteMixing(code, 2))),
+            inMethod("computeIfAbsent", startingWith(code -> noteMixing(code, 1))),
+            inMethod("compute", startingWith(code -> noteMixing(code, 1))),
+            inMethod("merge", startingWith(code -> noteMixing(code, 1)))),
         changed(
             Class.forName("java.util.HashMap$TreeNode"),
             inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
@@ -90,7 +104,12 @@ public final class Buckets {
     loadTableAndIndex(code, 1, 2).aaload().astore(node);
     Label next = code.newBoundLabel();
     code.aload(node).ifnull(original);
-    unlessForTrees(code, it -> it.aload(node).getfield(NODE, "key", CD_Object), stay);
+    unlessForTrees(
+        code,
+        0,
+        it -> it.aload(node).getfield(NODE, "hash", CD_int),
+        it -> it.aload(node).getfield(NODE, "key", CD_Object),
+        stay);
     code.aload(node).getfield(NODE, "next", NODE).astore(node).goto_(next);
     code.labelBinding(stay).return_().labelBinding(original);
   }
@@ -102,7 +121,7 @@ public final class Buckets {
   private static void becomeAList(CodeBuilder code) {
     Label other = code.newLabel();
     Label original = code.newLabel();
-    unlessForTrees(code, it -> it.aload(4), other);
+    unlessForTrees(code, 1, it -> it.iload(3), it -> it.aload(4), other);
     code.goto_(original).labelBinding(other);
     code.aload(0).iload(3).aload(4);
     code.invokevirtual(TREE, "getTreeNode", MethodTypeDesc.of(TREE, CD_int, CD_Object));
@@ -119,14 +138,60 @@ public final class Buckets {
     return code.aload(table).dup().arraylength().iconst_1().isub().iload(hash).iand();
   }
 
-  private static void unlessForTrees(CodeBuilder code, Consumer<CodeBuilder> key, Label target) {
+  /** Begins a method that adds a key: the first that may hash by its address ends all trees. */
+  private static void noteMixing(CodeBuilder code, int key) {
+    Label mixes = code.newLabel();
+    Label original = code.newLabel();
+    code.aload(key).ifnull(original);
+    code.aload(key).instanceOf(ClassDesc.of("java.lang.Comparable")).ifeq(mixes);
+    code.aload(key).instanceOf(ClassDesc.of("java.lang.Enum")).ifeq(original);
+    ifMixed(code.labelBinding(mixes), 0, original);
+    code.aload(0).loadConstant(Math.nextUp(UNMIXED));
+    code.invokestatic(
+        MAP.nested("UnsafeHolder"), "putLoadFactor", MethodTypeDesc.of(CD_void, MAP, CD_float));
+    int table = code.allocateLocal(TypeKind.REFERENCE);
+    int index = code.allocateLocal(TypeKind.INT);
+    code.aload(0).getfield(MAP, "table", NODE.arrayType()).dup().astore(table).ifnull(original);
+    code.aload(table).arraylength().istore(index);
+    Label next = code.newBoundLabel();
+    code.iinc(index, -1).iload(index).iflt(original);
+    code.aload(table).iload(index).aaload().instanceOf(TREE).ifeq(next);
+    code.aload(table).iload(index).dup2().aaload().checkcast(TREE).aload(0);
+    code.invokevirtual(TREE, "untreeify", MethodTypeDesc.of(NODE, MAP)).aastore().goto_(next);
+    code.labelBinding(original);
+  }
+
+  private static void ifMixed(CodeBuilder code, int map, Label target) {
+    code.aload(map)
+        .getfield(MAP, "loadFactor", CD_float)
+        .loadConstant(UNMIXED)
+        .fcmpl()
+        .ifne(target);
+  }
+
+  /** The JDK cannot name the runtime's classes, so it asks the key's {@link JobClassLoader}. */
+  private static void unlessForTrees(
+      CodeBuilder code,
+      int map,
+      Consumer<CodeBuilder> hash,
+      Consumer<CodeBuilder> key,
+      Label target) {
+    ClassDesc judge = ClassDesc.of("java.util.function.BiPredicate");
+    int loader = code.allocateLocal(TypeKind.REFERENCE);
+    Label fits = code.newLabel();
     key.accept(code);
     code.instanceOf(ClassDesc.of("java.lang.Comparable")).ifeq(target);
     key.accept(code);
     code.invokevirtual(CD_Object, "getClass", MethodTypeDesc.of(CD_Class))
         .invokevirtual(
-            CD_Class, "getClassLoader", MethodTypeDesc.of(ClassDesc.of("java.lang.ClassLoader")))
-        .ifnonnull(target);
+            CD_Class, "getClassLoader", MethodTypeDesc.of(ClassDesc.of("java.lang.ClassLoader")));
+    code.dup().astore(loader).ifnull(fits);
+    ifMixed(code, map, target);
+    code.aload(loader).instanceOf(judge).ifeq(target).aload(loader).checkcast(judge);
+    key.andThen(hash).accept(code);
+    code.invokestatic(CD_Integer, "valueOf", MethodTypeDesc.of(CD_Integer, CD_int));
+    code.invokeinterface(judge, "test", MethodTypeDesc.of(CD_boolean, CD_Object, CD_Object));
+    code.ifeq(target).labelBinding(fits);
   }
 
   private static CodeTransform startingWith(Consumer<CodeBuilder> start) {

@@ -141,8 +141,20 @@ public final class Costs {
   }
 
   /** The call has run a stream to its end. */
-  public static void streamEnded() {
-    Meter.current().chargeWhatWasPutOff();
+  public static void streamEnded(@Nullable Object setAside, boolean mayBeEarly) {
+    Meter.current()
+        .chargeWhatWasPutOff(
+            (StreamDebt) setAside, mayBeEarly ? EARLY_END_BYTES / 2 : Long.MAX_VALUE);
+  }
+
+  /** The call will run a stream. Returns what to pass to {@link #streamEnded}. */
+  public static @Nullable Object streamRuns() {
+    return Meter.current().setOlderDebtsAside();
+  }
+
+  /** The call makes one stream of two. */
+  public static void ofConcat() {
+    Meter.current().joinDebts();
   }
 
   /** The call sorts an array or a list. */

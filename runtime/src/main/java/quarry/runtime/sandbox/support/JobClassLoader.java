@@ -1,10 +1,11 @@
 package quarry.runtime.sandbox.support;
 
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Defines one job's rewritten classes. Beside them it shows only what rewritten code calls. */
-public final class JobClassLoader extends ClassLoader {
+public final class JobClassLoader extends ClassLoader implements BiPredicate<Object, Integer> {
   static final String NAME = "job";
 
   private static final String SUPPORT_PREFIX = JobClassLoader.class.getPackageName() + ".";
@@ -41,5 +42,14 @@ public final class JobClassLoader extends ClassLoader {
       throw new ClassNotFoundException(name);
     }
     return found;
+  }
+
+  /**
+   * For {@link Buckets}: whether this key of the job's, with this hash in its table, may be in a
+   * tree.
+   */
+  @Override
+  public boolean test(Object key, Integer spreadHash) {
+    return ValueKeys.include(key, spreadHash ^ (spreadHash >>> 16));
   }
 }

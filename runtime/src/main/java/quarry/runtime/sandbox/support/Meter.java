@@ -99,8 +99,7 @@ public final class Meter {
 
   private long granted;
   private long allowance;
-  private long laterFuel;
-  private long maxLaterFuel;
+  private @Nullable StreamDebt debt;
   private int depthLeft;
   private int hashesGiven;
   private boolean inEquals;
@@ -137,8 +136,7 @@ public final class Meter {
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS;
-    laterFuel = 0;
-    maxLaterFuel = MAX_CHARGE_FUEL;
+    debt = null;
     inEquals = false;
     perTask = null;
     shownArrays = null;
@@ -301,19 +299,38 @@ public final class Meter {
    * Puts a charge off until a stream ends. Nothing outlasts a free call, so there it is dropped.
    */
   void chargeLater(long fuel) {
-    laterFuel = inEquals ? laterFuel : Math.min(laterFuel + fuel, MAX_CHARGE_FUEL);
+    debt = inEquals ? debt : StreamDebt.of(fuel, debt);
   }
 
-  /** Bounds the charge that is put off, with all that is still added to it. */
+  /** Bounds what the newest stream owes. */
   void forgiveAbove(long fuel) {
-    maxLaterFuel = inEquals ? maxLaterFuel : fuel;
+    if (!inEquals) {
+      debt = (debt == null ? StreamDebt.of(0, null) : debt).atMost(fuel);
+    }
   }
 
-  void chargeWhatWasPutOff() {
+  /** The two newest streams become one. */
+  void joinDebts() {
+    StreamDebt older = debt == null ? null : debt.older();
+    if (!inEquals && debt != null && older != null) {
+      debt = StreamDebt.of(debt.fuel() + older.fuel(), older.older());
+    }
+  }
+
+  /** The newest stream starts to run. Returns the others' debts, which wait until it has ended. */
+  @Nullable StreamDebt setOlderDebtsAside() {
+    if (inEquals || debt == null) {
+      return null;
+    }
+    StreamDebt older = debt.older();
+    debt = new StreamDebt(debt.fuel(), debt.maxFuel(), 1, null);
+    return older;
+  }
+
+  void chargeWhatWasPutOff(@Nullable StreamDebt setAside, long maxFuel) {
     if (!inEquals) {
-      long due = Math.min(laterFuel, maxLaterFuel);
-      laterFuel = 0;
-      maxLaterFuel = MAX_CHARGE_FUEL;
+      long due = Math.min(StreamDebt.total(debt), maxFuel);
+      debt = setAside;
       charge(due);
     }
   }

@@ -57,7 +57,7 @@ public final class RemadeConstants {
         || Frozen.holds(object);
   }
 
-  private static Stream<?> partsOf(Object object) {
+  static Stream<?> partsOf(Object object) {
     return switch (object) {
       case Object[] elements -> Arrays.stream(elements);
       case JobRecord record -> Arrays.stream(record.quarry$fields());
