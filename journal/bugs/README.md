@@ -340,10 +340,12 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sound backup was set aside as damaged](backup-beside-a-later-log.md)
 - [`bestMove` gave the last move for the first](best-move-after-a-cycle.md)
 - [A value that a constructor made became another value](constructors-handles.md)
+- [One deep row made a whole sweep unreadable](deep-row-hides-a-sweep.md)
 - [False parts were shown as certified during a dispute](doubted-parts-are-shown.md)
 - [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
 - [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
 - [Shared tasks with equal hash sets are not shared (open)](equal-hash-sets-are-not-shared.md)
+- [Thousands of equal tasks killed or froze peer after peer](equal-tasks.md)
 - [Seventeen failed jobs locked their researcher out](failed-jobs-fill-the-share.md)
 - [A restart forgot a dispute, and a false value won](forgotten-disputes.md)
 - [A frozen worker was never replaced](frozen-worker.md)
@@ -353,6 +355,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Breaking ties by identity hash code dropped elements](identity-hash-ties.md)
 - [An input that was replaced during a submission arrived cut or mixed](input-replaced-while-read.md)
 - [Inputs were let go before the end that frees them was written](inputs-freed-before-the-end.md)
+- [A reused key gave the earlier job for data that the root refuses](key-reused-with-refused-data.md)
 - [A failed job's large inputs were never repaired](large-inputs-not-repaired.md)
 - [A failed job may keep fewer than 16 MiB of its earlier parts (open)](large-parts-before-a-failure.md)
 - [A queued deletion removed a confirmed copy](late-deletion.md)
@@ -375,6 +378,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A replaced release key became valid again](old-release-key-returns.md)
 - [A job with two answers ended with one of them](one-side-convicts-the-other.md)
 - [A run that a backup overtook was never compared](overtaken-runs-are-not-compared.md)
+- [Words that fit the record's own constructor went to another](own-constructor-passed-over.md)
 - [At f = 0, a parent ran its 10,000 children again and again](own-graph-redone.md)
 - [The page showed three false things](page-shows-false-things.md)
 - [`result --partial --output` wrote an outcome that is not final to the final file](partial-output-looks-final.md)
@@ -383,6 +387,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A progress callback hung or failed every thread of the Java client](progress-callback-holds-the-client.md)
 - [A publication from a fast clock blocked `release stop` and `renew`](publication-from-tomorrow.md)
 - [Python fetched a slow value again and again](python-fetches-a-slow-value-again.md)
+- [Python ran a dictionary's titles, and refused a named tuple](python-rows-misread.md)
+- [Four faulty machines get an honest member shunned in a short split](refusals-make-a-small-side-large.md)
 - [`members` showed a volunteer who could still run jobs](renew-leaves-the-right.md)
 - [`renew` let a revoked member back in](renew-unrevokes.md)
 - [A confirmed renewal or release was lost if the peers crashed at once](renewal-lost-in-a-crash.md)
@@ -404,9 +410,12 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Small differences from plain Java (some open)](small-differences-from-java.md)
 - [A reader that stalled kept its HTTP connection for ever](stalled-http-readers.md)
 - [A hung release outlived its launcher, and launchd cut a hand-over short](stopping-a-peer.md)
+- [A stream paid for another stream's source](stream-pays-for-another.md)
 - [A repeated sweep ignored its new name, priority and memory](sweep-ignores-new-settings.md)
 - [A sweep reported rows that its output lacked](sweep-output-replaced.md)
 - [A sweep took its own files for inputs](sweep-reads-its-own-files.md)
+- [A repeated sweep read its own result](sweep-reads-its-own-result.md)
+- [A row of data was taken for a table's header](table-rows-taken-for-a-header.md)
 - [A C++ task read another base class of its state](task-reads-another-base.md)
 - [Text that was not UTF-8 was changed, and fields vanished](text-that-is-not-utf-8.md)
 - [`quarry_any` took the integer 1 for false](truth-as-an-integer.md)
