@@ -34,7 +34,7 @@ One liar, and a job of 160 CPU seconds for each peer, in simulated seconds. Each
 
 ## Why it was left out
 
-Its longer loans moved two seeded tests into rework after hand-overs, whose cause was not found. Mend that first.
+Its longer loans moved two seeded tests into rework after hand-overs, whose cause was not found. Mend that first. [The patches](appeals.patch) have both attempts.
 
 - `WorkTest.itDoesOnEverySeed` gave 3.114 and 3.108 runs for each inner task, against 3.1. Release 0.4.0 gives 3.109 on seed 50. The extra runs came in the job's last four seconds, when several holders did not hand over to their backups.
 - `KeptWorkTest.junkAtEveryHomeAddsNoRework` had 18% rework on one seed of 24, and at most 3% on the others. One task had two lenders, each of whom made a backup.
