@@ -5,8 +5,13 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | Line | Commit | Seed | Result |
 |---|---|---|---|
 | liar | d4ad11d8 | 32404 | **Failed.** All 507 saved jobs ended rightly. One HTTP submission of a folder was answered after 19.1 s, during `flapping`, on cores that were 29% busy. It came 4 s after the last cut healed, and was not traced further |
+| default | 9323d337 | 27082 | **Failed.** All 921 jobs ended rightly. `leave` [refused because of a `damaged.db`](bugs/leave-deletes-damaged-db.md), as it now should, and the scenario still expects it to leave |
+| liar | 9323d337 | 19932 | **Failed.** All 639 jobs ended rightly. One submission was answered after 15.0 s, untraced |
+| two liars | 9323d337 | 8026 | **Failed.** All 332 jobs ended rightly. One submission was answered after 15.3 s, untraced |
+| laptops | 9323d337 | 28277 | Passed, with 399 jobs |
+| `no_room`, `cramped`, `rot` and the rest of that line | 9323d337 | 32036 | Passed, with 13 jobs |
 
-The other lines, and the sweep of `chaos-all`, have not run. Goodput and `lab sim rare-bug` were not measured again.
+The last four ran side by side. The other lines, and the sweep of `chaos-all`, have not run. Goodput and `lab sim rare-bug` were not measured again.
 
 `scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs. It was not run for earlier releases. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. Both ran before the last fixes.
 
