@@ -287,7 +287,14 @@ def leave(run: Run, peer: Peer) -> None:
     peer.up = False
     peer.disturbances += 1
     peer.disks += 1
+    damaged = list(peer.profile.glob("damaged*"))
     said = run.command(peer, peer.name, "leave")
+    if damaged:
+        kept = said[0] == 2 and all(path.exists() for path in damaged)
+        run.expect("P13", "leave refuses to delete a database that was set aside", kept, said)
+        for path in damaged:
+            path.unlink(missing_ok=True)
+        said = run.command(peer, peer.name, "leave")
     left = [path.name for path in peer.profile.glob("*")]
     run.expect("P13", "leave deletes the key and the data", not left, (said, left))
     peer.kill()
