@@ -34,8 +34,7 @@ A pointer to writable global data or to the constructors' heap passes only if, a
 **Cost.** Such a task compares its global data once, and `-flto` is dropped for jobs with pointers in their states. Three kinds of sound program fail, loudly: one that carries a pointer that it never follows, one with a number in a pointer or in such a union if that number is an address of the task's,
 and one that points to a global table and changes another global.
 
-**What cannot be caught.** A cast to `int` or to `void *` removes the type, and only a guess could tell such an address from a number. A global that one task sets and another reads involves no state at all:
-to the first task it is the same as scratch data, and catching the second's read would need a test at each load. `BoundaryTest` expects that case to fail.
+**What cannot be caught.** See [globals and casts](lost-globals.md).
 
 **Rust** needed nothing. A state implements `Data`, which no reference or pointer does, and a closure that captures is no `fn`.
 

@@ -35,14 +35,40 @@ class BoundaryTest {
 
   @Test
   @ExpectedToFail("nothing tells a task's scratch data from what it means for another")
-  void aGlobalThatAnotherTaskSetIsSeenOrRefused() throws Exception {
+  void aGlobalThatTwoTasksWriteIsSharedOrRefused() throws Exception {
     String source =
         """
         static int limit;
-        static quarry_step task(const int *n) { return quarry_done(quarry_int(*n + limit)); }
+        static quarry_step task(const int *n) { return quarry_done(quarry_int(*n + limit++)); }
         quarry_step quarry_main(int c, char **v) { limit = 40 + c; return quarry_forward(task, &c); }
         """;
     assertThat(endOf("global.c", source)).isNotEqualTo("1");
+  }
+
+  @Test
+  @ExpectedToFail("the compiler puts the call's error in its place, and leaves no trace")
+  void aFileIsRefusedInAModuleThatCargoBuiltToo() throws Exception {
+    String value = "std::fs::read_to_string(&args.concat()).unwrap_or_default()";
+    assertThat(endOf("job.rs", "main!(|_| done(1));")).isEqualTo("1");
+    Files.writeString(
+        folder.resolve("job.rs"), "quarry::main!(|args| quarry::done(%s));".formatted(value));
+    Files.writeString(
+        folder.resolve("Cargo.toml"),
+        """
+        package = { name = "job", edition = "2021" }
+        lib = { path = "job.rs", crate-type = ["cdylib"] }
+        dependencies.quarry.path = '%s'
+        """
+            .formatted(Tools.ROOT.resolve("sdk/rust")));
+    Path rustc = Path.of(System.getenv().getOrDefault("QUARRY_RUSTC", "rustc"));
+    String target = "wasm32-unknown-unknown";
+    ProcessBuilder cargo =
+        new ProcessBuilder(rustc.resolveSibling("cargo") + "", "build", "-qr", "--target", target);
+    cargo.environment().put("RUSTC", rustc.toString());
+    cargo.directory(folder.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT);
+    assertThat(cargo.start().waitFor()).isZero();
+    assertThat(Tools.endOf(folder.resolve("target", target, "release/job.wasm")))
+        .contains("cannot use files");
   }
 
   private String endOf(String file, String source) throws Exception {

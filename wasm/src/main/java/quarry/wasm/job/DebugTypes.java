@@ -51,6 +51,11 @@ final class DebugTypes {
         : pointersIn(copied, new Field("", 0, List.of(copies))).toList();
   }
 
+  /** Of a function, or of a global. */
+  String nameOf(String node) {
+    return get(get(node, "var").isEmpty() ? node : get(node, "var"), "name");
+  }
+
   boolean isHandle(Pointer pointer) {
     return get(pointer.target, "name").matches("quarry_(value|step)_");
   }

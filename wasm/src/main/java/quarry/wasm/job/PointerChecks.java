@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,30 +28,41 @@ final class PointerChecks {
       "-DQUARRY_SURVEY_ -w -g -fstandalone-debug -fsyntax-only -Xclang -emit-llvm"
           + " -Xclang -disable-llvm-passes -Xclang -o -Xclang -";
 
+  /** With these, it prints them optimised, so that addresses can be followed. */
+  static final String FLOW_FLAGS =
+      "-DQUARRY_CHECK_POINTERS_ -w -g -O2 -fno-unroll-loops -fno-lto -fsyntax-only"
+          + " -Xclang -emit-llvm -Xclang -o -Xclang -";
+
   private static final Pattern SITE =
       Pattern.compile("(?m)^@.*?[ (](@\\S+?),? .*section \"quarry:([^\"]*)\".* !dbg (!\\d+)");
   private static final Pattern ESCAPE = Pattern.compile("\\\\(\\p{XDigit}{2})");
 
-  private static final Pattern TEXT = Pattern.compile("(?m)^(@\\S+) = .* c\"([^\"]*)\"");
+  private static final Pattern TEXT = Pattern.compile("(?m)^(@\\S+) = .* c\"([^\"]*)\\\\00\"");
 
   /** In a template, one place has a type for each function that is made from it. */
-  private record Site(String place, String function) {}
+  record Site(String place, String function) {}
 
   /** It is linked before the job's files. See {@code pointer-checks.c}. */
   static final String FIRST_FILE = "char quarry_first_data_ = 1, quarry_first_zero_ = 0;\n";
 
   private PointerChecks() {}
 
-  /** Empty if no site copies a pointer. */
-  static Optional<String> sourceFor(String survey) throws IOException {
-    Map<Site, Set<String>> sites = sitesIn(survey);
-    if (sites.isEmpty()) {
+  /** Empty if no site copies a pointer, and no task sets a global for another. */
+  static Optional<String> sourceFor(String survey, String optimised) throws IOException {
+    LlvmProgram program = new LlvmProgram(optimised);
+    AddressFlow flow = new AddressFlow(program, program.functions.keySet());
+    Optional<String> lost = LostGlobals.find(program, flow);
+    Map<Site, Set<String>> sites = sitesIn(survey, CastPointers.find(program, flow));
+    if (sites.isEmpty() && lost.isEmpty()) {
       return Optional.empty();
     }
     StringBuilder source = new StringBuilder();
     try (InputStream in = PointerChecks.class.getResourceAsStream("pointer-checks.c")) {
       source.append(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8));
     }
+    source.append(
+        "static const char *lost_global(void) { return %s; }\n"
+            .formatted(lost.map(PointerChecks::literal).orElse("NULL")));
     source.append("static void check_site(Copy copy) {\n");
     sites.forEach((site, checks) -> {
       source.append(
@@ -62,7 +74,7 @@ final class PointerChecks {
     return Optional.of(source + "}\n");
   }
 
-  private static Map<Site, Set<String>> sitesIn(String survey) {
+  private static Map<Site, Set<String>> sitesIn(String survey, CastPointers casts) {
     Map<Site, Set<String>> sites = new LinkedHashMap<>();
     for (String file : survey.split("(?m)^; ModuleID", -1)) {
       DebugTypes types = new DebugTypes(file);
@@ -70,10 +82,14 @@ final class PointerChecks {
       TEXT.matcher(file).results().forEach(text -> texts.put(text.group(1), text.group(2)));
       for (MatchResult found : SITE.matcher(file).results().toList()) {
         Site site = new Site(found.group(2), Objects.requireNonNull(texts.get(found.group(1))));
-        sites
-            .computeIfAbsent(site, _ -> new LinkedHashSet<>())
-            .addAll(
-                types.pointersBehind(found.group(3)).stream().map(it -> check(it, types)).toList());
+        List<Pointer> pointers = types.pointersBehind(found.group(3));
+        Set<String> checks = sites.computeIfAbsent(site, _ -> new LinkedHashSet<>());
+        pointers.forEach(it -> checks.add(check(it, types)));
+        if ((casts.asPointers().contains(site) && pointers.isEmpty())
+            || (casts.asIntegers().contains(site)
+                && pointers.stream().noneMatch(it -> it.target().isEmpty()))) {
+          checks.add("check_all(copy);\n");
+        }
       }
     }
     sites.values().removeIf(Set::isEmpty);

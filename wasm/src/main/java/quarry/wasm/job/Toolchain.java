@@ -115,7 +115,10 @@ final class Toolchain {
 
     List<String> survey = new ArrayList<>(command);
     survey.addAll(words(PointerChecks.SURVEY_FLAGS));
-    Optional<String> checks = PointerChecks.sourceFor(run(survey, folder, GET_CLANG));
+    List<String> optimised = new ArrayList<>(command);
+    optimised.addAll(words(PointerChecks.FLOW_FLAGS));
+    Optional<String> checks =
+        PointerChecks.sourceFor(run(survey, folder, GET_CLANG), run(optimised, folder, GET_CLANG));
     if (checks.isPresent()) {
       // The user's flags, such as -std, must fit its language.
       String suffix = hasCpp ? ".cpp" : ".c";

@@ -1,5 +1,6 @@
 // Fails a task that copies a pointer into a state or a value, unless the next task will find the
-// same behind it. PointerChecks.java appends check_site. This compiles as C and as C++.
+// same behind it. PointerChecks.java appends check_site and lost_global.
+// This compiles as C and as C++.
 #pragma clang diagnostic ignored "-Weverything"
 #include <quarry.h>
 
@@ -74,14 +75,25 @@ static void check_handle(Copy copy, size_t offset, const char *field) {
   if (address_at(copy, offset)) refuse(copy.site, field, " is a handle of this task");
 }
 
+// For an object that has an address where its type has no pointer.
+static void check_all(Copy copy) {
+  for (size_t offset = 0; offset < copy.size; offset += sizeof(void *))
+    check_pointer(copy, offset, "an address that was cast to another type");
+}
+
+// Names a global that one task writes and another only reads, or is NULL.
+static const char *lost_global(void);
+
 // Nothing says how far a pointer reaches, or where the pointers behind it lead. So all must be as
 // the constructors left it.
 void quarry_check_lent_(void) {
-  if (lent_site &&
+  if ((lent_site || lost_global()) &&
       (quarry_has_changed_(&quarry_first_data_, &quarry_last_data_) ||
        quarry_has_changed_(&quarry_first_zero_, &quarry_last_zero_) ||
-       (task_heap != UINTPTR_MAX && quarry_has_changed_(&__heap_base, (char *)task_heap))))
+       (task_heap != UINTPTR_MAX && quarry_has_changed_(&__heap_base, (char *)task_heap)))) {
+    if (lost_global()) quarry_fail(lost_global());
     refuse(lent_site, lent_field, " points into global data, and this task has made changes there");
+  }
 }
 
 static void check_site(Copy copy);

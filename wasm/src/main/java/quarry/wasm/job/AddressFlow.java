@@ -1,0 +1,95 @@
+package quarry.wasm.job;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import quarry.wasm.job.LlvmProgram.Instruction;
+
+/** Where addresses go within some functions, short of being stored in memory. */
+final class AddressFlow {
+  private static final Set<String> PASSING = Set.of("phi", "freeze", "bitcast", "zext", "sext");
+
+  final List<Instruction> instructions = new ArrayList<>();
+
+  private final Map<String, List<String>> later = new HashMap<>();
+  private final Map<String, List<String>> earlier = new HashMap<>();
+  private final Map<String, List<Instruction>> users = new HashMap<>();
+
+  AddressFlow(LlvmProgram program, Collection<String> functions) {
+    functions.forEach(it -> instructions.addAll(program.functions.getOrDefault(it, List.of())));
+    for (Instruction it : instructions) {
+      List<String> parameters = program.parameters.get(it.callee());
+      if (parameters != null) {
+        link("result of " + it.callee(), it.result());
+      }
+      for (int i = 0; i < it.operands().size(); i++) {
+        for (String value : it.operand(i)) {
+          users.computeIfAbsent(value, _ -> new ArrayList<>()).add(it);
+          if (it.kind().equals("ret")) {
+            link(value, "result of " + it.function());
+          } else if (parameters != null && i > 0 && i <= parameters.size()) {
+            link(value, parameters.get(i - 1));
+          } else if (passes(it, i)) {
+            link(value, it.result());
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean passes(Instruction it, int operand) {
+    return switch (it.kind()) {
+      case "getelementptr" -> operand == 1;
+      case "select" -> operand > 0;
+      case "call" -> operand == 1 && it.callee().startsWith("@llvm.threadlocal");
+      default -> PASSING.contains(it.kind());
+    };
+  }
+
+  private void link(String from, String to) {
+    later.computeIfAbsent(from, _ -> new ArrayList<>()).add(to);
+    earlier.computeIfAbsent(to, _ -> new ArrayList<>()).add(from);
+  }
+
+  /** These values, and those that are made from them. */
+  Set<String> madeFrom(Collection<String> values) {
+    return closure(values, it -> later.getOrDefault(it, List.of()).stream());
+  }
+
+  /** These values, and those that they are made from. */
+  Set<String> sourcesOf(Collection<String> values) {
+    return closure(values, it -> earlier.getOrDefault(it, List.of()).stream());
+  }
+
+  /** The addresses that are found behind these, at any depth. */
+  Set<String> behind(Collection<String> addresses) {
+    return closure(
+        addresses.stream().flatMap(this::loadedFrom).toList(),
+        it -> Stream.concat(later.getOrDefault(it, List.of()).stream(), loadedFrom(it)));
+  }
+
+  private Stream<String> loadedFrom(String address) {
+    return usersOf(address).filter(it -> it.kind().equals("load ptr")).map(Instruction::result);
+  }
+
+  Stream<Instruction> usersOf(String value) {
+    return users.getOrDefault(value, List.of()).stream();
+  }
+
+  static Set<String> closure(Collection<String> starts, Function<String, Stream<String>> next) {
+    Set<String> found = new LinkedHashSet<>(starts);
+    Deque<String> open = new ArrayDeque<>(found);
+    while (!open.isEmpty()) {
+      next.apply(open.remove()).filter(found::add).forEach(open::add);
+    }
+    return found;
+  }
+}
