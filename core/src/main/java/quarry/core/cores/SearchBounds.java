@@ -2,7 +2,9 @@ package quarry.core.cores;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.wire.Lead;
@@ -14,7 +16,11 @@ import quarry.wire.StepReport;
  * and only what those report is passed on. So a false lead travels one hop, and hides no true one.
  */
 public final class SearchBounds {
+  /** In one message. If there are more, they take turns. */
   private static final int MAX_SEARCHES = 8;
+
+  private static final int MAX_OWN_BYTES = 256 << 10;
+  private static final int BYTES_PER_LEAD = 200;
   private static final int MAX_SENDERS = 32;
   private static final int MAX_BYTES_PER_SENDER = 32 << 10;
 
@@ -22,7 +28,14 @@ public final class SearchBounds {
   private final LinkedHashMap<Long, Lead> own = new LinkedHashMap<>();
 
   private final LinkedHashMap<PeerId, List<Lead>> heard = new LinkedHashMap<>();
-  private boolean news;
+
+  /** The searches whose leads are yet to be told, and those of the message that is due. */
+  private final LinkedHashSet<Long> untold = new LinkedHashSet<>();
+
+  private final List<Long> due = new ArrayList<>();
+  private long ownBytes;
+  private int turn;
+  private @Nullable Lead latest;
 
   SearchBounds() {}
 
@@ -46,19 +59,34 @@ public final class SearchBounds {
 
   /** Those that others can verify. */
   public List<Lead> toTell() {
-    return own.values().stream().filter(lead -> !lead.getProof().isEmpty()).toList();
+    return Stream.concat(due.stream().map(own::get), own.sequencedValues().reversed().stream())
+        .filter(lead -> lead != null && !lead.getProof().isEmpty())
+        .distinct()
+        .limit(MAX_SEARCHES)
+        .toList();
   }
 
   /** Whether {@link #toTell} has changed since this was last asked. */
   public boolean takeNews() {
-    boolean any = news;
-    news = false;
-    return any;
+    due.clear();
+    while (!untold.isEmpty() && due.size() < MAX_SEARCHES) {
+      due.add(untold.removeFirst());
+    }
+    return !due.isEmpty();
+  }
+
+  /** A message replaces the last, and a new loan has only one. So all are told again in turn. */
+  public void tick() {
+    if (own.size() > MAX_SEARCHES) {
+      turn = turn >= own.size() ? 0 : turn;
+      own.keySet().stream().skip(turn).limit(MAX_SEARCHES).forEach(untold::add);
+      turn += MAX_SEARCHES;
+    }
   }
 
   /** For people to read. */
   public @Nullable Lead latest() {
-    return own.isEmpty() ? null : own.lastEntry().getValue().toBuilder().clearProof().build();
+    return latest;
   }
 
   StepOrder addTo(StepOrder order) {
@@ -76,12 +104,10 @@ public final class SearchBounds {
     }
     Lead lead = report.getLead();
     if (isNews(lead) && lead.getRank() < Double.POSITIVE_INFINITY) {
+      latest = lead.toBuilder().clearProof().build();
       // One with no proof is only there to be shown.
-      own.values().removeIf(it -> it.getProof().isEmpty() && own.size() >= MAX_SEARCHES);
-      own.putLast(lead.getSearch(), lead);
-      news |= !lead.getProof().isEmpty();
-      if (own.size() > MAX_SEARCHES) {
-        own.pollFirstEntry();
+      if (!lead.getProof().isEmpty()) {
+        keep(lead);
       }
     }
     for (List<Lead> leads : heard.values()) {
@@ -90,8 +116,21 @@ public final class SearchBounds {
     heard.values().removeIf(List::isEmpty);
   }
 
+  private void keep(Lead lead) {
+    ownBytes += bytesOf(lead) - bytesOf(own.putLast(lead.getSearch(), lead));
+    untold.add(lead.getSearch());
+    while (own.size() > MAX_SEARCHES && ownBytes > MAX_OWN_BYTES) {
+      ownBytes -= bytesOf(own.pollFirstEntry().getValue());
+    }
+  }
+
+  private static int bytesOf(@Nullable Lead lead) {
+    return lead == null ? 0 : BYTES_PER_LEAD + lead.getSerializedSize();
+  }
+
   private boolean isNews(Lead lead) {
-    Lead known = own.get(lead.getSearch());
+    boolean isLatest = latest != null && latest.getSearch() == lead.getSearch();
+    Lead known = own.getOrDefault(lead.getSearch(), isLatest ? latest : null);
     return known == null || (lead.getRank() <= known.getRank() && !lead.equals(known));
   }
 }

@@ -3,7 +3,9 @@ package quarry.core.cores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
@@ -49,6 +51,23 @@ class LeadsTest {
       report(order(), lead(1, "").toBuilder().setSearch(search).build());
     }
     assertThat(leads.toTell()).containsExactly(lead(50, "best"));
+  }
+
+  @Test
+  void aNewcomerHearsTheLeadOfEachOfManySearches() {
+    for (int search = 0; search < 300; search++) {
+      report(order(), lead(1, "found late").toBuilder().setSearch(search).build());
+      leads.takeNews();
+    }
+    SearchBounds newcomer = new SearchBounds();
+    Set<Lead> given = new HashSet<>();
+    for (int tick = 0; tick < 40; tick++) {
+      leads.tick();
+      assertThat(leads.takeNews()).isTrue();
+      newcomer.hear(peer(1), leads.toTell());
+      given.addAll(newcomer.addTo(StepOrder.getDefaultInstance()).getLeadsList());
+    }
+    assertThat(given).hasSize(300);
   }
 
   @Test
