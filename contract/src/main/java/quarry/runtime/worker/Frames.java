@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 
 /** Messages on a worker's pipes: four bytes of length, then the message. */
@@ -25,6 +26,14 @@ public final class Frames {
     byte[] frame = ByteBuffer.allocate(Integer.BYTES + size).putInt(size).array();
     message.writeTo(CodedOutputStream.newInstance(frame, Integer.BYTES, size));
     return frame;
+  }
+
+  /** For a large message, of which it makes no copy. */
+  public static void write(MessageLite message, OutputStream out) throws IOException {
+    CodedOutputStream coded = CodedOutputStream.newInstance(out, BLOCK_BYTES);
+    coded.writeFixed32NoTag(Integer.reverseBytes(message.getSerializedSize()));
+    message.writeTo(coded);
+    coded.flush();
   }
 
   public static byte[] read(DataInputStream in) throws IOException {

@@ -4,13 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 
 /**
  * The second worker, for steps that need much memory or are under suspicion, and those that wait
- * for room in it. Whatever they do to it, the steps of other jobs go on. It has one runtime at a
- * time, and changes over when it is idle.
+ * for room in it. Whatever they do to it, the steps of other jobs go on. It has one runtime and one
+ * researcher at a time, and changes over when it is idle.
  */
 final class Annex {
   /** It holds a large heap, so it does not wait long for more work. */
@@ -22,6 +23,7 @@ final class Annex {
   private @Nullable WorkerProcess worker;
   private @Nullable Hash lastJob;
   private String runtime = "";
+  private @Nullable OwnerId researcher;
   private int idleTicks;
 
   Annex(Appetites appetites, Function<String, WorkerProcess> launcher) {
@@ -113,17 +115,22 @@ final class Annex {
   private boolean fits(Job job) {
     return worker == null
         || worker.isIdle()
-        || (job.runtime().equals(runtime) && appetites.fits(job, worker.needMiB(appetites)));
+        || (serves(job) && appetites.fits(job, worker.needMiB(appetites)));
+  }
+
+  private boolean serves(Job job) {
+    return job.runtime().equals(runtime) && job.owner().equals(researcher);
   }
 
   private void start(RunningStep step) {
     // A trial measures the heap, which another job would have left large.
     boolean needsFreshHeap = appetites.isOnTrial(step.job) && !step.job.id().equals(lastJob);
-    if (needsFreshHeap || !step.job.runtime().equals(runtime)) {
+    if (needsFreshHeap || !serves(step.job)) {
       close();
     }
     if (worker == null) {
       runtime = step.job.runtime();
+      researcher = step.job.owner();
       worker = launcher.apply(runtime);
     }
     lastJob = step.job.id();

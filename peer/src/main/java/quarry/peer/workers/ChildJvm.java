@@ -18,6 +18,9 @@ public final class ChildJvm {
   /** The exit status of {@code -XX:+ExitOnOutOfMemoryError}. */
   public static final int OUT_OF_MEMORY = 3;
 
+  /** That of a JVM which has aborted. */
+  static final int CRASHED = 134;
+
   private static final InstalledRuntime RUNTIME = InstalledRuntime.CURRENT;
 
   private static final List<String> JVM_FLAGS =

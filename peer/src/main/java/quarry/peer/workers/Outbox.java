@@ -28,6 +28,13 @@ final class Outbox {
   private volatile long readBytes;
 
   synchronized void send(ToWorker message) {
+    if (message.getSerializedSize() > Frames.BLOCK_BYTES) {
+      // Many orders may share one large input, and each would wait here as a copy of it.
+      sentBytes += Integer.BYTES + message.getSerializedSize();
+      queue.add(out -> Frames.write(message, out));
+      notifyAll();
+      return;
+    }
     try {
       byte[] frame = Frames.of(message);
       sentBytes += frame.length;

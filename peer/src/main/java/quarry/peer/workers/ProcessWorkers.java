@@ -22,8 +22,8 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /**
- * Runs a peer's steps in one {@link SharedWorker} for each command. Those divide one heap's worth
- * of memory between them, and all runtimes take turns in one annex, so more runtimes take no more
+ * Runs a peer's steps in one {@link WorkerPool} for each command. Those divide one heap's worth of
+ * memory between them, and all runtimes take turns in one annex, so more runtimes take no more
  * heap.
  *
  * <p>A job whose task fills half of its worker moves to the {@link Annex}. When a worker does run
@@ -61,8 +61,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private final Appetites appetites;
   private final Annex annex;
   private final Map<String, WorkerCommand> commands;
-  private final Map<String, SharedWorker> shared = new TreeMap<>();
-  private final int sharedHeapMiB;
+  private final Map<String, WorkerPool> shared = new TreeMap<>();
+
   private final Set<WorkerProcess> alive = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
   private volatile String confinement = "";
@@ -85,13 +85,21 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     this.commands = Map.copyOf(commands);
     appetites = new Appetites(options.heapMiB());
     annex = new Annex(appetites, runtime -> launch(runtime, Annex.options(options)));
-    sharedHeapMiB = options.heapMiB() / Set.copyOf(commands.values()).size();
-    Options share = new Options(sharedHeapMiB, options.jvmFlags(), options.yields());
-    Map<WorkerCommand, SharedWorker> workers = new HashMap<>();
+    int sharedHeapMiB = options.heapMiB() / Set.copyOf(commands.values()).size();
+
+    Map<WorkerCommand, WorkerPool> workers = new HashMap<>();
     commands.forEach((runtime, command) ->
         shared.put(
             runtime,
-            workers.computeIfAbsent(command, _ -> new SharedWorker(() -> launch(runtime, share)))));
+            workers.computeIfAbsent(
+                command,
+                _ ->
+                    new WorkerPool(
+                        sharedHeapMiB,
+                        mib ->
+                            launch(
+                                runtime,
+                                new Options(mib, options.jvmFlags(), options.yields()))))));
   }
 
   /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
@@ -107,7 +115,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     peerThread.execute(() -> {
       alive.forEach(WorkerProcess::tick);
       annex.tick();
-      shared.values().stream().distinct().forEach(SharedWorker::tick);
+      shared.values().stream().distinct().forEach(WorkerPool::tick);
+      keepToTwoHeaps();
     });
   }
 
@@ -118,7 +127,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   /** Why this machine can run no step at all, or empty. */
   public String breakdown() {
-    List<String> reasons = shared.values().stream().map(SharedWorker::breakdown).toList();
+    List<String> reasons = shared.values().stream().map(WorkerPool::breakdown).toList();
     return reasons.contains("") ? "" : reasons.getFirst();
   }
 
@@ -135,7 +144,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   /** A machine whose every worker is broken offers no cores, which says more than this could. */
   @Override
   public boolean canRun(Job job) {
-    SharedWorker worker = shared.get(job.runtime());
+    WorkerPool worker = shared.get(job.runtime());
     return worker != null
         && (worker.breakdown().isEmpty() || !breakdown().isEmpty())
         && Appetites.declaredMiB(job) <= options.heapMiB();
@@ -149,8 +158,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   @Override
   public void prepare(Job job) {
     if (fitsShared(job)) {
-      sharedBy(job.runtime()).used();
-      sharedBy(job.runtime()).process().prepare(job);
+      sharedBy(job.runtime()).prepare(job);
     }
   }
 
@@ -178,7 +186,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-    sharedBy(job.runtime()).used();
+
     RunningStep step = begun;
     if (step != null && step.keepFor(job, order, done)) {
       begun = null;
@@ -214,7 +222,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   @Override
   public void forget(Job job) {
-    SharedWorker worker = shared.get(job.runtime());
+    WorkerPool worker = shared.get(job.runtime());
     if (worker != null) {
       worker.forget(job);
     }
@@ -226,7 +234,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     alive.forEach(WorkerProcess::kill);
   }
 
-  private SharedWorker sharedBy(String runtime) {
+  private WorkerPool sharedBy(String runtime) {
     return requireNonNull(shared.get(runtime), runtime);
   }
 
@@ -243,19 +251,35 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private boolean fitsShared(Job job) {
     // A keeper asks this about jobs that it cannot run, too.
-    SharedWorker worker = shared.get(job.runtime());
+    WorkerPool worker = shared.get(job.runtime());
     return !appetites.isLarge(job)
-        && (worker == null
-            || appetites.needMiB(job) == 0
-            || appetites.fitsHeapOf(sharedHeapMiB, job, worker.needMiB(appetites)));
+        && (worker == null || appetites.needMiB(job) == 0 || worker.fits(job, appetites));
   }
 
   private void place(RunningStep step) {
     if (fitsShared(step.job) && step.deaths < DEATHS_BEFORE_TRIAL) {
-      sharedBy(step.job.runtime()).process().start(step);
+      sharedBy(step.job.runtime()).processFor(step.job).start(step);
     } else {
       annex.add(step);
     }
+  }
+
+  /** The caps of many researchers' workers add up to more, so the fullest gives up its steps. */
+  private void keepToTwoHeaps() {
+    if (alive.stream().mapToLong(WorkerProcess::heapMiB).sum() > 2L * options.heapMiB()) {
+      shared.values().stream()
+          .flatMap(pool -> pool.processes().stream())
+          .max(Comparator.comparingInt(WorkerProcess::heapMiB))
+          .ifPresent(this::moveToAnnex);
+    }
+  }
+
+  private void moveToAnnex(WorkerProcess worker) {
+    List<RunningStep> steps = worker.takeSteps();
+    shared.values().forEach(pool -> pool.end(worker));
+    steps.forEach(step -> appetites.crowds(step.job));
+    steps.forEach(this::place);
+    annex.advance();
   }
 
   private void cancel(RunningStep step) {
@@ -270,7 +294,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
     boolean endsTrial =
         appetites.isOnTrial(step.job)
-            && !sharedBy(step.job.runtime()).is(step.worker)
+            && !sharedBy(step.job.runtime()).has(step.worker)
             && !report.hasBegun()
             && !report.hasTrouble();
     if (report.hasBegun()) {
@@ -292,7 +316,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void bury(WorkerProcess worker, SharedWorker ofRuntime, WorkerPipe.Death death) {
+  private void bury(WorkerProcess worker, WorkerPool ofRuntime, WorkerPipe.Death death) {
     alive.remove(worker);
     List<RunningStep> steps = worker.takeSteps();
     if (closed) {
@@ -301,14 +325,14 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     boolean alone = annex.is(worker) && steps.size() == 1;
     if (annex.is(worker)) {
       annex.close();
-    } else if (ofRuntime.is(worker)) {
+    } else {
       ofRuntime.died(worker, death);
     }
     // The step that was to blame for these is cancelled or paused, or has reported its trouble.
     boolean innocent =
         death.exitStatus() == ChildProtocol.STUCK || death.exitStatus() == ChildProtocol.SPOILT;
     if (alone && !innocent) {
-      convict(steps.getFirst(), death);
+      convict(steps.getFirst(), worker, death);
     } else {
       steps.sort(Comparator.comparingInt(step -> -step.hungerMiB));
       steps.forEach(step -> step.deaths += innocent ? 0 : 1);
@@ -330,7 +354,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void convict(RunningStep step, WorkerPipe.Death death) {
+  private void convict(RunningStep step, WorkerProcess worker, WorkerPipe.Death death) {
     String trouble = death.reason();
     if (death.exitStatus() == ChildJvm.OUT_OF_MEMORY) {
       appetites.measured(step.job, options.heapMiB());
@@ -341,13 +365,18 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
               + " MiB of memory that this machine gives to jobs: make it smaller, or submit with"
               + " --memory so that it goes only where it fits";
     }
-    step.done.accept(StepReport.newBuilder().setTrouble(trouble).build());
+    // A signal says nothing of the task, nor does a heap in which another job has left its data.
+    boolean isFatal =
+        (death.exitStatus() == ChildJvm.OUT_OF_MEMORY || death.exitStatus() == ChildJvm.CRASHED)
+            && worker.hasStarted()
+            && worker.hasServedOneJob();
+    step.done.accept(StepReport.newBuilder().setTrouble(trouble).setFatal(isFatal).build());
   }
 
   private final class News implements WorkerProcess.Listener {
-    private final SharedWorker ofRuntime;
+    private final WorkerPool ofRuntime;
 
-    News(SharedWorker ofRuntime) {
+    News(WorkerPool ofRuntime) {
       this.ofRuntime = ofRuntime;
     }
 
@@ -365,7 +394,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     /** The collections of a full heap would stop every step in it for seconds. */
     @Override
     public void crowds(RunningStep step) {
-      if (ofRuntime.is(step.worker)) {
+      if (ofRuntime.has(step.worker)) {
         appetites.crowds(step.job);
         step.stop();
         place(step);

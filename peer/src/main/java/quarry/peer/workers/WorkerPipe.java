@@ -26,6 +26,9 @@ final class WorkerPipe {
 
   private static final int MAX_UNHANDLED_MESSAGES = 64;
 
+  /** A larger message counts as several, or each core could have a huge graph waiting. */
+  private static final int PLACE_BYTES = 64 << 10;
+
   /** A release that raises the newest keeps this at the version of the worker before it. */
   private static final int OLDEST_PIPE = 1;
 
@@ -186,9 +189,10 @@ final class WorkerPipe {
   }
 
   private void pass(FromWorker message) throws InterruptedException {
-    unhandled.acquire();
+    int places = Math.min(MAX_UNHANDLED_MESSAGES, 1 + message.getSerializedSize() / PLACE_BYTES);
+    unhandled.acquire(places);
     peerThread.execute(() -> {
-      unhandled.release();
+      unhandled.release(places);
       received.accept(message);
     });
   }

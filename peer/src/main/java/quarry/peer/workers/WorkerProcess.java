@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
+import quarry.model.Hash;
 import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
@@ -54,6 +55,10 @@ final class WorkerProcess {
     }
   }
 
+  /** No real program has this number. */
+  private static final long PROBE = 0;
+
+  final int maxHeapMiB;
   private final WorkerPipe pipe;
   private final Listener listener;
   private final long maxProgramBytes;
@@ -65,6 +70,9 @@ final class WorkerProcess {
   private final WorkerPulse pulse = new WorkerPulse();
   private long lastId;
   private boolean started;
+  private volatile int heapMiB;
+  private @Nullable Hash firstJob;
+  private boolean hasServedSeveral;
   private volatile double busyCores;
 
   WorkerProcess(
@@ -74,6 +82,7 @@ final class WorkerProcess {
       PayloadFiles files,
       Listener listener) {
     this.listener = listener;
+    maxHeapMiB = options.heapMiB();
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
     pipe =
         new WorkerPipe(
@@ -86,6 +95,8 @@ final class WorkerProcess {
   }
 
   void start(RunningStep step) {
+    firstJob = firstJob == null ? step.job.id() : firstJob;
+    hasServedSeveral |= !step.job.id().equals(firstJob);
     follow(++lastId, step);
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
@@ -144,6 +155,15 @@ final class WorkerProcess {
     return started;
   }
 
+  boolean hasServedOneJob() {
+    return !hasServedSeveral;
+  }
+
+  /** What it last said that its heap takes. */
+  int heapMiB() {
+    return heapMiB;
+  }
+
   double busyCores() {
     return busyCores;
   }
@@ -169,12 +189,27 @@ final class WorkerProcess {
 
   /** A worker that is frozen is killed, and its steps are then run again as after any death. */
   void tick() {
-    if (!isIdle() && pulse.tick(pipe.cpuTime())) {
-      kill();
+    if (!isIdle()) {
+      switch (pulse.tick(pipe.cpuTime())) {
+        case ALIVE -> {}
+        case QUIET -> probe();
+        case FROZEN -> kill();
+      }
     }
   }
 
+  /**
+   * A worker of 0.4.0 need not speak, but it does ask for the code of a program that it is to load.
+   */
+  private void probe() {
+    pipe.send(
+        ToWorker.newBuilder()
+            .setDefine(ToWorker.Define.newBuilder().setProgram(PROBE).setCodeBytes(1)));
+    pipe.send(ToWorker.newBuilder().setLoadProgram(PROBE));
+  }
+
   void kill() {
+    heapMiB = 0;
     pipe.kill();
   }
 
@@ -216,7 +251,7 @@ final class WorkerProcess {
   }
 
   private void receive(FromWorker message) {
-    pulse.heard(message);
+    pulse.heard();
     if (message.hasConfinement()) {
       started = true;
       listener.started(message.getConfinement());
@@ -224,6 +259,7 @@ final class WorkerProcess {
     }
     if (message.hasBusyCores()) {
       busyCores = message.getBusyCores();
+      heapMiB = Math.clamp(message.getHeapMib(), 0, maxHeapMiB);
       return;
     }
     if (message.hasHunger()) {
@@ -246,10 +282,12 @@ final class WorkerProcess {
     }
     RunningStep step = runs.get(message.getReport().getRun());
     if (step != null) {
+      StepReport report = message.getReport().getReport();
       if (message.getReport().getOverflowed()) {
         listener.overflowed(step);
+        report = report.toBuilder().setFatal(true).build();
       }
-      listener.reported(step, message.getReport().getReport());
+      listener.reported(step, report);
     }
   }
 

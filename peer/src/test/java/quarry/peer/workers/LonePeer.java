@@ -27,6 +27,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Join;
 import quarry.model.Named;
 import quarry.model.PayloadHash;
@@ -54,6 +55,9 @@ final class LonePeer implements AutoCloseable {
   final List<Ran> log = new ArrayList<>();
   int slots = 2;
 
+  /** Whose jobs it makes. */
+  OwnerId researcher = researcher(0);
+
   private final Path folder;
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private final Set<Workers.Step> running = new LinkedHashSet<>();
@@ -73,6 +77,10 @@ final class LonePeer implements AutoCloseable {
             payloads,
             runtimes,
             new ProcessWorkers.Options(heapMiB, List.of(flags), false));
+  }
+
+  static OwnerId researcher(int number) {
+    return new OwnerId(Hasher.of("researcher").add(number).hash());
   }
 
   void store(ByteString chunk) {
@@ -114,7 +122,7 @@ final class LonePeer implements AutoCloseable {
       body.setInputTree(job.inputs().tree());
     }
     Hash id = Job.idOf(body.build());
-    return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
+    return new Job(id, researcher, Submission.newBuilder().setBody(body).build());
   }
 
   private Blob blob(String name, byte[] bytes) {

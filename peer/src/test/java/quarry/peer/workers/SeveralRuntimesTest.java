@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
@@ -86,7 +85,7 @@ class SeveralRuntimesTest {
             .setMemoryMib(memoryMiB)
             .build();
     Hash id = Job.idOf(body);
-    return new Job(id, new OwnerId(id), Submission.newBuilder().setBody(body).build());
+    return new Job(id, LonePeer.researcher(0), Submission.newBuilder().setBody(body).build());
   }
 
   private static long workersWithHeap(int mib) {

@@ -70,13 +70,14 @@ public final class Worker {
       warm.await();
     }
     worker.peer.send(
-        FromWorker.newBuilder()
-            .setConfinement(confinement)
-            .setPipeVersion(Frames.PIPE_VERSION)
-            .setBeats(true));
+        FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
     CpuGauge.report(
         () -> !worker.runs.isEmpty(),
-        cores -> worker.peer.send(FromWorker.newBuilder().setBusyCores(cores)));
+        cores ->
+            worker.peer.send(
+                FromWorker.newBuilder()
+                    .setBusyCores(cores)
+                    .setHeapMib((int) (Runtime.getRuntime().totalMemory() >> 20))));
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
   }

@@ -1,0 +1,175 @@
+package quarry.peer.workers;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
+import quarry.core.job.Job;
+
+/**
+ * The processes in which the ordinary steps of one runtime run. Each serves one researcher for all
+ * its life, so a job that breaks its JVM finds nobody else's there. Only {@link #breakdown} may be
+ * called from outside the peer's thread.
+ */
+final class WorkerPool {
+  private static final int MAX_RESTART_TICKS = 10;
+
+  /** One worker may fill the pool's heap, and each further one this part of it. */
+  private static final int FURTHER_PART = 4;
+
+  private static final int LEAST_HEAP_MIB = 256;
+
+  /** About what a worker takes beside its heap. */
+  private static final int OVERHEAD_MIB = 96;
+
+  /** After so many, an idle worker ends unless it was the last to be used. */
+  private static final int FURTHER_IDLE_TICKS = 60;
+
+  private static final class Tenant {
+    final WorkerProcess process;
+    int idleTicks;
+
+    Tenant(WorkerProcess process) {
+      this.process = process;
+    }
+  }
+
+  private final int heapMiB;
+  private final IntFunction<WorkerProcess> launcher;
+
+  /** The one used longest ago is first. */
+  private final LinkedHashMap<OwnerId, Tenant> tenants = new LinkedHashMap<>();
+
+  /** Processes in a row that died before any job's code could have been the cause. */
+  private volatile int failedStarts;
+
+  private volatile String startFailure = "";
+  private int restartTicks;
+
+  /** It has been given no job's code yet. */
+  private @Nullable WorkerProcess blank;
+
+  private boolean keptWarm;
+
+  /** {@code launcher} starts a worker with a heap of so many MiB. */
+  WorkerPool(int heapMiB, IntFunction<WorkerProcess> launcher) {
+    this.heapMiB = heapMiB;
+    this.launcher = launcher;
+  }
+
+  WorkerProcess processFor(Job job) {
+    Tenant tenant = tenants.get(job.owner());
+    if (tenant == null) {
+      endIdle(OVERHEAD_MIB, 0);
+      tenant = new Tenant(blank != null ? blank : launcher.apply(nextHeapMiB()));
+      blank = null;
+    }
+    tenant.idleTicks = 0;
+    tenants.putLast(job.owner(), tenant);
+    return tenant.process;
+  }
+
+  /** No other worker ends for a job that may not come. */
+  void prepare(Job job) {
+    if (tenants.isEmpty()
+        || tenants.containsKey(job.owner())
+        || takenMiB() + OVERHEAD_MIB <= heapMiB) {
+      processFor(job).prepare(job);
+    }
+  }
+
+  List<WorkerProcess> processes() {
+    return tenants.values().stream().map(tenant -> tenant.process).toList();
+  }
+
+  boolean has(@Nullable WorkerProcess process) {
+    return tenants.values().stream().anyMatch(tenant -> tenant.process == process);
+  }
+
+  /** Whether a step that declares its need fits in its researcher's worker. */
+  boolean fits(Job job, Appetites appetites) {
+    Tenant tenant = tenants.get(job.owner());
+    WorkerProcess its = tenant == null ? blank : tenant.process;
+    int neededMiB = processes().stream().mapToInt(it -> it.needMiB(appetites)).sum();
+    return appetites.fitsHeapOf(heapMiB, job, neededMiB)
+        && (its == null || appetites.fitsHeapOf(its.maxHeapMiB, job, its.needMiB(appetites)));
+  }
+
+  void warm() {
+    keptWarm = true;
+    if (blank == null && tenants.isEmpty()) {
+      blank = launcher.apply(heapMiB);
+    }
+  }
+
+  void tick() {
+    boolean wasUsed = !tenants.isEmpty();
+    List<Tenant> all = List.copyOf(tenants.values());
+    for (Tenant tenant : all) {
+      tenant.idleTicks = tenant.process.isIdle() ? tenant.idleTicks + 1 : 0;
+      if (tenant.idleTicks
+          >= (tenant == all.getLast() ? ProcessWorkers.IDLE_TICKS : FURTHER_IDLE_TICKS)) {
+        end(tenant.process);
+      }
+    }
+    endIdle(0, 1);
+    if (wasUsed && keptWarm) {
+      warm();
+    }
+    if (blank == null && failedStarts > 0 && --restartTicks <= 0) {
+      blank = launcher.apply(nextHeapMiB());
+    }
+  }
+
+  void end(WorkerProcess process) {
+    tenants.values().removeIf(tenant -> tenant.process == process);
+    process.kill();
+  }
+
+  void forget(Job job) {
+    Tenant tenant = tenants.get(job.owner());
+    if (tenant != null) {
+      tenant.process.forget(job);
+    }
+  }
+
+  void started() {
+    failedStarts = 0;
+  }
+
+  void died(WorkerProcess dead, WorkerPipe.Death death) {
+    boolean wasInUse = tenants.values().removeIf(tenant -> tenant.process == dead) || dead == blank;
+    blank = dead == blank ? null : blank;
+    if (wasInUse && !dead.hasStarted()) {
+      startFailure = death.reason();
+      restartTicks = Math.min(failedStarts + 1, MAX_RESTART_TICKS);
+      failedStarts = restartTicks;
+    }
+  }
+
+  /** Why it can run no step at all, or empty. One failure may be a stray signal. */
+  String breakdown() {
+    return failedStarts > 1 ? startFailure : "";
+  }
+
+  private int nextHeapMiB() {
+    return processes().stream().anyMatch(it -> it.maxHeapMiB == heapMiB)
+        ? Math.min(heapMiB, Math.max(LEAST_HEAP_MIB, heapMiB / FURTHER_PART))
+        : heapMiB;
+  }
+
+  /** Ends idle workers until so much is free, but spares so many of the latest. */
+  private void endIdle(int freeMiB, int spared) {
+    List<WorkerProcess> all = processes();
+    for (WorkerProcess process : all.subList(0, Math.max(0, all.size() - spared))) {
+      if (process.isIdle() && takenMiB() + freeMiB > heapMiB) {
+        end(process);
+      }
+    }
+  }
+
+  private int takenMiB() {
+    return processes().stream().mapToInt(it -> OVERHEAD_MIB + it.heapMiB()).sum();
+  }
+}

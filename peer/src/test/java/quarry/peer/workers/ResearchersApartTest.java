@@ -1,0 +1,57 @@
+package quarry.peer.workers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.job.Job;
+import quarry.runtime.job.JobPackage;
+
+/** No process ever has the code of two researchers. */
+@Timeout(120)
+class ResearchersApartTest {
+  @TempDir Path folder;
+
+  /** A job that declares 100 MiB runs in the annex. */
+  @ParameterizedTest
+  @CsvSource({"171, 0", "172, 100"})
+  void eachResearcherGetsANewWorkerAndIdleOnesMakeRoom(int heapMiB, int declaredMiB)
+      throws Exception {
+    try (LonePeer peer = new LonePeer(folder, heapMiB)) {
+      Set<ProcessHandle> seen = new HashSet<>();
+      for (int researcher = 1; researcher <= 3; researcher++) {
+        peer.researcher = LonePeer.researcher(researcher);
+        for (int n : List.of(researcher, 10 + researcher)) {
+          peer.valueOf(peer.await(peer.solve(peer.job(fib(n), declaredMiB))));
+          seen.addAll(peer.processes());
+        }
+        assertThat(seen).hasSize(researcher);
+        peer.passUntil(() -> peer.processes().size() == 1);
+      }
+    }
+  }
+
+  @Test
+  void anEndlessStepHoldsUpNoOtherResearcher() throws Exception {
+    try (LonePeer peer = new LonePeer(folder, 173)) {
+      Job endless = peer.job(fib(60));
+      peer.workers.run(endless, LonePeer.root(endless), _ -> {}).setPaused(true);
+      peer.researcher = LonePeer.researcher(1);
+
+      assertThat(peer.valueOf(peer.await(peer.solve(peer.job(fib(10)))))).isEqualTo(55L);
+      assertThat(peer.processes()).hasSize(2);
+    }
+  }
+
+  private JobPackage fib(int n) throws Exception {
+    Path source = Path.of(System.getProperty("quarry.root"), "examples/Fib.java");
+    return JobPackage.prepare(source, List.of("" + n), List.of(), folder);
+  }
+}
