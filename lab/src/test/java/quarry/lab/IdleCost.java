@@ -1,5 +1,6 @@
 package quarry.lab;
 
+import quarry.core.kernel.Heap;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -72,7 +73,7 @@ final class IdleCost implements Receiver {
     SqliteDisk disk = new SqliteDisk(profile.folder(), 1 << 30, loop, metrics);
     SplittableRandom random = new SplittableRandom(1);
     Env env =
-        new Env(host.signer(), host.trust(), loop, network, disk, null, null, random, metrics);
+        new Env(host.signer(), host.trust(), loop, network, disk, null, null, Heap.ENDLESS, random, metrics);
     membership = new Membership(env, rosters);
     loop.execute(() -> {
       membership.start(presence, List.of());

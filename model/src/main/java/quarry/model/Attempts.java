@@ -16,6 +16,12 @@ public final class Attempts {
   /** The message of the limit on depth begins with this. */
   public static final String TOO_DEEP = "tasks are nested more than 100,000 deep";
 
+  /**
+   * The kind of a failure that peers give a task whose real outcome they cannot find. No class has
+   * such a name.
+   */
+  public static final String NO_MEMORY = "heap/stack limit";
+
   private static final ByteString START = ByteString.copyFrom(new byte[] {TAG});
 
   /** In place of a null, since the value was encoded by itself, and does not count the attempt. */
@@ -25,10 +31,12 @@ public final class Attempts {
 
   /**
    * Whether an attempt makes a value of it. The limit on depth is not a task's own failure: whether
-   * a shared task meets it depends on who called it, and its value may not.
+   * a shared task meets it depends on who called it, and its value may not. Nor is {@link
+   * #NO_MEMORY}.
    */
   public static boolean catches(Failure failure) {
-    return !(failure.getKind().equals("limit") && failure.getMessage().startsWith(TOO_DEEP));
+    return !failure.getKind().equals(NO_MEMORY)
+        && !(failure.getKind().equals("limit") && failure.getMessage().startsWith(TOO_DEEP));
   }
 
   public static Rope ofValue(Rope value) {

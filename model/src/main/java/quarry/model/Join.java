@@ -377,6 +377,12 @@ public final class Join {
     List<Rope> values = new ArrayList<>();
     Set<Payload> payloads = new LinkedHashSet<>();
     long bytes = 0;
+    for (int i = 0; i < gate.getInputsCount(); i++) {
+      // It may really be true, so no attempt may catch another input's failure in its place.
+      if (input(gate, i).getFailure().getKind().equals(Attempts.NO_MEMORY)) {
+        return input(gate, i);
+      }
+    }
     if (gate.getInputsList().stream().anyMatch(input -> ENDLESS.equals(outcomes[input]))) {
       return ENDLESS;
     }

@@ -20,6 +20,7 @@ import quarry.peer.keys.Address;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.FirstContacts;
 import quarry.peer.net.Host;
+import quarry.peer.net.JvmHeap;
 import quarry.peer.net.Reachability;
 import quarry.peer.net.Receiver;
 import quarry.peer.net.TlsNetwork;
@@ -84,6 +85,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
             disk,
             payloadDisk,
             workers,
+            JvmHeap.OWN,
             random,
             host.monitor());
     Env wrapped = host.loop().call(() -> options.hooks().wrap(env));

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.core.kernel.Heap;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Frame;
@@ -44,9 +45,18 @@ final class FrameDecoder {
     public void release() {}
   }
 
+  /** Ends the parsing of a frame before any of its objects is made. */
+  private static final class NoRoom extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /** A part of a payload is no larger, so transfers go on while graphs wait. */
+  private static final long LITTLE_BYTES = (1 << 20) + (64 << 10);
+
   private final IntFunction<Room> rooms;
   private final Glossary glossary = new Glossary();
   private @Nullable Budget budget;
+  private Heap heap = Heap.ENDLESS;
   private @Nullable Room parts;
   private int missingBytes;
   private boolean skipping;
@@ -67,6 +77,10 @@ final class FrameDecoder {
   /** Until this call only small frames pass, so a stranger can hold no memory. */
   void allowLargeFrames(Budget budget) {
     this.budget = budget;
+  }
+
+  void limitBy(Heap heap) {
+    this.heap = heap;
   }
 
   /** The length of the body that follows the header. */
@@ -152,6 +166,9 @@ final class FrameDecoder {
     }
     try {
       return parse(parts.bytes());
+    } catch (NoRoom full) {
+      skipping = true;
+      return null;
     } finally {
       release();
     }
@@ -160,6 +177,16 @@ final class FrameDecoder {
   private Frame parse(ByteString bytes) throws InvalidProtocolBufferException {
     return forClient
         ? Incoming.parseAsClient(Frame.parser(), bytes)
-        : Incoming.parse(Frame.parser(), bytes, weight -> latestWeight = weight);
+        : Incoming.parse(Frame.parser(), bytes, weight -> admit(bytes.size(), weight));
+  }
+
+  private void admit(int frameBytes, long weight) {
+    latestWeight = weight;
+    long bytes = frameBytes + weight;
+    if (parts != null
+        && missingBytes == 0
+        && !heap.hasRoom(bytes > LITTLE_BYTES ? Heap.Use.LARGE_MESSAGE : Heap.Use.LITTLE, bytes)) {
+      throw new NoRoom();
+    }
   }
 }

@@ -28,6 +28,7 @@ import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Heap;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
@@ -527,7 +528,8 @@ public final class Checker {
       joinBytes += more;
       if (isOpen()
           && joinBytes > ASSURED_JOIN_BYTES
-          && batches.values().stream().mapToLong(it -> it.joinBytes).sum() > MAX_JOIN_BYTES) {
+          && (batches.values().stream().mapToLong(it -> it.joinBytes).sum() > MAX_JOIN_BYTES
+              || !env.heap().hasRoom(Heap.Use.CHECK, more))) {
         refuse();
       }
       return isOpen();

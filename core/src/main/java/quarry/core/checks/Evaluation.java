@@ -36,7 +36,10 @@ final class Evaluation implements QueuedStep.Errand {
       return false;
     }
 
-    /** Whether a join may take so much more of this peer's heap. If not, nothing is found. */
+    /**
+     * Whether a join or a step's result may take so much more of this peer's heap. If not, nothing
+     * is found.
+     */
     default boolean mayHold(long bytes) {
       return true;
     }
@@ -46,6 +49,7 @@ final class Evaluation implements QueuedStep.Errand {
   }
 
   private static final long MAX_CLAIMED_MICROS = 1L << 40;
+  private static final long VERTEX_BYTES = 150;
 
   final CheckItem item;
 
@@ -163,12 +167,19 @@ final class Evaluation implements QueuedStep.Errand {
     fuelLeft -= report.getFuel();
     trouble = report.getTrouble();
     batch.ran(report.getCpuMicros());
-    if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {
+    if (fuelLeft < 0
+        || !(report.hasOutcome() || report.hasGraph())
+        || !batch.mayHold(weightOf(report))) {
       batch.found(this, null);
     } else {
       room.paidFor(report.getSerializedSize());
       derivation.stepped(report);
       advance();
     }
+  }
+
+  /** The derivation keeps what each step has made, and an item may name any number of steps. */
+  private static long weightOf(StepReport report) {
+    return report.getSerializedSize() + VERTEX_BYTES * report.getGraph().getVerticesCount();
   }
 }

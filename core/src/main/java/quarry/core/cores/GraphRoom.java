@@ -1,9 +1,13 @@
 package quarry.core.cores;
 
 import java.util.Collection;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import quarry.core.graph.ValueRoom;
+import quarry.core.kernel.Heap;
 
-/** Shares out the part of the peer's own heap that open graphs may fill. */
-final class GraphRoom {
+/** One job's part of the room that open graphs have in the peer's own heap. */
+final class GraphRoom implements ValueRoom {
   private static final long TOTAL_BYTES = 400 << 20;
   private static final long WITH_VALUES_BYTES = 640 << 20;
 
@@ -16,33 +20,64 @@ final class GraphRoom {
   /** Only small graphs may take this, or the tasks that would free the large ones could not run. */
   private static final long SPARE_BYTES = 48 << 20;
 
-  private GraphRoom() {}
+  /** A researcher leaves one byte free for the others, for so many that they hold. */
+  private static final int HELD_PER_LEFT = 4;
+
+  private final Collection<JobQueue> accounts;
+  private final Heap heap;
+  private final JobQueue asker;
+
+  /** {@code accounts} is a live view. */
+  GraphRoom(Collection<JobQueue> accounts, Heap heap, JobQueue asker) {
+    this.accounts = accounts;
+    this.heap = heap;
+    this.asker = asker;
+  }
 
   /** A researcher may take two thirds of what the others leave. */
-  static boolean fits(Collection<JobQueue> accounts, JobQueue asker, long bytes) {
-    long own = bytes;
-    long others = 0;
-    for (JobQueue jobQueue : accounts) {
-      if (jobQueue.job.owner().equals(asker.job.owner())) {
-        own += jobQueue.graphBytes.getAsLong();
-      } else {
-        others += jobQueue.graphBytes.getAsLong();
-      }
-    }
+  boolean fitsGraph(long bytes) {
+    long own = bytes + sum(true, it -> it.graphBytes);
+    long others = sum(false, it -> it.graphBytes);
     boolean fitsSpare =
         bytes <= SMALL_BYTES
             && own <= shareBeside(0) + SPARE_BYTES / 2
             && own + others <= TOTAL_BYTES + SPARE_BYTES;
-    return fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others));
+    return (fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others)))
+        && fitsHeap(bytes <= SMALL_BYTES ? Heap.Use.SMALL_GRAPH : Heap.Use.LARGE_GRAPH, bytes);
   }
 
   /**
    * Lists and results have a bound far above a researcher's share. The deepest graph must go on
    * when those above it have filled that, since nothing else frees them.
    */
-  static boolean fitsValues(Collection<JobQueue> accounts, long bytes) {
-    return bytes + accounts.stream().mapToLong(it -> it.heapBytes.getAsLong()).sum()
-        <= WITH_VALUES_BYTES;
+  @Override
+  public boolean fits(long bytes) {
+    long own = bytes + sum(true, it -> it.heapBytes);
+    long others = sum(false, it -> it.heapBytes);
+    return (own <= ASSURED_BYTES || own + own / HELD_PER_LEFT + others <= WITH_VALUES_BYTES)
+        && fitsHeap(Heap.Use.LARGE_GRAPH, bytes);
+  }
+
+  @Override
+  public boolean fitsSmallGraphs() {
+    return fitsHeap(Heap.Use.SMALL_GRAPH, 0);
+  }
+
+  private boolean fitsHeap(Heap.Use use, long bytes) {
+    long own = bytes + sum(true, it -> it.heapBytes);
+    return own <= ASSURED_BYTES
+        ? heap.hasRoom(Heap.Use.LITTLE, bytes)
+        : heap.hasRoom(use, bytes + own / HELD_PER_LEFT);
+  }
+
+  private long sum(boolean isOwn, Function<JobQueue, LongSupplier> measure) {
+    long bytes = 0;
+    for (JobQueue account : accounts) {
+      if (account.job.owner().equals(asker.job.owner()) == isOwn) {
+        bytes += measure.apply(account).getAsLong();
+      }
+    }
+    return bytes;
   }
 
   private static long shareBeside(long othersBytes) {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Facts;
+import quarry.core.graph.ValueRoom;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -37,6 +38,7 @@ public final class Scheduler {
   private final Slots slots;
   private final HeapBudget heapBudget;
   private final NoCoreReasons obstacles;
+  private final TroubledTasks troubled;
   private final Map<Hash, JobQueue> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<JobQueue> isThrottled = _ -> false;
@@ -52,12 +54,17 @@ public final class Scheduler {
     inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
     slots = new Slots(env.clock(), env.workers());
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
+    troubled = new TroubledTasks(env.clock());
     obstacles =
         new NoCoreReasons(slots, heapBudget, env.workers(), account -> isThrottled.test(account));
   }
 
   public NoCoreReasons obstacles() {
     return obstacles;
+  }
+
+  public TroubledTasks troubled() {
+    return troubled;
   }
 
   public Slots slots() {
@@ -126,12 +133,11 @@ public final class Scheduler {
 
   /** Whether the job may open a graph that takes so much of this peer's own heap. */
   public boolean hasRoomForGraph(JobQueue account, long bytes) {
-    return GraphRoom.fits(accounts.values(), account, bytes);
+    return new GraphRoom(accounts.values(), env.heap(), account).fitsGraph(bytes);
   }
 
-  /** Whether the lists and results of open graphs may take so much more of it. */
-  public boolean hasRoomForValues(long bytes) {
-    return GraphRoom.fitsValues(accounts.values(), bytes);
+  public ValueRoom valueRoomOf(JobQueue account) {
+    return new GraphRoom(accounts.values(), env.heap(), account);
   }
 
   /** This machine could not do a task of the job, and asks for no more for a while. */

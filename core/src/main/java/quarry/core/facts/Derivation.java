@@ -2,6 +2,7 @@ package quarry.core.facts;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +37,19 @@ public final class Derivation {
     private static final long serialVersionUID = 1;
   }
 
+  /** A task with a larger input would fit neither a worker's pipe nor a check. */
+  public static final long MAX_VALUE_BYTES = 47 << 20;
+
+  /** Past this, further lists stay unmade, and are left to the derivation that follows. */
+  public static final long MAX_LIST_BYTES = 112 << 20;
+
+  /** Those that take no more than this are still made, since they may be all that a task lacks. */
+  private static final long SMALL_LIST_BYTES = 128;
+
   private static final long MAX_JOIN_BYTES = 144 << 20;
+
+  /** What is left must fit in the next check, beside that one's certificates. */
+  private static final long MAX_GRAPH_BYTES = 56 << 20;
 
   private final Job job;
   private final Map<Hash, Fact> known = new HashMap<>();
@@ -62,6 +75,10 @@ public final class Derivation {
   private final Hash taskId;
   private boolean resolvedAny;
   private long joinBytes;
+
+  /** In the last of the tails: the leftmost task that has begun and not ended, or -1. */
+  private int firstUnfinished = -1;
+
   private @Nullable CopyRoom room;
   private LongPredicate heap = _ -> true;
 
@@ -152,9 +169,27 @@ public final class Derivation {
       return result.setOutcome(fact.getOutcome()).build();
     }
     boolean asSpawned = tails.size() == 1 && !resolvedAny;
-    return result
-        .setGraph(asSpawned ? fact.getGraph() : RemainingGraph.of(job, List.copyOf(tails)))
-        .build();
+    Graph left = asSpawned ? fact.getGraph() : RemainingGraph.of(job, List.copyOf(tails));
+    if (MemoryFailures.arePossibleIn(job) && (asSpawned ? isStuck() : isTooLarge(left))) {
+      String why =
+          "the small values that one step's tasks wait for take more memory than a peer has for them:"
+              + " use Step.all(count, ...), or combine them in a tree of smaller joins";
+      return result.setOutcome(MemoryFailures.of(job, why)).build();
+    }
+    return result.setGraph(left).build();
+  }
+
+  /** Whether the graph as it was given can start no task, so that no fact could ever help it. */
+  private boolean isStuck() {
+    return tails.getLast().isHeldUp() && firstUnfinished < 0;
+  }
+
+  /** Values to the right of an unfinished task do not count, since a liar can choose the order. */
+  private boolean isTooLarge(Graph left) {
+    return RemainingGraph.bytesOf(left) > MAX_GRAPH_BYTES
+        && (firstUnfinished < 0
+            || RemainingGraph.valueBytesBefore(tails.getLast(), firstUnfinished)
+                > MAX_GRAPH_BYTES / 2);
   }
 
   private void proceed(Frame frame, Join join) {
@@ -168,6 +203,9 @@ public final class Derivation {
     if (child != null) {
       stack.push(child);
     } else if (stack.pop().isTail) {
+      if (tails.isEmpty()) {
+        firstUnfinished = frame.begun.stream().filter(join::isOpen).findFirst().orElse(-1);
+      }
       tails.addFirst(join);
     }
   }
@@ -198,6 +236,7 @@ public final class Derivation {
     final boolean isWitness;
 
     final TreeMap<Integer, Task> ready = new TreeMap<>();
+    final BitSet begun = new BitSet(0);
     final ArrayDeque<Frame> toTry = new ArrayDeque<>(0);
     @Nullable Join join;
 
@@ -246,6 +285,7 @@ public final class Derivation {
     @Override
     public void ready(int v, Task child) {
       ready.put(v, child);
+      begun.set(v);
     }
 
     @Override
@@ -255,7 +295,13 @@ public final class Derivation {
 
     @Override
     public boolean mayCopy(long bytes, long heapBytes) {
-      // An open vertex would make another answer than the host's, and so convict it.
+      if (MemoryFailures.arePossibleIn(job)
+          && (bytes > MAX_VALUE_BYTES
+              || (heapBytes > SMALL_LIST_BYTES && joinBytes + heapBytes > MAX_LIST_BYTES))) {
+        return false;
+      }
+      // A vertex that only this peer left open would make another answer than the host's, and so
+      // convict it.
       Malformed.unless(
           room == null || !unproven.contains(id) || room.take(bytes), "a graph copies too much");
       joinBytes += heapBytes;

@@ -64,11 +64,13 @@ public final class Provenance {
   }
 
   /**
-   * Whether a verified fact was kept from witnesses, rests on shunned members alone, or may have a
-   * part with no voter who is known to be free of a bug that has broken out.
+   * Whether a verified fact was kept from witnesses, rests on shunned members alone, has another
+   * job's lack of memory, or may have a part with no voter who is known to be free of a bug that
+   * has broken out.
    */
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !eligibility.isAlone())
+        || MemoryFailures.isInherited(job, fact)
         || (redo && !fact.getScreened() && hasOutbreak.test(job))
         || (redo && lies.hasAny() && !FactSources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.job.Job;
 import quarry.core.job.Runtimes;
@@ -82,7 +83,18 @@ public final class RemainingGraph {
     };
   }
 
-  private static Graph.Builder unresolved(Join join, boolean keepsLists) {
+  /**
+   * What the outcomes take that lie left of the vertex and are still needed, without their lists.
+   */
+  static long valueBytesBefore(Join join, int vertex) {
+    return needed(join, true).get(0, vertex).stream()
+        .mapToObj(v -> replacement(join, v, true))
+        .filter(Objects::nonNull)
+        .mapToLong(Outcome::getSerializedSize)
+        .sum();
+  }
+
+  private static BitSet needed(Join join, boolean keepsLists) {
     Graph graph = join.graph();
     int size = graph.getVerticesCount();
     BitSet needed = new BitSet();
@@ -92,6 +104,13 @@ public final class RemainingGraph {
         graph.getVertices(v).getInputsList().forEach(needed::set);
       }
     }
+    return needed;
+  }
+
+  private static Graph.Builder unresolved(Join join, boolean keepsLists) {
+    Graph graph = join.graph();
+    int size = graph.getVerticesCount();
+    BitSet needed = needed(join, keepsLists);
     Graph.Builder rest = Graph.newBuilder();
     int[] places = new int[size];
     for (int v = needed.nextSetBit(0); v >= 0; v = needed.nextSetBit(v + 1)) {

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Derivation;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.job.TaskIds;
@@ -29,9 +30,6 @@ import quarry.wire.Vertex;
 /** What a task spawned: its join, and an edge for each task of the graph that has become ready. */
 final class Branches implements Join.Listener {
   private static final int FIRST_INPUTS_AT_ONCE = 3;
-
-  /** A task with a larger input would fit neither a worker's pipe nor a check. */
-  private static final long MAX_VALUE_BYTES = 47 << 20;
 
   /** Folding makes each list once more. */
   private static final int COPIES = 2;
@@ -68,7 +66,11 @@ final class Branches implements Join.Listener {
   /** Whether what is left of it, with its values, is too large for a check. */
   boolean isUncheckable;
 
+  /** Whether any smaller graph is worth a check now, since it cannot end without one. */
+  boolean isShortcutDue;
+
   final GraphMemory.Share memory;
+  private long listBytes;
 
   /** The IDs of its tasks, which are often equal. */
   final TaskIds ids = new TaskIds();
@@ -346,7 +348,14 @@ final class Branches implements Join.Listener {
 
   @Override
   public boolean mayCopy(long bytes, long heapBytes) {
-    return bytes <= MAX_VALUE_BYTES && memory.take(COPIES * heapBytes);
+    boolean may = bytes <= Derivation.MAX_VALUE_BYTES && memory.take(COPIES * heapBytes);
+    listBytes += may ? heapBytes : 0;
+    return may;
+  }
+
+  /** Whether it has more lists than one check makes. */
+  boolean takesSeveralChecks() {
+    return listBytes > Derivation.MAX_LIST_BYTES;
   }
 
   /** An open child's outcome is counted with its own graph. */

@@ -78,7 +78,7 @@ public final class Folding {
         || !top.wanted
         || top.branches.isUncheckable
         || isAsked.test(top)
-        || !mayPay(top.branches)) {
+        || !(top.branches.isShortcutDue || mayPay(top.branches))) {
       return null;
     }
     Folding folding = new Folding(job, isAsked);
@@ -93,10 +93,12 @@ public final class Folding {
     }
     long graphBytes = last.graph().getSerializedSize();
     boolean pays =
-        links >= MIN_COMPACTED_LINKS
+        top.branches.isShortcutDue
+            || links >= MIN_COMPACTED_LINKS
             || folding.isFull()
             || folding.parts.bytes() >= Math.max(MIN_COMPACTED_BYTES, 2 * graphBytes)
             || folding.freedBytes >= Math.max(MIN_COMPACTED_BYTES, graphBytes / 2);
+    top.branches.isShortcutDue = false;
     if (!pays) {
       return null;
     }

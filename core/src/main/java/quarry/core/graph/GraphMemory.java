@@ -1,6 +1,5 @@
 package quarry.core.graph;
 
-import java.util.function.LongPredicate;
 import quarry.wire.Graph;
 
 /** Counts what one job's open graphs take of the heap: their vertices, results and lists. */
@@ -14,12 +13,12 @@ final class GraphMemory {
   /** Room is asked for in such steps. */
   private static final long GRANT_BYTES = 2 << 20;
 
-  private final LongPredicate hasRoomFor;
+  private final ValueRoom room;
   private long totalBytes;
   private long totalOpenBytes;
 
-  GraphMemory(LongPredicate hasRoomFor) {
-    this.hasRoomFor = hasRoomFor;
+  GraphMemory(ValueRoom room) {
+    this.room = room;
   }
 
   static long bytesToOpen(Graph graph) {
@@ -51,7 +50,7 @@ final class GraphMemory {
     /** For what is about to be allocated. Says whether there was room. */
     boolean take(long more) {
       if (more > grantedBytes) {
-        if (!hasRoomFor.test(more + GRANT_BYTES)) {
+        if (!room.fits(more + GRANT_BYTES)) {
           return false;
         }
         grantedBytes = more + GRANT_BYTES;
@@ -63,7 +62,7 @@ final class GraphMemory {
 
     /** Whether more tasks may begin. */
     boolean mayGrow() {
-      return bytes <= GRANT_BYTES || hasRoomFor.test(0);
+      return bytes > GRANT_BYTES ? room.fits(0) : room.fitsSmallGraphs();
     }
 
     /** For what has arrived. */

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.CopyRoom;
@@ -47,6 +46,9 @@ public final class TaskGraph {
   /** Each input is hashed, so of the tasks that fire together only so much is placed at once. */
   private static final long MAX_FIRED_BYTES = 16 << 20;
 
+  /** Making a graph smaller can take a second, so one that lacks memory tries only so often. */
+  private static final long RELIEF_MS = 10_000;
+
   /** What each of a node's many edges may call for, and is done once for all of them. */
   private enum Chore {
     REVIEW,
@@ -77,13 +79,13 @@ public final class TaskGraph {
   private @Nullable Prover prover;
   private boolean draining;
   private long namedBytes;
+  private long nextReliefMs = Long.MIN_VALUE;
 
   /** What the waiting tasks count for that have been placed in the present run of changes. */
   private long firedBytes;
 
-  /** {@code hasRoomFor} says whether its graphs may take so many more bytes of the heap. */
-  public TaskGraph(Job job, Clock clock, LongPredicate hasRoomFor) {
-    memory = new GraphMemory(hasRoomFor);
+  public TaskGraph(Job job, Clock clock, ValueRoom room) {
+    memory = new GraphMemory(room);
     this.job = job;
     this.clock = clock;
   }
@@ -138,6 +140,10 @@ public final class TaskGraph {
 
   /** Lets the joins go on that have waited for memory, if there is some now. */
   public void resumeJoins() {
+    if (clock.nowMs() >= nextReliefMs) {
+      nextReliefMs = clock.nowMs() + RELIEF_MS;
+      List.copyOf(nodes.values()).forEach(this::relieve);
+    }
     for (Branches branches : List.copyOf(heldUp)) {
       together(() -> {
         if (heldUp.remove(branches)) {
@@ -145,6 +151,18 @@ public final class TaskGraph {
           grow(branches);
         }
       });
+    }
+  }
+
+  /**
+   * Only a smaller graph frees the values of finished tasks, or shows that the rest can never run.
+   */
+  private void relieve(Node node) {
+    Branches branches = node.branches;
+    if (branches != null && (node.lacksMemory() || branches.takesSeveralChecks())) {
+      branches.isUncheckable = false;
+      branches.isShortcutDue = true;
+      want(node);
     }
   }
 

@@ -14,6 +14,7 @@ public record Env(
     Disk disk,
     PayloadDisk payloadDisk,
     Workers workers,
+    Heap heap,
     RandomGenerator random,
     Monitor monitor) {
   public Identity self() {
@@ -21,18 +22,25 @@ public record Env(
   }
 
   public Env withNetwork(Network other) {
-    return new Env(signer, trust, clock, other, disk, payloadDisk, workers, random, monitor);
+    return new Env(signer, trust, clock, other, disk, payloadDisk, workers, heap, random, monitor);
   }
 
   public Env withClock(Clock other) {
-    return new Env(signer, trust, other, network, disk, payloadDisk, workers, random, monitor);
+    return new Env(
+        signer, trust, other, network, disk, payloadDisk, workers, heap, random, monitor);
   }
 
   public Env withDisk(Disk other) {
-    return new Env(signer, trust, clock, network, other, payloadDisk, workers, random, monitor);
+    return new Env(
+        signer, trust, clock, network, other, payloadDisk, workers, heap, random, monitor);
   }
 
   public Env withWorkers(Workers other) {
-    return new Env(signer, trust, clock, network, disk, payloadDisk, other, random, monitor);
+    return new Env(signer, trust, clock, network, disk, payloadDisk, other, heap, random, monitor);
+  }
+
+  public Env withHeap(Heap other) {
+    return new Env(
+        signer, trust, clock, network, disk, payloadDisk, workers, other, random, monitor);
   }
 }

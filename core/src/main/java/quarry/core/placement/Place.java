@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.LastTries;
 import quarry.core.cores.QueuedStep;
+import quarry.core.cores.TroubledTasks;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
@@ -40,6 +42,9 @@ final class Place implements QueuedStep.Errand {
 
   private static final long NEVER = Long.MIN_VALUE;
 
+  /** Machines with more memory have this long to take a task that kills workers. */
+  private static final long LAST_TRY_MS = 360_000;
+
   final Node node;
   final long serial;
   final Retries retries = new Retries();
@@ -68,6 +73,9 @@ final class Place implements QueuedStep.Errand {
 
   /** How many steps {@link AnyTimeSlices} has given it. */
   int trials;
+
+  /** For how long others had it before it came here. */
+  long inheritedMs;
 
   /** See {@link NeededTaskPriority}. */
   boolean overtakes;
@@ -255,18 +263,53 @@ final class Place implements QueuedStep.Errand {
 
   /** Holds a task that this machine could not finish. */
   void troubled(String reason) {
-    long delayMs = retries.failed(reason);
+    long delayMs = failed(reason);
     othersFirstUntilMs = site.nowMs() + delayMs + Timings.OTHERS_FIRST_MS;
     hold(delayMs, LoanMessage.GiveBack.newBuilder());
   }
 
   /** Peers that can do nothing are always idle, and would get every try. So one is made here. */
   void holderTroubled(String reason) {
-    long delayMs = retries.failed(reason);
+    long delayMs = failed(reason);
     hold(delayMs, LoanMessage.GiveBack.newBuilder());
     if (delayMs > 0 && state == State.ASIDE && othersFirstUntilMs == NEVER) {
       takeBack();
     }
+  }
+
+  /**
+   * Its step has killed a worker here. Says whether it now has its {@linkplain LastTries last try}.
+   */
+  boolean tryLast(String reason) {
+    if (Math.max(inheritedMs, troubledMs()) < LAST_TRY_MS
+        || !LastTries.mayJudge(site.env().workers(), site.job())) {
+      return false;
+    }
+    site.services().scheduler().troubled().note(node.id(), LAST_TRY_MS);
+    retries.note(reason);
+    placement.graph.wantInputs(node);
+    cut = LastTries.cutAfter(reason);
+    makeReady();
+    return true;
+  }
+
+  /** Gives the time to wait, which ends when the last try is due. */
+  private long failed(String reason) {
+    long delayMs = retries.failed(reason);
+    site.services().scheduler().troubled().note(node.id(), troubledMs());
+    long leftMs = LAST_TRY_MS - troubledMs();
+    if (leftMs <= delayMs && !node.isRoot()) {
+      // Only then is its next holder told its age.
+      loans.lending().setHasHistory(true);
+    }
+    return leftMs > 0 ? Math.min(delayMs, leftMs) : delayMs;
+  }
+
+  /** A parent's step may have died of this task, which it ran inline. */
+  private long troubledMs() {
+    TroubledTasks troubled = site.services().scheduler().troubled();
+    Node parent = node.parent();
+    return Math.max(troubled.ageMs(node.id()), parent == null ? 0 : troubled.ageMs(parent.id()));
   }
 
   /** A peer could not store what it needs. That cost no core, so the next try need not wait. */

@@ -87,7 +87,9 @@ public final class Placement implements Placer {
 
   /** Places a task that others have had. */
   public void resume(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
-    open(node).become(Place.State.READING);
+    Place place = open(node);
+    place.inheritedMs = ageMs;
+    place.become(Place.State.READING);
     recovery.read(node, earlier, ageMs);
   }
 
@@ -406,6 +408,9 @@ public final class Placement implements Placer {
     steppedMs = site.nowMs();
     if (!report.hasOutcome() && !report.hasGraph()) {
       site.account().attained(site.account().attainedMicros() + report.getCpuMicros());
+      if (report.getFatal() && place.tryLast(report.getTrouble())) {
+        return;
+      }
       place.troubled(report.getTrouble());
       if (node.task().getTile()) {
         tiler.untile(node);

@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.ForwardingWorkers;
+import quarry.core.kernel.TimedStep;
 import quarry.core.kernel.Workers;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -13,20 +14,6 @@ import quarry.wire.StepReport;
  * either.
  */
 public final class TilingWorkers extends ForwardingWorkers {
-  /** A tile's step, which runs no code of the job's. */
-  private record Opening(Clock.Timer timer) implements Step {
-    @Override
-    public void setPaused(boolean paused) {}
-
-    @Override
-    public void hurry() {}
-
-    @Override
-    public void cancel() {
-      timer.cancel();
-    }
-  }
-
   private final Workers workers;
   private final Clock clock;
 
@@ -39,7 +26,7 @@ public final class TilingWorkers extends ForwardingWorkers {
   @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
     if (order.getTask().getTile()) {
-      return new Opening(clock.after(0, () -> done.accept(Tile.step(order.getTask()))));
+      return new TimedStep(clock.after(0, () -> done.accept(Tile.step(order.getTask()))));
     }
     Tiling tiling = Tiling.in(order.getCut());
     if (tiling == null) {

@@ -55,7 +55,7 @@ final class JobShare {
             new FactStore(job, provenance),
             new Suspects(env, services.standing()),
             new StepTimes());
-    graph = new TaskGraph(job, env.clock(), services.scheduler()::hasRoomForValues);
+    graph = new TaskGraph(job, env.clock(), services.scheduler().valueRoomOf(site.account()));
     placement =
         new Placement(
             site,
@@ -110,6 +110,7 @@ final class JobShare {
   }
 
   void tick() {
+    site.account().leads().tick();
     site.store().tick();
     graph.resumeJoins();
     batcher.tick();

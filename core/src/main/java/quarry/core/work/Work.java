@@ -15,6 +15,7 @@ import quarry.core.checks.Checker;
 import quarry.core.checks.SelfTest;
 import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.InputFetcher;
+import quarry.core.cores.LastTries;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.NoCoreReasons;
 import quarry.core.cores.Scheduler;
@@ -91,7 +92,8 @@ public final class Work {
     env =
         plain
             .withClock(new FollowedClock(plain.clock(), this::settle))
-            .withWorkers(new TilingWorkers(plain.workers(), plain.clock()));
+            .withWorkers(
+                new TilingWorkers(new LastTries(plain.workers(), plain.clock()), plain.clock()));
     Eligibility standing = new Eligibility(env, members);
     lies = new LieProofs(plain, bulletins);
     provenance = new Provenance(standing, lies, defences);

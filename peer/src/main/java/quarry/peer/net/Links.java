@@ -209,6 +209,7 @@ final class Links {
     allowances.put(met.other().owner(), allowance);
     Link link = new Link(met, loop, allowance.packets, listener);
     met.wire().decoder().allowLargeFrames(allowance.halfReceived);
+    met.wire().decoder().limitBy(JvmHeap.OWN);
     met.wire().setReader(link);
     open.add(link);
     if (greeter.isBehind(met.hello())) {

@@ -16,6 +16,7 @@ import quarry.core.identity.Trust;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Heap;
 import quarry.core.kernel.Monitor;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -137,6 +138,7 @@ final class ListCost {
         still,
         null,
         null,
+        Heap.ENDLESS,
         new SplittableRandom(1),
         still);
   }

@@ -86,6 +86,15 @@ class FrameDecoderTest {
   }
 
   @Test
+  void soIsOneThatTheHeapHasNoRoomFor() {
+    decoder.allowLargeFrames(budget);
+    decoder.limitBy((_, bytes) -> bytes < 30_000);
+    assertThat(feed(decoder, encode(frame(30_000)))).isEmpty();
+    assertThat(feed(decoder, encode(frame(20_000)))).containsExactly(frame(20_000));
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
   void oversizeFramesAndStrangersLargeFramesAreRefusedAtTheirFirstBytes() {
     byte[] start = ByteBuffer.allocate(8).putInt(Packets.START << 24 | 4).putInt(65 << 20).array();
     assertThatThrownBy(() -> feed(decoder, start)).hasMessageContaining("before the hello");

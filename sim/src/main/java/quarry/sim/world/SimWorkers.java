@@ -210,7 +210,8 @@ final class SimWorkers implements Workers {
       Engine.Step planned =
           machine.world().engine().step(job, order, machine.speed(), eagerFromFuel);
       if (planned.report().getFuel() >= FATAL_FUEL && machine.heap().isTooSmallFor(job)) {
-        StepReport.Builder death = StepReport.newBuilder().setTrouble("a task needs more memory");
+        StepReport.Builder death =
+            StepReport.newBuilder().setTrouble("a task needs more memory").setFatal(true);
         return new Engine.Step(death.build(), DYING_FUEL, List.of());
       }
       return planned;

@@ -24,10 +24,14 @@ class SchedulerTest {
   private final Script script = new Script();
   private final List<String> log = new ArrayList<>();
   private final Map<String, Consumer<StepReport>> running = new HashMap<>();
+  private final AtomicLong usedBytes = new AtomicLong();
   private final Scheduler scheduler =
       new Scheduler(
-          script.env.withWorkers(
-              Misconduct.workers(script.env.workers(), (_, order, done) -> run(order, done))),
+          script
+              .env
+              .withWorkers(
+                  Misconduct.workers(script.env.workers(), (_, order, done) -> run(order, done)))
+              .withHeap((use, bytes) -> usedBytes.get() + bytes <= use.limitIn(1 << 30)),
           script.peer.payloads(),
           this::fill);
   private final JobQueue large = open(1, LARGE_MICROS);
@@ -98,6 +102,29 @@ class SchedulerTest {
     assertThat(firstBytes + secondBytes).isLessThan(400 << 20);
     assertThat(List.of(large, other, open(3, 0)))
         .allMatch(account -> scheduler.hasRoomForGraph(account, 500_000));
+  }
+
+  @Test
+  void valuesCountBesideAllElseInTheHeapAndLeaveOtherResearchersRoom() {
+    usedBytes.set(200 << 20);
+    assertThat(fillWithValues(large)).isGreaterThan(300 << 20);
+    assertThat(fillWithValues(open(2, 0))).isGreaterThan(60 << 20);
+    assertThat(usedBytes).hasValueLessThan(640 << 20);
+    assertThat(scheduler.hasRoomForGraph(large, 30 << 20)).isFalse();
+
+    usedBytes.addAndGet(200 << 20);
+    assertThat(scheduler.valueRoomOf(large).fitsSmallGraphs()).isFalse();
+    assertThat(scheduler.hasRoomForGraph(open(3, 0), 500_000)).isTrue();
+  }
+
+  private long fillWithValues(JobQueue account) {
+    AtomicLong bytes = new AtomicLong();
+    account.weighBy(() -> 0, bytes::get);
+    while (scheduler.valueRoomOf(account).fits(2 << 20)) {
+      bytes.addAndGet(2 << 20);
+      usedBytes.addAndGet(2 << 20);
+    }
+    return bytes.get();
   }
 
   /** Gives what they take. */

@@ -1,7 +1,6 @@
 package quarry.core.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -9,15 +8,18 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
+import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.RemainingGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.model.Attempts;
 import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.wire.Fact;
@@ -38,6 +40,7 @@ class ManyWaitersTest {
   private final Script script = new Script();
   private final List<Task> placed = new ArrayList<>();
   private long roomBytes = Long.MAX_VALUE;
+  private boolean isHeapFull;
   private Job job;
   private TaskGraph graph;
   private Node top;
@@ -113,7 +116,37 @@ class ManyWaitersTest {
     }
     Derivation derivation = new Derivation(script.job, TOP, List.of(), List.of());
     derivation.know(script.certified(TOP, Fact.newBuilder().setGraph(lists.addVertices(all))));
-    assertThatThrownBy(derivation::advance).isInstanceOf(Derivation.TooLarge.class);
+    AtomicLong listBytes = new AtomicLong();
+    derivation.limitCopies(CopyRoom.ofChecker(0), bytes -> listBytes.addAndGet(bytes) <= 144 << 20);
+    derivation.advance();
+    assertThat(derivation.result().getOutcome().getFailure().getKind())
+        .isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  @Test
+  void aGraphWithMoreListsThanOneCheckMakesEndsInSeveral() {
+    start("java-25.5", 1, 600, 1000);
+    finishPlaced(Script.value("r".repeat(240)));
+    assertThat(finishAll()).isEqualTo(600);
+    assertThat(foldedOutcome()).isEqualTo(top.outcome()).matches(Outcome::hasValue);
+    assertThat(placed).isEmpty();
+  }
+
+  @Test
+  void aListThatNoTaskCanBeGivenFailsItsGraph() {
+    start("java-25.5", 1, 1, 12_500);
+    finishPlaced(ROW);
+    assertThat(foldedOutcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  @Test
+  void evenASmallGraphWaitsWhileTheHeapIsFull() {
+    start("java-25.5", 1, 10);
+    isHeapFull = true;
+    finishPlaced(ROW);
+    assertThat(finishAll()).isZero();
+    isHeapFull = false;
+    assertThat(finishAll()).isEqualTo(10);
   }
 
   @Test
@@ -126,18 +159,23 @@ class ManyWaitersTest {
   }
 
   private void start(String runtime, int collusion, int users) {
+    start(runtime, collusion, users, ROWS);
+  }
+
+  /** A list that is longer than there are rows repeats them. */
+  private void start(String runtime, int collusion, int users, int listLength) {
     Submission.Builder submission = script.job.submission().toBuilder();
     submission.getBodyBuilder().setRuntime(runtime).setCollusion(collusion);
     job = new Job(script.job.id(), script.job.owner(), submission.build(), script.job.scope());
-    graph = new TaskGraph(job, script.env.clock(), more -> graph.heapBytes() + more <= roomBytes);
     Stub stub = new Stub();
+    graph = new TaskGraph(job, script.env.clock(), stub);
     graph.start(stub, stub);
     top = graph.hold(TOP, false, () -> {}).node();
     graph.want(top);
 
     Graph.Builder spawned = Graph.newBuilder();
-    List<Integer> rows = IntStream.range(0, ROWS).boxed().toList();
-    for (int row : rows) {
+    List<Integer> rows = IntStream.range(0, listLength).mapToObj(i -> i % ROWS).toList();
+    for (int row = 0; row < ROWS; row++) {
       spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(Script.task("row" + row, 1));
     }
     Vertex.Builder sums = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
@@ -163,6 +201,22 @@ class ManyWaitersTest {
     return shortcut.claim();
   }
 
+  /**
+   * Certifies each smaller graph that the holder comes to ask for, until it can claim an outcome.
+   */
+  private Outcome foldedOutcome() {
+    for (int i = 0; i < 5 && !top.sound().fact().hasOutcome(); i++) {
+      script.pass(10_000);
+      graph.resumeJoins();
+      Folding.Shortcut next = Folding.compacted(job, top, _ -> false);
+      if (next != null) {
+        graph.acceptProof(
+            top, next.claim(), script.certified(TOP, next.claim().fact().toBuilder()));
+      }
+    }
+    return top.sound().fact().getOutcome();
+  }
+
   private int finishAll() {
     int tasks = 0;
     while (graph.widen(100, true) || !placed.isEmpty()) {
@@ -183,7 +237,17 @@ class ManyWaitersTest {
     graph.accept(graph.find(fact.taskId()), fact);
   }
 
-  private final class Stub implements Placer, Prover {
+  private final class Stub implements Placer, Prover, ValueRoom {
+    @Override
+    public boolean fits(long bytes) {
+      return graph.heapBytes() + bytes <= roomBytes;
+    }
+
+    @Override
+    public boolean fitsSmallGraphs() {
+      return !isHeapFull;
+    }
+
     @Override
     public void place(Node node) {
       placed.add(node.task());

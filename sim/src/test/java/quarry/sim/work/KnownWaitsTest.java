@@ -21,16 +21,6 @@ import quarry.sim.world.Mix;
 
 /** Open bugs that keep a task or a job waiting with no fault. All times are simulated. */
 class KnownWaitsTest {
-  @Test
-  @ExpectedToFail(value = "it is tried again without end", withExceptions = AssertionError.class)
-  void aJobWhoseTaskKillsEveryWorkerEnds() {
-    Grid grid = Grid.fast(SetUp.SEED, Fleet.uniform(8)).start();
-    grid.hosts().forEach(it -> it.machine().heap().setAppetite(_ -> Integer.MAX_VALUE));
-    save(grid, JobSpec.of(Shape.BINARY, 1, 200));
-
-    assertThat(grid.finish(3_600_000)).as("an end within an hour").isTrue();
-  }
-
   /** With even turns on the four cores, the task and its check would take 6 s each. */
   @Test
   @ExpectedToFail(

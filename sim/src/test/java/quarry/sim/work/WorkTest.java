@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -174,9 +173,8 @@ class WorkTest {
   }
 
   @Test
-  @ExpectedToFail(value = "trouble is never an outcome", withExceptions = AssertionError.class)
   void aJobWhoseTaskKillsEveryWorkerEnds() {
-    StepReport death = StepReport.newBuilder().setTrouble("out of memory").build();
+    StepReport death = StepReport.newBuilder().setTrouble("out of memory").setFatal(true).build();
     grid.forEveryHost(host -> Misconduct.changeReports(host, _ -> death));
     grid.start();
     Order order = submit(JobSpec.of(Shape.BINARY, 2, 50), 1);

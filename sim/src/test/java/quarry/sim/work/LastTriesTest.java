@@ -1,0 +1,53 @@
+package quarry.sim.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.model.Attempts;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+
+/** Jobs whose leaves need 4 GiB. All times are simulated. */
+class LastTriesTest {
+  @ParameterizedTest
+  @CsvSource({
+    "8, BINARY, 1, 1",
+    "8, BINARY, 1, 0",
+    "2, BINARY, 3, 1",
+    "16, BINARY, 40, 2",
+    "8, WIDE, 500, 1",
+    "40, BINARY, 6, 1"
+  })
+  void aJobWhoseTaskKillsEveryWorkerFails(int peers, Shape shape, int leaves, int collusion) {
+    Grid grid = hungry(peers, 2048);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(shape, leaves, 200), collusion);
+
+    assertThat(grid.world().runUntil(order::isClosed, 900_000)).isTrue();
+    assertThat(order.chain().outcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  /** A liar can do no more than the one machine that is large enough to say so. */
+  @Test
+  void smallMachinesAndOneMemberCannotFailIt() {
+    Grid grid = hungry(8, 1024);
+    grid.hosts().getFirst().machine().heap().setMib(2048);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 3, 200), 1);
+    assertThat(grid.world().runUntil(order::isClosed, 2_400_000)).isFalse();
+
+    grid.hosts().subList(1, 8).forEach(it -> it.machine().heap().setMib(8192));
+    assertThat(grid.finish(1_800_000)).isTrue();
+    assertThat(grid.report("last tries").violations()).isEmpty();
+  }
+
+  private static Grid hungry(int peers, int heapMib) {
+    Grid grid = Grid.fast(1, Fleet.uniform(peers)).start();
+    grid.hosts().forEach(it -> it.machine().heap().setMib(heapMib));
+    grid.hosts().forEach(it -> it.machine().heap().setAppetite(_ -> 4096));
+    return grid;
+  }
+}
