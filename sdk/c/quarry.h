@@ -146,6 +146,14 @@ __attribute__((weak)) void qsort(void *all, size_t count, size_t size,
 
 // ---- The rest is how a worker enters the program.
 
+// Does not compile for a struct that ends in an open array, which sizeof leaves out.
+#define QUARRY_CLOSED_(type) \
+  _Pragma("clang diagnostic push") \
+  _Pragma("clang diagnostic error \"-Wgnu-variable-sized-type-not-at-end\"") \
+  type give_this_state_its_size_with_quarry_bytes; \
+  char unused; \
+  _Pragma("clang diagnostic pop")
+
 #ifdef __cplusplus
 extern "C++" {
 template <typename Pointee, typename Given> struct quarry_state_ { typedef Pointee type; };
@@ -154,6 +162,7 @@ struct quarry_state_<Pointee, Element[count]> { typedef Element type[count]; };
 
 template <typename Pointee, typename Given> size_t quarry_size_() {
   static_assert(__is_trivially_copyable(Pointee), "a task's state is copied byte by byte");
+  struct Closed { QUARRY_CLOSED_(Pointee) Closed(); };
   return sizeof(typename quarry_state_<Pointee, Given>::type);
 }
 
@@ -177,7 +186,7 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
 #define QUARRY_SIZE_(state) \
   ((void)sizeof(struct { \
      _Static_assert(__builtin_constant_p(sizeof(state)), "a state must have a fixed size"); \
-     char unused; \
+     QUARRY_CLOSED_(__typeof__(*state)) \
    }), \
    QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
 #define QUARRY_IS_ARRAY_(state) !__builtin_types_compatible_p(__typeof__(state), __typeof__(&*state))
@@ -188,18 +197,25 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
 struct quarry_own_state_ {
   const void *start;
   size_t size;
+  bool is_passed_on;
 };
-__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0};
+__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, false};
 
 // A pointer to a number may be an array's, of which only the first would be copied.
 static inline void *quarry_sized_(const void *state, size_t size, bool is_array, int kind,
                                   const char *source) {
   const int a_struct = 12, a_union = 13;
-  if (!is_array && kind != a_struct && kind != a_union && source[strspn(source, "( ")] != '&' &&
-      !(state == quarry_own_.start && size == quarry_own_.size))
+  bool is_bare = !is_array && source[strspn(source, "( ")] != '&';
+  quarry_own_.is_passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size;
+  if (is_bare && kind != a_struct && kind != a_union && !quarry_own_.is_passed_on)
     quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
                 "or write &*pointer if there is one");
   return (void *)state;
+}
+
+// Of the state that quarry_sized_ has just seen: clang evaluates arguments from the left.
+static inline size_t quarry_extent_(size_t size) {
+  return quarry_own_.is_passed_on ? quarry_own_.size : size;
 }
 
 // The whole state travels, since the task may cast its base class back.
@@ -216,7 +232,8 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
                                        __builtin_classify_type(*state), #state))
 #define QUARRY_CALL_(function, args, ...) \
   QUARRY_CHECKED_(function, args), \
-      quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), (QUARRY_SIZE_((__VA_ARGS__)))), \
+      quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), \
+                                     quarry_extent_((QUARRY_SIZE_((__VA_ARGS__))))), \
                         QUARRY_OFFSET_(function, (__VA_ARGS__)))
 
 // Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if

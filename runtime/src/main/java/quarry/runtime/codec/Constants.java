@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -103,10 +104,17 @@ final class Constants {
     }
     known = new FieldNames(new int[all.size()], new HashMap<>());
     Map<String, Integer> counts = new HashMap<>();
+    Map<String, Integer> totals = new HashMap<>();
+    all.stream()
+        .filter(it -> !(it instanceof String))
+        .forEach(it -> totals.merge(fieldOf.apply(it), 1, Integer::sum));
     for (int number = 0; number < all.size(); number++) {
       if (!(all.get(number) instanceof String)) {
         String field = fieldOf.apply(all.get(number));
-        long place = (long) field.hashCode() << Integer.SIZE | counts.merge(field, 1, Integer::sum);
+        // If another field takes one of its objects, the counts of the rest shift.
+        long place =
+            (long) Objects.hash(field, totals.get(field)) << Integer.SIZE
+                | counts.merge(field, 1, Integer::sum);
         SplittableRandom draws = new SplittableRandom(place);
         do {
           known.names[number] = BY_FIELD + draws.nextInt(BY_FIELD);

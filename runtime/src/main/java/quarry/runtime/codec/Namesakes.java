@@ -1,8 +1,13 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.HashTables;
@@ -42,7 +47,30 @@ final class Namesakes {
         }
       }
     });
+    if (found.size() < copies.size()) {
+      refuseTwins(copies, found);
+    }
     return found;
+  }
+
+  /** A constant that is just like an unmatched copy may be that one, under another name. */
+  private void refuseTwins(Map<Integer, Object> copies, Map<Integer, Object> found) {
+    Map<Class<?>, Set<@Nullable ByteString>> unmatched = new HashMap<>();
+    copies.forEach((name, copy) -> {
+      if (!found.containsKey(name) && schema.needsIdentity(copy) && schema.owns(copy.getClass())) {
+        unmatched.computeIfAbsent(copy.getClass(), _ -> new HashSet<>()).add(contentsOf(copy));
+      }
+    });
+    Set<Object> matched = Collections.newSetFromMap(new IdentityHashMap<>());
+    matched.addAll(found.values());
+    for (Object own : schema.constants.stream().toList()) {
+      Set<@Nullable ByteString> alike = unmatched.get(own.getClass());
+      if (alike != null && !matched.contains(own) && alike.contains(contentsOf(own))) {
+        throw new Malformed(
+            "it holds a static %s that may or may not be this job's: declare the same static fields as that job, or let it give numbers"
+                .formatted(Names.ofClass(own.getClass())));
+      }
+    }
   }
 
   private @Nullable ByteString contentsOf(Object object) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Hash;
 import quarry.model.Rope;
 import quarry.model.inputs.InputPacker;
@@ -76,8 +77,54 @@ class EarlierResultTest {
     Outcome win = give(marks.formatted("WIN", "LOSS"), "WIN");
     assertThat(answer(win, marks.formatted("LOSS", "WIN"), "Mark", "it == WIN")).isEqualTo(true);
     String loss = "static class Mark {} static final Mark LOSS = new Mark();";
-    assertThat(answer(win, loss, "Mark", "it == LOSS")).isEqualTo(false);
+    assertThat(failure(win, loss, "Mark", "it == LOSS")).contains("may or may not");
     assertThat(failure(asOfRevision4(win), loss, "Mark", "it == LOSS")).contains("did not say");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "count++"})
+  void aFurtherFieldOfTheReadersTurnsNoConstantIntoAnother(String id) throws Exception {
+    String nodes =
+        """
+        static int count;
+        static class Node { final int id; Node(int id) { this.id = id; } }
+        static final List<Node> NODES = List.of(new Node(%s), new Node(%<s), new Node(%<s));
+        """
+            .formatted(id);
+    String depot = "static final Node DEPOT = NODES.get(0);";
+    assertThat(failure(give(nodes, "NODES.get(1)"), nodes + depot, "Node", "NODES.indexOf(it)"))
+        .contains("may or may not");
+  }
+
+  @Test
+  void aClassNeedOnlyBeDeclared() throws Exception {
+    String types =
+        """
+        interface Shape { int area(); }
+        record Square(int side) implements Shape { public int area() { return side * side; } }
+        static class Note {}
+        static class Dot implements Shape { List<Note> notes = new ArrayList<>(); public int area() { return notes.size(); } }
+        static Dot dot() { Dot dot = new Dot(); dot.notes.add(new Note()); return dot; }
+        """;
+    Outcome shapes = give(types, "List.of(new Square(2), dot())");
+    assertThat(answer(shapes, types, "List<Shape>", "it.stream().mapToInt(Shape::area).sum()"))
+        .isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail("a job that compares no records hands them over with no identity")
+  void aRecordIsStillItselfIfOnlyTheReaderAsks() throws Exception {
+    String types =
+        """
+        record City(int x) {}
+        record Pick(City city) implements Task<City> { public Step<City> run() { return Step.done(city); } }
+        """;
+    String body =
+        "var city = new City(1); return Step.forward(new Pick(city)).then(it -> Step.done(List.of(city, it)));";
+    assertThat(
+            answer(
+                run(types, body, new InputPacker()), types, "List<City>", "it.get(0) == it.get(1)"))
+        .isEqualTo(true);
   }
 
   /** A value that is one constant, under a number in place of its name. */

@@ -16,10 +16,15 @@ final class RustSystemCalls {
           "(?m)^; (?:call|invoke) (<?std::(fs::|net::(tcp|udp)::|io::stdio::stdin|process::Command"
               + "|path::Path>?::(exists|try_exists|is_file|is_dir|is_symlink|metadata|read_dir)).*)");
 
+  private static final Pattern ARGUMENTS = Pattern.compile("(?m)^; (call|invoke) std::env::args");
+
   private RustSystemCalls() {}
 
   /** Takes the job as LLVM text in which nothing is inlined. */
   static void refuseAny(String survey) throws Refusal {
+    if (ARGUMENTS.matcher(survey).find()) {
+      throw new Refusal("std::env::args is empty in a job: take the arguments from quarry::main!");
+    }
     Matcher call = CALL.matcher(survey);
     if (call.find()) {
       throw new Refusal(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ final class Toolchain {
       "--target=wasm32-wasi -Wno-deprecated -O2 -fno-exceptions -mbulk-memory"
           + " -msign-ext -mnontrapping-fptoint"
           + " -Werror=sizeof-array-argument -Werror=incompatible-pointer-types"
+          + " -Werror=shift-count-overflow"
           + " -Wno-error=incompatible-pointer-types-discards-qualifiers"
           + " -Wl,--strip-debug,--compress-relocations,--stack-first,-z,stack-size=1048576";
 
@@ -55,6 +57,12 @@ final class Toolchain {
           "'(std(io|lib)\\.h|bits/.*|vector|iostream|cstd\\w+)' file not found|cannot open .*(crt1|libclang_rt)"
               + "|unable to find library -lc|wasm-ld.*doesn't exist|unable to execute command"
               + "|No available targets|E0463");
+
+  /** Clang's warnings about code that is right only where a {@code long} has 64 bits. */
+  private static final Pattern NEEDS_LONGER_LONGS =
+      Pattern.compile(
+          "(?m)^.* warning: (format specifies type %1$s but the argument has type %2$s|format specifies type %2$s but the argument has type %1$s|implicit conversion from %2$s to %1$s changes value|overflow in expression.* type 'long').*"
+              .formatted(".*'(unsigned )?long( \\*)?'\\)?", ".*long long( \\*)?'\\)?"));
 
   private Toolchain() {}
 
@@ -185,6 +193,11 @@ final class Toolchain {
     if (compiler.onExit().join().exitValue() != 0) {
       throw new Refusal(
           "it does not compile:\n" + said + (INCOMPLETE.matcher(said).find() ? "\n" + advice : ""));
+    }
+    Matcher warning = NEEDS_LONGER_LONGS.matcher(said);
+    if (warning.find()) {
+      throw new Refusal(
+          "a long has 32 bits in a job, so use int64_t, and %lld in formats:\n" + warning.group());
     }
     return output.join();
   }

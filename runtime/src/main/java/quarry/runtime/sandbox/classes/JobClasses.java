@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.Platform;
@@ -49,6 +50,16 @@ public final class JobClasses {
   /** The author's own code is in the main class's package or below it. The rest is libraries. */
   public boolean isAuthors(String name) {
     return UnpackedJar.isAuthors(name, jar.mainClass());
+  }
+
+  /** The author's usable classes, but for lambdas and anonymous ones, in name order. */
+  List<JobClass> namedByTheAuthor() {
+    return jar.classFiles().keySet().stream()
+        .filter(name -> isAuthors(name) && !name.matches(".*\\$\\d+"))
+        .sorted()
+        .map(this::find)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Whether anything has asked for the class so far. */

@@ -61,6 +61,7 @@ public final class Reach {
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
   private boolean usesEnumSets;
+  private boolean readsResults;
   private boolean makesArraysOfAddedTypes;
 
   /** The classes that code names as {@code X.class}, and whether it calls a constructor of any. */
@@ -84,6 +85,9 @@ public final class Reach {
       }
       if (reflects && newClasses.isEmpty() && newMethods.isEmpty()) {
         present.values().forEach(this::exposeConstructors);
+      }
+      if (readsResults && newClasses.isEmpty() && newMethods.isEmpty()) {
+        mentionWhatAResultMayHold();
       }
     }
     present.values().forEach(type -> complaints.addAll(LinkedMethods.complaintsAbout(type, this)));
@@ -156,6 +160,18 @@ public final class Reach {
     complaints.addAll(type.perTask.complaints());
     type.fields.values().forEach(field -> mention(field.model().fieldTypeSymbol()));
     type.model.forEach(element -> visitAttribute(type, element));
+  }
+
+  /** Another job has made those objects, so this one's code need not name their classes. */
+  private void mentionWhatAResultMayHold() {
+    for (JobClass type : classes.namedByTheAuthor()) {
+      if (type.isRecord()
+          || classes.isEnum(type)
+          || classes.ancestry(type).own().stream().anyMatch(it -> present.containsKey(it.name))) {
+        mention(type.name);
+        type.fields.values().forEach(field -> mentionGenerics(field.model()));
+      }
+    }
   }
 
   private void exposeConstructors(JobClass type) {
@@ -288,6 +304,9 @@ public final class Reach {
       if (use instanceof Checker.Call jdk && jdk.rule().has("seeded")) {
         complain(method, line, "makes a " + jdk.owner().getName() + ": " + Checker.GIVE_A_SEED);
       }
+      readsResults |=
+          call.name().equalsString("result")
+              && call.owner().name().equalsString("quarry/api/Inputs");
       usesEnumSets |= use instanceof Checker.Call jdk && jdk.owner() == EnumSet.class;
       mention(call.owner().asSymbol());
       mention(call.typeSymbol().returnType());
