@@ -1,22 +1,17 @@
-# After a crash, three keepers lent the root at once (partly open)
+# After a crash, three keepers lent the root at once
 
-**How it showed.** `GraphsTest.aCrashCostsATiledGraphOnlyItsLastFewSeconds` took 2.73 runs a step when the holder crashed, where it allows 2.3. No answer was wrong.
-Of seeds 1 to 12, four took 2.27, six took 2.36 to 2.40, and two took 2.73 and 2.98. Only those two had any `loans_merged`. So most seeds miss the limit.
+**How it showed.** When its holder crashed, a tiled graph took up to 2.98 runs a step, where `GraphsTest` allows 2.3. Eight of twelve seeds missed that limit. No answer was wrong.
 
-**The first cause, from the trace.** Three keepers lent the root within 2 ms, to three peers. These were told to take each other over while they still read the homes.
-Only an open task is handed over, so each answered with an empty ledger and went on. See also [two holders of a root](two-holders-of-a-root.md).
+**Found by** running that test on other seeds.
 
-| Tried, each by itself | Seed 1 | Seed 5 |
-|---|---|---|
-| Nothing | 2.73 | 2.98 |
-| The reader ignores a holder's empty ledger (our first guess) | 2.90 | 3.05 |
-| A holder that is still reading sends no ledger, and gives way. Of two that ask each other, the lower key stays | 2.37 | 2.74 |
+**Cause.** Keepers take turns by the clock. In a full grid every turn has come before a core is free, so when several cores came free, several keepers lent the root within 2 ms. With that forced, five to seven of eight did.
 
-With the last, one holder is left on seed 1. On seed 5 two of four are left, and run side by side for 12 s.
+**Fix.** A later keeper's turn is counted again from when it finds a free core (`LendingTurn`). A holder that is still reading the homes sends no ledger, and gives way. Of two that ask each other, the lower key stays.
 
-**The second cause, likely and not shown.** The root's ledger reaches its limit of 2 MiB after 7 s, before any shortcut has made it smaller, and the homes get almost nothing more until the crash at 10 s.
-Three seconds on 16 cores are about 0.37 runs a step. `Folding.compacted` waits until the parts take 4 MiB or twice the graph's size, or free half of it, and knows nothing of the ledger's limit.
+**Test.** `OneHolderTest.oneKeeperLendsARootThatAllHaveOnOfferWhenCoresComeBack` fails on each of eight seeds without the turns. The tiled graph now runs on five seeds.
 
-**Not tried.** A shortcut before the ledger is full, or a larger ledger.
+**Cost.** If the first keeper does not lend a root, the next waits a further quarter of a second, and turns one thief away.
 
-**Test.** None forces either cause.
+**What failed.** Having the reader ignore a holder's empty ledger made it worse: 2.90 and 3.05 runs, for 2.73 and 2.98.
+
+The rest of that test's excess was probably a ledger that reached its 2 MiB before any shortcut. It had gone before the turns were added: twelve seeds took 2.02 to 2.14 runs.

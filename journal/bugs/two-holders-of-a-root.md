@@ -1,16 +1,17 @@
-# Two holders of a root run the job side by side (open)
+# Two holders of a root ran the job side by side
 
-**How it showed.** After a change to how work is counted, `CostOfAConvictionTest` (rounds, one lost peer) did 5.4% extra work, where it allows 5%.
+**How it showed.** In a job of rounds, two peers held the root for 25 to 45 s, and both ran the same rounds. On 2 of 16 seeds that wasted over 200 s of CPU, against at most 4. No answer was wrong.
 
-**What we know.** On 28 seeds, the extra runs usually took 274 to 364 s. They took 436 s on seed 20 before that change, and 474 and 646 s on seeds 1 and 5 after it.
-The three outliers had 7 to 16 `loans_merged`, where the median is none. No answer was wrong. Our first guess, that specimens had grown, was wrong.
+**Found by** `CostOfAConvictionTest`, after an unrelated change had moved its draws.
 
-In both runs that we traced, a keeper had lent the root to a backup. The old holder did not hand over, and both ran the same rounds for 25 to 45 s, while that one keeper asked every three seconds.
-A holder obeys only its oldest lender, or two keepers.
+A holder obeys only its oldest lender, or two keepers. So a second holder that only one keeper knew of never took over. Our first guess, that specimens had grown, was wrong.
 
-- On seed 1 the first keeper lent it, and six others followed at once. Each asked only once, to no effect.
-- On seed 5 the seventh keeper lent it, so only the eighth could follow.
+| Cause | Fix |
+|---|---|
+| The order to take other holders over was an ordinary loan, and a peer accepts any loan from itself. A keeper that had just handed the root over heard a stale word that it held it, and so took it again | The order is marked, and a peer that does not hold the task ignores it. The first keeper names its newest holder |
+| A keeper that was seated late took the root for young, and backed it up before the others found it late | It asks them first, and holds back while more than f find the holder on time. It repeats the name of a backup that has not taken over |
+| A backup ignored the other keepers' tickets while it fetched the job's code. This was only read | It keeps them |
 
-**Not shown.** The followers' one request may come too early. A backup ignores it while it loads the job, and refuses it before it has the loan.
+**Test.** `OneHolderTest` forces the first two on eight seeds each. The job of rounds wasted at most 8 s on 24 seeds.
 
-**Test.** None forces it yet.
+**Cost.** Fourteen small messages before a later keeper's backup.

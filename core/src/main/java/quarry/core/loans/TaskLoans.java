@@ -132,7 +132,7 @@ public final class TaskLoans {
     loan.progress = loans.getFirst().progress;
     loan.doubtsLeft = 1;
     restartFor(holder);
-    offer(loan, lostLoans);
+    offer(loan, lent.offer().addAllEarlier(lostLoans));
   }
 
   /** Becomes a lender of a task that another peer lent. Its deadline stays as it was. */
@@ -186,7 +186,7 @@ public final class TaskLoans {
   /** Has the newest holder take the others over. */
   public void merge() {
     if (loans.size() > 1) {
-      offer(loans.getLast(), List.of());
+      offer(loans.getLast(), lent.offer().setMerging(true));
     }
   }
 
@@ -391,13 +391,8 @@ public final class TaskLoans {
     return loan;
   }
 
-  private void offer(Loan loan, List<LoanMessage.Ticket> lostLoans) {
-    LoanMessage.Lend.Builder lend =
-        lent.offer()
-            .setTicket(loan.ticket)
-            .setSubmission(lent.job().submission())
-            .setTerms(lent.terms())
-            .addAllEarlier(lostLoans);
+  private void offer(Loan loan, LoanMessage.Lend.Builder lend) {
+    lend.setTicket(loan.ticket).setSubmission(lent.job().submission()).setTerms(lent.terms());
     loans.stream()
         .filter(other -> other != loan)
         .forEach(other -> lend.addEarlier(other.asTicket()));

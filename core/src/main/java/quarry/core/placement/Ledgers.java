@@ -84,6 +84,9 @@ public final class Ledgers {
     for (Node node : root.node().subtree(each -> each.root() == root && !isHint(each))) {
       int first = ledger.getEntriesCount();
       add(node);
+      if (isBeingRecovered(node)) {
+        addHeld(node, placement.site.env().self().peer(), node.bornMs(), node.bornMs());
+      }
       for (int i = first; i < ledger.getEntriesCount(); i++) {
         if (ledger.getEntries(i).getTask() == node.id().a()) {
           Ledger.Entry.Builder entry = ledger.getEntriesBuilder(i);
@@ -98,6 +101,20 @@ public final class Ledgers {
         .setFinished(finished)
         .addAllStock(placement.site.services().payloads().stock(payloads))
         .build();
+  }
+
+  /**
+   * What a lost task's homes said of the tasks below a cut is in no node until that step has run
+   * again. So the next host must find that this peer does not hold the task, and read them too.
+   */
+  private boolean isBeingRecovered(Node node) {
+    return node.isStored()
+        && !node.isRoot()
+        && node.outcome() == null
+        && !kept.contains(node)
+        && node.subtree(each -> each.root() == root).stream()
+            .map(placement::placeOf)
+            .anyMatch(place -> place != null && place.cut != null && place.loans.isEmpty());
   }
 
   private void add(Node node) {

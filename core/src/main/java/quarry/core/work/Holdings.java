@@ -1,8 +1,8 @@
 package quarry.core.work;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,8 +41,8 @@ final class Holdings {
 
   private final Map<Long, Holding> byTicket = new HashMap<>();
 
-  /** Loans whose code is on its way. */
-  private final Set<Holding> loading = new HashSet<>();
+  /** Loans whose code is on its way, each with the loans that it is to take over. */
+  private final Map<Holding, List<LoanMessage.Ticket>> loading = new HashMap<>();
 
   /** Loans that have not had their first step started. */
   private final Set<Holding> arriving = new LinkedHashSet<>();
@@ -90,7 +90,7 @@ final class Holdings {
 
   int unstarted() {
     arriving.removeIf(it ->
-        !(loading.contains(it)
+        !(loading.containsKey(it)
             || it.share.placement.isReading(it.node())
             || it.share.placement.isUnstarted(it.node())));
     return arriving.size();
@@ -119,10 +119,12 @@ final class Holdings {
       heedUnserved(held, lend);
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
-          && !loading.contains(held)
           && held.claims.mayMerge(lender.owner(), lend.getTicket())) {
-        held.share.placement.merge(held.node(), lend.getEarlierList(), held.depositor.ageMs());
+        merge(held, lend.getEarlierList());
       }
+      return;
+    } else if (lend.getMerging()) {
+      // The task is on its way here, or has just left. The lender's renewals will show which.
       return;
     }
     borrowed.chargeForOrphans(env.clock().nowMs());
@@ -216,6 +218,15 @@ final class Holdings {
     }
   }
 
+  private void merge(Holding held, List<LoanMessage.Ticket> earlier) {
+    List<LoanMessage.Ticket> waiting = loading.get(held);
+    if (waiting == null) {
+      held.share.placement.merge(held.node(), earlier, held.depositor.ageMs());
+    } else if (waiting.size() < MAX_EARLIER) {
+      waiting.addAll(earlier);
+    }
+  }
+
   private void refuse(Identity lender, LoanMessage.Lend lend) {
     var back = LoanMessage.GiveBack.newBuilder().setTicket(lend.getTicket());
     WorkMessages.send(env, lender.peer(), LoanMessage.newBuilder().setGiveBack(back));
@@ -253,7 +264,7 @@ final class Holdings {
     holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
     workMatcher.borrowed(lender, share.job);
     if (isNew) {
-      loading.add(holding);
+      loading.put(holding, new ArrayList<>(lend.getEarlierList()));
       arriving.add(holding);
       if (share.hasCode) {
         start(holding, lend, workMatcher, true);
@@ -269,7 +280,8 @@ final class Holdings {
       Holding holding, LoanMessage.Lend lend, WorkMatcher workMatcher, boolean hasCode) {
     JobShare share = holding.share;
     share.hasCode |= hasCode;
-    if (!loading.remove(holding)) {
+    List<LoanMessage.Ticket> earlier = loading.remove(holding);
+    if (earlier == null) {
       return;
     } else if (!hasCode) {
       services.scheduler().cramp(share.site.account());
@@ -278,8 +290,8 @@ final class Holdings {
               .setLacksPayloads(true)
               .setTrouble("its code or inputs could not be fetched or stored"));
       return;
-    } else if (lend.getAgeMs() != 0 || lend.getEarlierCount() > 0) {
-      share.placement.resume(holding.node(), lend.getEarlierList(), holding.depositor.ageMs());
+    } else if (lend.getAgeMs() != 0 || !earlier.isEmpty()) {
+      share.placement.resume(holding.node(), earlier, holding.depositor.ageMs());
     } else {
       share.placement.place(holding.node());
     }

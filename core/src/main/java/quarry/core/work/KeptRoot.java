@@ -74,6 +74,7 @@ final class KeptRoot implements LendableTask, Offering {
   private final BooleanSupplier isAccepting;
   private final TaskLoans lending;
   private final RootHolders holders;
+  private final LendingTurn turn;
   private final Retries retries = new Retries();
   private final NondeterminismTally discords;
   private final RootStatus status;
@@ -118,6 +119,7 @@ final class KeptRoot implements LendableTask, Offering {
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
     holders = new RootHolders(env.clock(), services.standing(), lending, job.collusion());
+    turn = new LendingTurn(env.clock(), job.collusion(), () -> tellOthers(ByteString.EMPTY));
     retryAtMs = env.clock().nowMs();
   }
 
@@ -193,7 +195,9 @@ final class KeptRoot implements LendableTask, Offering {
       return;
     }
     PeerId holder = PeerId.from(message.getHolder());
-
+    if (message.getOnTime() && lending.loans().stream().anyMatch(Loan::isConfirmed)) {
+      turn.object(from.peer());
+    }
     if (services.standing().isGone(job(), holder)) {
       // Honest keepers name a dead holder for a while. That must not use up the false leads.
       return;
@@ -238,12 +242,7 @@ final class KeptRoot implements LendableTask, Offering {
     if (state instanceof Returned || env.clock().nowMs() < retryAtMs) {
       return;
     } else if (!lending.loans().isEmpty()) {
-      if (++ticks % Timings.ANNOUNCE_TICKS == 0 && rank() == 0) {
-        lending.loans().stream()
-            .filter(Loan::isConfirmed)
-            .findFirst()
-            .ifPresent(it -> tellOthers(it.holder().bytes()));
-      }
+      announce();
       if (due == BackupDeadline.Due.ANY_CORE
           && services.scheduler().slots().yieldsTo(account)
           && wouldTake()) {
@@ -259,6 +258,17 @@ final class KeptRoot implements LendableTask, Offering {
     }
   }
 
+  /** A holder obeys two keepers, so a backup that has not taken over needs a follower. */
+  private void announce() {
+    Loan newest = lending.loans().getLast();
+    boolean lacksFollower = lending.loans().size() > 1 && !newest.isAdopted();
+    if (++ticks % (lacksFollower ? Timings.MERGE_TICKS : Timings.ANNOUNCE_TICKS) == 0
+        && (lacksFollower || rank() == 0)
+        && newest.isConfirmed()) {
+      tellOthers(newest.holder().bytes());
+    }
+  }
+
   @Override
   public JobQueue account() {
     return account;
@@ -266,26 +276,28 @@ final class KeptRoot implements LendableTask, Offering {
 
   @Override
   public int tasks() {
-    return onOffer || due == BackupDeadline.Due.ANY_CORE ? 1 : 0;
+    return (onOffer || due == BackupDeadline.Due.ANY_CORE) && !turn.isAwaited() ? 1 : 0;
   }
 
   @Override
   public int backups() {
-    return !onOffer && due == BackupDeadline.Due.AN_IDLE_CORE ? 1 : 0;
+    return !onOffer && due == BackupDeadline.Due.AN_IDLE_CORE && !turn.isAwaited() ? 1 : 0;
   }
 
   @Override
   public int unheld() {
-    return onOffer ? 1 : 0;
+    return onOffer ? tasks() : 0;
   }
 
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
     if (tasks() + (orBackup ? backups() : 0) == 0
         || holders.isResting(thief.peer())
-        || ((!onOffer || retries.any()) && lending.refuses(thief.peer()))) {
+        || ((!onOffer || retries.any()) && lending.refuses(thief.peer()))
+        || !turn.claim(rank())) {
       return false;
     }
+    turn.end();
     onOffer = false;
     vacantTicks = 0;
     holders.lent();
@@ -343,6 +355,9 @@ final class KeptRoot implements LendableTask, Offering {
             && 1000 * pace(0).stepMs() >= Timings.LONG_CHECK_MICROS
             && rank() > 0;
     due = holders.review() || leavesIt ? BackupDeadline.Due.NOTHING : now;
+    if (hasHolderOnTime()) {
+      turn.end();
+    }
   }
 
   @Override
@@ -550,6 +565,10 @@ final class KeptRoot implements LendableTask, Offering {
     };
   }
 
+  private boolean hasHolderOnTime() {
+    return lending.loans().stream().anyMatch(Loan::isConfirmed) && !lending.isLate(pace(0));
+  }
+
   private BackupDeadline.Pace pace(int rank) {
     long stepMs =
         Math.clamp(last.getLongestStepMicros() / 1000, 0, env.clock().nowMs() - lending.sinceMs());
@@ -574,6 +593,8 @@ final class KeptRoot implements LendableTask, Offering {
 
   private void tell(PeerId keeper, ByteString holder) {
     var message = LoanMessage.Root.newBuilder().setJobId(job().id().bytes()).setHolder(holder);
+    // A second run of a first step needs no follower.
+    message.setOnTime(hasHolderOnTime() && lending.loans().stream().anyMatch(Loan::hasSpawned));
     told++;
     WorkMessages.send(env, keeper, LoanMessage.newBuilder().setRoot(message));
   }

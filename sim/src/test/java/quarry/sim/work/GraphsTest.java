@@ -25,7 +25,7 @@ import quarry.wire.StepReport;
 
 /** Graphs of slots and rounds, by the messages that they take and under faults. */
 final class GraphsTest {
-  private final Grid grid = Graphs.grid(1, 16);
+  private Grid grid = Graphs.grid(1, 16);
   private int loans;
   private int asks;
   private int checks;
@@ -91,6 +91,13 @@ final class GraphsTest {
         .isEqualTo(ofItsHolder ? 1 : 0);
     victim.destroy(true);
     assertThat(finish(order).books().totals().runsPerStep()).isBetween(2.0, 2.3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 4, 5})
+  void soDoesItsHoldersOnOtherSeeds(long seed) {
+    grid = Graphs.grid(seed, 16);
+    aCrashCostsATiledGraphOnlyItsLastFewSeconds(true);
   }
 
   @Test
