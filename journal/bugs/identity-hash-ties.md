@@ -6,8 +6,8 @@
 
 **Cause.** All records of a class had their class's code, since a code must survive travel.
 
-**Fix.** Records and lambdas hash by what cannot change in them. An `IdentityHashMap` uses real addresses, which it never shows. Equal records, arrays and objects from different tasks still collide, so a task that orders, boxes or keeps such codes fails when two meet.
+**Fix.** Records and lambdas hash by what cannot change in them. An `IdentityHashMap` uses real addresses, which it never shows. Equal records, arrays and objects from different tasks still have one lasting code. `HashUses` follows each code through arithmetic, arguments, results and fields. Where it only tells objects apart, `DistinctCodes` gives each its own for the rest of the task. See [the design](../identity-codes.md).
 
-**Test.** The cases of `language.java.txt` that begin with `Identity`, and `ManyLambdasInASet`. `KnownDifferencesTest.tasksReturnIdentityHashCodes` is expected to fail.
+**Test.** The cases of `language.java.txt` that begin with `Identity`, `ManyLambdasInASet`, and `KnownDifferencesTest`.
 
-**Cost.** `HashUses` judges a use by its own method, and by names. So a hand-written table that keeps the codes of arrays in a field without "hash" in its name now fails, and a code that passes through a text or other arithmetic is not checked. Nor is one passed to a constructor: checking those failed right hand-written tables. A task remembers at most 131,072 objects.
+**Cost.** A task fails if it hands on such a code, or two objects that tied, even where that would do no harm. Codes that travel within texts or computed numbers can still collide. A task remembers 131,072 objects that have not tied.

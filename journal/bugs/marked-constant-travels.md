@@ -6,10 +6,12 @@
 
 **Cause.** Each task runs a marked initialiser again, so the constant that travelled was another task's. The oracle shares that definition.
 
-**Fix.** `Sentinels` finds the fields and classes that the job compares by identity. A task fails if it hands on such an object that a marked initialiser made. Lookups by a method reference, `distinct`, `groupingBy` and `toSet` count for the unchanging classes that their method names. Other comparisons inside the JDK are not seen.
+**Fix.** An object of a plain class that a marked initialiser makes has the same hash code in each task. A task fails when it compares two such twins, by `==` or in any call of the JDK's. Records and arrays have no room for that. For them `Sentinels` finds the fields and classes that the job compares by identity, and a task fails if it hands one on.
+
+At first that rule held for all classes. It failed a job that returned a marked tally whose class had `other == this`, and it missed `new HashSet<>(list)`.
 
 Keeping the first object for all tasks would give the plain value here, but would part it from what the initialiser also put in a list. Refusing the mark would fail jobs whose constants stay in their task.
 
-**Test.** `sentinels.java.txt`.
+**Test.** `sentinels.java.txt`, and `KnownDifferencesTest`.
 
-**Cost.** Any comparison of its class counts, so a right job may fail too: one of the seven in the corpus that now do. A task that has such constants walks all that it hands on. Only the first 10,000 objects of a field are searched, and a comparison of two plain `Object`s counts only if it reads the field itself. `--per-task` cannot mark a single field, so a library's constant then cannot travel.
+**Cost.** A task walks the first 10,000 objects of each marked field. Any comparison of a record's class counts, so a right job may still fail. Arrays and changeable objects that two other tasks made are two objects, as the mark says. `--per-task` cannot mark a single field, so a library's constant then cannot travel.

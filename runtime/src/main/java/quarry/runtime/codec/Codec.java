@@ -1,10 +1,13 @@
 package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.support.DistinctCodes;
 import quarry.runtime.sandbox.support.JobRecord;
 import quarry.runtime.sandbox.support.RemadeConstants;
 
@@ -80,6 +83,8 @@ public final class Codec {
 
   /** The job's code has returned this, for other tasks to get. */
   public void leavesItsTask(@Nullable Object returned) {
-    RemadeConstants.requireNoneIn(() -> Reachable.from(returned, schema.constants));
+    Supplier<Set<Object>> leaving = () -> Reachable.from(returned, schema.constants);
+    RemadeConstants.requireNoneIn(leaving);
+    DistinctCodes.requireNoneIn(leaving, Reachable::partsOf);
   }
 }

@@ -415,6 +415,7 @@ class Decoder extends Reader {
   @Override
   @SuppressWarnings("NullAway") // A job's values may be null.
   Object attempt(@Nullable Object value, @Nullable String error) {
+    LostWrites.requireNoneIn(error);
     return new Attempt<>(value, error);
   }
 

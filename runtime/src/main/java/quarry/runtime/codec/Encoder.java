@@ -364,6 +364,8 @@ final class Encoder {
     if (kind.isOwn()) {
       blank(value);
       return;
+    } else if (kind.isHashed()) {
+      requireUnchangedKeys(value);
     }
     Object parent = kind == Kind.VIEW ? parentOf(value) : null;
     List<@Nullable Object> parts =
@@ -376,6 +378,18 @@ final class Encoder {
       parts.set(0, parts.getFirst() + SubLists.UNLINKED);
     }
     parts(kind, value, parts);
+  }
+
+  private void requireUnchangedKeys(Object table) {
+    boolean isOnlyShown =
+        !numbersConstants
+            || (style == Style.VALUE && draft == null && run.givesTheResult())
+            || schema.constants.contains(table);
+    String fault =
+        isOnlyShown || !run.isNewTable(table) ? null : ChangedKeys.faultOf(table, schema);
+    if (fault != null) {
+      throw cannotTravel("a hash set or map", fault);
+    }
   }
 
   /**

@@ -28,6 +28,11 @@ final class Hints {
 
   static final String KEYS_THROW =
       "the hashCode or equals of one of its keys now throws: take a key out before you change it";
+  static final String KEY_HAS_CHANGED =
+      "one of its keys has changed since it was added: take a key out before you change it";
+  static final String HASHING_WRITES =
+      "the hashCode of its keys changes them each time, and they are hashed again where they"
+          + " arrive: let hashCode only read, or fill a cache once";
   static final String KEYS_HAVE_MERGED =
       "two of its keys have become equal since they were added: take a key out before you change it";
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
 import quarry.api.Form;
@@ -35,6 +36,12 @@ final class Reachable {
       }
     }
     return seen;
+  }
+
+  static Stream<?> partsOf(Object object) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    addParts(object, parts);
+    return parts.stream();
   }
 
   /** A view leads to all of what it shows. */

@@ -1,6 +1,9 @@
 package quarry.runtime.codec;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the encoders and decoders of one run of the job's code share. */
@@ -30,6 +33,9 @@ final class RunState {
   final BulkCache bulks = new BulkCache();
   final Schema schema;
 
+  private boolean isRoot;
+  private @Nullable Set<Object> tables;
+
   RunState(Schema schema) {
     this.schema = schema;
     watch = new Watch(schema.comparesObjects);
@@ -46,6 +52,19 @@ final class RunState {
     subLists.clear();
     problem = null;
     lent = List.of();
+    isRoot = depth == 0;
+    tables = null;
+  }
+
+  /** Whether the run's value, if it gives one at once, is the job's. */
+  boolean givesTheResult() {
+    return isRoot || isLast;
+  }
+
+  /** True the first time that the run packs this hash table. */
+  boolean isNewTable(Object table) {
+    tables = tables == null ? Collections.newSetFromMap(new IdentityHashMap<>()) : tables;
+    return tables.add(table);
   }
 
   /** The object that was lent with that label, if any. */

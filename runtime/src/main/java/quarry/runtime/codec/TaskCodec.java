@@ -125,6 +125,11 @@ public final class TaskCodec implements JobRecord.Copier {
     }
   }
 
+  /** Ends a run that has thrown. Gives what its message must say of {@link LostWrites}. */
+  public String endAfter(Throwable thrown) {
+    return LostWrites.noteOn(thrown, run);
+  }
+
   /**
    * Unpacks one task's value.
    *

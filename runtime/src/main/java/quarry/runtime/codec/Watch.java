@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,14 @@ final class Watch {
                 + " collection, a lambda all that it captures, and a waiter all of a slot's value");
       }
     }
+  }
+
+  /** Names the first object that is no longer as it arrived. */
+  Optional<String> firstChanged() {
+    return given.stream()
+        .filter(one -> !matches(one.state, one.object, equivalence))
+        .map(one -> nameOf(one.object))
+        .findFirst();
   }
 
   private static String nameOf(Object object) {

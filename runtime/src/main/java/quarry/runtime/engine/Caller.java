@@ -23,6 +23,7 @@ import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
+import quarry.wire.Failure;
 import quarry.wire.Vertex;
 
 /**
@@ -276,6 +277,13 @@ final class Caller {
     return outcome;
   }
 
+  private Failure.Builder failureOf(Throwable cause, @Nullable Object owner) {
+    Failure.Builder failure = Failures.of(cause, owner);
+    return ranJobTask
+        ? failure.setMessage(failure.getMessage() + taskCodec.endAfter(cause))
+        : failure;
+  }
+
   private Held.Failed fail(
       Throwable caught,
       @Nullable Object owner,
@@ -290,7 +298,7 @@ final class Caller {
         codec.hasSharedTasks && isTooDeep(use, depth + base)
             ? Held.Failed.ENDLESS
             : Failures.carrying(
-                Failures.of(cause, owner),
+                failureOf(cause, owner),
                 Body.rope(call, use, codec),
                 // Bytes that cannot be unpacked may be a shared task's.
                 use == Body.RUN

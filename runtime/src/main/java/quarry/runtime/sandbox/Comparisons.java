@@ -35,11 +35,13 @@ final class Comparisons {
 
   /** A lambda's own {@code equals} does not count: lambdas keep their identity in any job. */
   static boolean anyOfObjects(Reach reach) {
+    var hashUses = new HashUses(reach);
     return reach.present().stream()
         .filter(type -> !type.name.contains(AddedNames.LAMBDA))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
-        .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
+        .anyMatch(
+            method -> isOwnEquals(method) || comparesObjects(method, reach.classes, hashUses));
   }
 
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
@@ -55,7 +57,8 @@ final class Comparisons {
         && call.name().stringValue().startsWith(AddedNames.HELPER)); // As javac writes it.
   }
 
-  private static boolean comparesObjects(JobClass.Method method, JobClasses classes) {
+  private static boolean comparesObjects(
+      JobClass.Method method, JobClasses classes, HashUses hashUses) {
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {
@@ -68,7 +71,7 @@ final class Comparisons {
           && COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches()
           && call.type().stringValue().contains("Ljava/")) {
         return true;
-      } else if (HashUses.tellsObjectsApart(method, at, classes)) {
+      } else if (hashUses.of(method, at) != HashUses.Need.LASTING) {
         return true;
       }
     }

@@ -1,7 +1,6 @@
 package quarry.runtime.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
@@ -99,13 +98,6 @@ class CorpusTest {
             .findFirst()
             .orElse(Verdict.VALUE);
     Judgement found = corpus.judge(name, marking, title);
-    if (marking != Marking.UNMARKED
-        && corpus.comments().get(name).contains("expected to fail if marked")) {
-      assertThat(found.verdict())
-          .as("%s no longer fails as it did", title)
-          .isEqualTo(Verdict.TRAVEL);
-      abort("expected to fail: " + found.detail());
-    }
     assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
     String[] gives = corpus.comments().get(name).split("gives: ", 2);
     if (gives.length > 1) {

@@ -11,17 +11,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.sandbox.classes.Refusal;
 
-/**
- * Programs that neither have their plain value nor fail, right ones that fail, and work that takes
- * no fuel.
- */
+/** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
 class KnownDifferencesTest {
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail(
-      value = "a failed task's changes are dropped",
-      withExceptions = AssertionError.class)
   void anAttemptWritesAndThenThrows() throws IOException {
     assertPlainOrStopped(
         """
@@ -32,9 +26,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a table that arrives hashes its keys again",
-      withExceptions = AssertionError.class)
   void aTableTravelsWithAChangedKey() throws IOException {
     assertPlainOrStopped(
         """
@@ -46,7 +37,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tasks draw from one sequence", withExceptions = AssertionError.class)
   void tasksReturnIdentityHashCodes() throws IOException {
     assertPlainOrStopped(
         """
@@ -56,7 +46,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a lock keeps no count", withExceptions = AssertionError.class)
   void aFreeLockIsUnlocked() throws IOException {
     assertPlainOrStopped(
         "new java.util.concurrent.locks.ReentrantLock().unlock(); return Step.done(\"\");");
@@ -77,9 +66,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any comparison of its class counts",
-      withExceptions = AssertionError.class)
   void aMarkedTallyIsReturned() throws IOException {
     assertThat(
             complaintAbout(
@@ -92,9 +78,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any tie of identity hash codes fails",
-      withExceptions = AssertionError.class)
   void aQueueBreaksTiesThatDoNotMatter() throws IOException {
     assertThat(
             complaintAbout(
@@ -107,9 +90,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a store into an array is not checked",
-      withExceptions = AssertionError.class)
   void identityHashCodesAreKeptInAnArray() throws IOException {
     assertPlainOrStopped(
         """
@@ -119,9 +99,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "such a helper is taken for part of a table",
-      withExceptions = AssertionError.class)
   void aHelperNamedForHashesBreaksTies() throws IOException {
     assertPlainOrStopped(
         """
@@ -131,9 +108,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a record is taken to hash by its contents",
-      withExceptions = AssertionError.class)
   void recordsOfArraysBreakTies() throws IOException {
     assertPlainOrStopped(
         """
@@ -143,9 +117,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a comparison inside the JDK is seen only at some calls",
-      withExceptions = AssertionError.class)
   void markedConstantsMeetInASet() throws IOException {
     assertThat(
             complaintAbout(
@@ -158,7 +129,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "an int argument is not followed", withExceptions = AssertionError.class)
   void aConstructorKeepsIdentityHashCodes() throws IOException {
     assertPlainOrStopped(
         """

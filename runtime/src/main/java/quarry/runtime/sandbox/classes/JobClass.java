@@ -218,6 +218,11 @@ public final class JobClass {
     return methods.get(AddedNames.PER_TASK_INITIALISER + "()V");
   }
 
+  /** Whether it has a {@code PerTask} initialiser, other than for a listed cache. */
+  public boolean isMarkedByTheJob() {
+    return perTaskInitialiser() != null && !ReviewedLibraries.hasListedState(this);
+  }
+
   void addPerTaskInitialiser(MethodModel code) {
     var method = new Method(this, code, AddedNames.PER_TASK_INITIALISER);
     methods.put(method.signature(), method);

@@ -24,6 +24,7 @@ import java.util.AbstractMap;
 import java.util.AbstractQueue;
 import java.util.AbstractSequentialList;
 import java.util.AbstractSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,8 +32,10 @@ import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.Lambdas;
+import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.RecordMethods.Component;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.DistinctCodes;
 import quarry.runtime.sandbox.support.Frozen;
 import quarry.runtime.sandbox.support.Hashes;
 import quarry.runtime.sandbox.support.Identity;
@@ -40,6 +43,7 @@ import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.JobObject;
 import quarry.runtime.sandbox.support.JobRecord;
 import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.RemadeConstants;
 import quarry.runtime.sandbox.support.Shape;
 import quarry.runtime.sandbox.support.Texts;
 
@@ -71,16 +75,20 @@ final class AddedMembers {
 
   private final JobClass type;
   private final ClassDesc self;
+  private final Reach reach;
+  private final boolean hasMarks;
   private final JobClasses classes;
   private final Class<?> platformSuperclass;
 
   /** Whether this is a class that directly extends one of the JDK's. */
   private final boolean isRoot;
 
-  AddedMembers(JobClass type, JobClasses classes) {
+  AddedMembers(JobClass type, Reach reach, boolean hasMarks) {
+    this.hasMarks = hasMarks;
+    this.reach = reach;
     this.type = type;
     this.self = type.type();
-    this.classes = classes;
+    classes = reach.classes;
     platformSuperclass = classes.ancestry(type).platformSuperclass();
     isRoot = !type.is(AccessFlag.INTERFACE) && classes.find(type.superName) == null;
   }
@@ -89,11 +97,19 @@ final class AddedMembers {
     if (type.isRecord()) {
       return List.of(Platform.describe(isSingle() ? Identity.Single.class : JobRecord.class));
     }
-    ClassDesc instance = Platform.describe(JobInstance.class);
-    if (inheritsNoState()) {
-      return List.of(instance, Platform.describe(JobObject.class));
+    List<Class<?>> added = new ArrayList<>();
+    if (isRoot) {
+      added.add(JobInstance.class);
     }
-    return isRoot ? List.of(instance) : List.of();
+    if (inheritsNoState()) {
+      added.add(JobObject.class);
+    }
+    if (hasMarks
+        && type.instanceFields().stream()
+            .anyMatch(it -> reach.isWrittenAfterConstruction(it.id()))) {
+      added.add(RemadeConstants.Tally.class);
+    }
+    return added.stream().map(Platform::describe).toList();
   }
 
   private boolean isSingle() {
@@ -202,6 +218,19 @@ final class AddedMembers {
     out.withMethodBody(HASH_METHOD, TO_INT, ACCESS, this::writeInheritedHash);
     overrideUnlessDeclared(out, "hashCode", CD_int);
     overrideUnlessDeclared(out, "toString", CD_String);
+    MethodTypeDesc equals = MethodTypeDesc.of(ConstantDescs.CD_boolean, CD_Object);
+    if (hasMarks
+        && platformSuperclass == Object.class
+        && !type.methods.containsKey("equals" + equals.descriptorString())) {
+      out.withMethodBody(
+          "equals",
+          equals,
+          ACCESS,
+          code ->
+              SupportCalls.call(
+                      code.aload(0).aload(1), RemadeConstants.class, "same", CD_Object, CD_Object)
+                  .ireturn());
+    }
   }
 
   private void writeInheritedHash(CodeBuilder code) {
@@ -216,7 +245,8 @@ final class AddedMembers {
               unset ->
                   SupportCalls.call(unset.aload(0), Hashes.class, "nextHash")
                       .putfield(self, WORD, CD_int));
-      loadWord(code).loadConstant(Integer.MAX_VALUE).iand();
+      loadWord(code.aload(0)).loadConstant(Integer.MAX_VALUE).iand();
+      SupportCalls.call(code, DistinctCodes.class, "of");
     }
     code.ireturn();
   }

@@ -99,7 +99,7 @@ final class Holder {
       code.invokestatic(
           owner.type(), AddedNames.PER_TASK_INITIALISER, MTD_void, owner.is(AccessFlag.INTERFACE));
     }
-    if (Sentinels.isMarkedByTheJob(owner)) {
+    if (owner.isMarkedByTheJob()) {
       noteConstants(sentinels, code);
     }
     SupportCalls.call(code, Initialisers.class, "holderEnds").aload(0).areturn();
@@ -112,7 +112,7 @@ final class Holder {
             .collect(Collectors.joining());
     JobClass.Method initialiser = Objects.requireNonNull(owner.perTaskInitialiser());
     for (JobClass.Field field : fields) {
-      if (!field.type().isPrimitive() && (sentinels.include(field) || !classes.isEmpty())) {
+      if (!field.type().isPrimitive()) {
         code.aload(0).getfield(type, nameOf(field), field.type());
         code.loadConstant(sentinels.include(field) ? 1 : 0).ldc(classes).ldc(field.id());
         SupportCalls.call(

@@ -36,12 +36,14 @@ import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.CollectionClasses;
+import quarry.runtime.sandbox.support.DistinctCodes;
 import quarry.runtime.sandbox.support.EnumHashes;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Identity;
 import quarry.runtime.sandbox.support.IdentityHashes;
 import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.RemadeConstants;
 
 /** Writes each instruction of one method in its safe and repeatable form. */
 final class InstructionRewriter {
@@ -81,7 +83,18 @@ final class InstructionRewriter {
     this.firstFreeSlot = firstFreeSlot;
   }
 
-  void write(Instruction instruction, int at, int line) {
+  void write(Instruction instruction, int at, int line, HashUses.Need need) {
+    if (need == HashUses.Need.LASTING) {
+      writeChecked(instruction, at, line);
+      return;
+    }
+    code.loadConstant(need == HashUses.Need.BOTH ? 1 : 0);
+    SupportCalls.call(code, DistinctCodes.class, "begin");
+    writeChecked(instruction, at, line);
+    SupportCalls.call(code.dup(), DistinctCodes.class, "end");
+  }
+
+  private void writeChecked(Instruction instruction, int at, int line) {
     switch (reach.checker.check(instruction)) {
       case Checker.Forbidden(String why) ->
           trap(
@@ -91,13 +104,6 @@ final class InstructionRewriter {
                       || why.contains(IN_LIBRARY)
                   ? why
                   : why + IN_LIBRARY);
-      case Checker.Call use when HashUses.tellsObjectsApart(method, at, reach.classes) -> {
-        var call = (InvokeInstruction) instruction;
-        code.dup();
-        writeCall(call, use);
-        boolean mayBeOwn = call.name().equalsString("hashCode");
-        SupportCalls.call(code, IdentityHashes.class, mayBeOwn ? "comparedIfIdentity" : "compared");
-      }
       case Checker.Call use -> writeCall((InvokeInstruction) instruction, use);
       case Checker.OwnField(JobClass.Field field) ->
           writeField((FieldInstruction) instruction, field, at, line);
@@ -127,7 +133,7 @@ final class InstructionRewriter {
       code.invokespecial(PLAIN, INIT_NAME, MTD_void);
     } else if (call.opcode() == Opcode.INVOKESPECIAL
         && Checker.isHashOrText(name, call.typeSymbol())) {
-      new AddedMembers(method.owner, reach.classes).callInherited(code, name);
+      new AddedMembers(method.owner, reach, statics.hasMarks).callInherited(code, name);
     } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       SupportCalls.call(code, EnumHashes.class, "settle");
@@ -230,11 +236,19 @@ final class InstructionRewriter {
       case MonitorInstruction _ ->
           SupportCalls.call(code, Objects.class, "requireNonNull", CD_Object).pop();
       case BranchInstruction branch when comparesValues(branch, at) ->
-          SupportCalls.call(code, Identity.class, "same")
+          compare(at)
               .branch(
                   branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
       default -> code.with(instruction);
     }
+  }
+
+  private CodeBuilder compare(int at) {
+    if (!statics.hasMarks) {
+      return SupportCalls.call(code, Identity.class, "same");
+    }
+    String name = Sentinels.guardsAWrite(method, at) ? "sameAsThis" : "same";
+    return SupportCalls.call(code, RemadeConstants.class, name, CD_Object, CD_Object);
   }
 
   private void testType(TypeCheckInstruction test) {

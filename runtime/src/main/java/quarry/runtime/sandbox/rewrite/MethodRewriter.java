@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.AddedNames;
@@ -35,6 +36,7 @@ final class MethodRewriter {
   private final JobClass.Method method;
   private final Reach reach;
   private final FuelPlan plan;
+  private final HashUses hashUses;
   private final CodeBuilder code;
   private final InstructionRewriter instructions;
   private final Tab tab;
@@ -54,11 +56,13 @@ final class MethodRewriter {
       FuelPlan plan,
       StaticTypes statics,
       StaticLayout layout,
+      HashUses hashUses,
       @Nullable Outlines outlines,
       CodeBuilder code) {
     this.method = method;
     this.reach = reach;
     this.plan = plan;
+    this.hashUses = hashUses;
     this.code = code;
     isEquals =
         method.signature().equals("equals(Ljava/lang/Object;)Z")
@@ -128,7 +132,7 @@ final class MethodRewriter {
           call.isInterface());
     } else {
       overflows.before(at);
-      instructions.write(tab.redirect(instruction, at), at, line);
+      instructions.write(tab.redirect(instruction, at), at, line, hashUses.of(method, at));
       overflows.after(at);
     }
     barriers.writeAfter(at);

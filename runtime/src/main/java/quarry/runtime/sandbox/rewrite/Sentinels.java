@@ -2,13 +2,12 @@ package quarry.runtime.sandbox.rewrite;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
 
-import java.lang.classfile.Attributes;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +15,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
-import quarry.runtime.sandbox.classes.ReviewedLibraries;
 import quarry.runtime.sandbox.support.Platform;
 import quarry.runtime.sandbox.support.RemadeConstants;
 
@@ -29,16 +28,13 @@ final class Sentinels {
   private static final Pattern FINDS =
       Pattern.compile("equals|contains.*|get|getOrDefault|indexOf|lastIndexOf|remove|put|merge");
 
-  private static final Pattern HASHES_ELEMENTS =
-      Pattern.compile("java/util/stream/\\w+\\.(distinct|groupingBy.*|to(Unmodifiable)?Set)");
-
   private final Reach reach;
   private final Set<String> fields = new HashSet<>();
   private final Set<JobClass> types = new HashSet<>();
 
   Sentinels(Reach reach) {
     this.reach = reach;
-    if (reach.present().stream().anyMatch(Sentinels::isMarkedByTheJob)) {
+    if (reach.present().stream().anyMatch(JobClass::isMarkedByTheJob)) {
       reach.present().stream()
           .flatMap(type -> type.methods.values().stream())
           .filter(reach::isReached)
@@ -46,63 +42,38 @@ final class Sentinels {
     }
   }
 
-  static boolean isMarkedByTheJob(JobClass type) {
-    return type.perTaskInitialiser() != null && !ReviewedLibraries.hasListedState(type);
+  /** Whether this is {@code other == this}, in a method whose answer is not that comparison. */
+  static boolean guardsAWrite(JobClass.Method method, int at) {
+    ClassDesc result = method.type.returnType();
+    if (method.is(AccessFlag.STATIC)
+        || !(result.equals(ConstantDescs.CD_void) || result.equals(method.owner.type()))) {
+      return false;
+    }
+    List<Set<Integer>> sides = method.values().operandsOf(at);
+    return sides.contains(Set.of(DataFlow.parameter(0)))
+        && sides.stream().flatMap(Set::stream).allMatch(origin -> origin < 0);
   }
 
   boolean include(JobClass.Field field) {
     return fields.contains(field.id());
   }
 
-  /** The compared classes that are the author's or the marked class itself. */
+  /**
+   * The compared classes that are the author's or the marked class itself, but for those whose
+   * objects are caught as they are compared.
+   */
   List<String> classesFor(JobClass marked) {
     return reach.present().stream()
         .filter(type ->
             reach.classes.ancestry(type).own().stream()
                 .filter(it -> it == marked || reach.classes.isAuthors(it.name))
                 .anyMatch(types::contains))
+        .filter(type -> !equalsOnlyItself(type.type()))
         .map(JobClass::displayName)
         .toList();
   }
 
-  /** Whether the call compares objects whose class its operands do not show. */
-  private static boolean comparesErased(JobClass.Method method, InvokeInstruction call) {
-    String owner = call.owner().asInternalName();
-    return HASHES_ELEMENTS.matcher(owner + "." + call.name()).matches()
-        || (method.is(AccessFlag.SYNTHETIC)
-            && !method.name.startsWith("lambda$")
-            && owner.startsWith("java/")
-            && FINDS.matcher(call.name()).matches()
-            && call.type().stringValue().startsWith("(Ljava/lang/Object;"));
-  }
-
-  /** Adds the classes that the method casts to, or has as type arguments in its signature. */
-  private void addElementClasses(JobClass.Method method) {
-    String signature =
-        method
-            .model
-            .findAttribute(Attributes.signature())
-            .map(it -> it.signature().stringValue())
-            .orElse("");
-    List<ClassDesc> casts =
-        method.code().stream()
-            .filter(TypeCheckInstruction.class::isInstance)
-            .map(it -> ((TypeCheckInstruction) it).type().asSymbol())
-            .toList();
-    reach.present().stream()
-        .filter(it -> casts.contains(it.type()) || signature.contains("<L" + it.name + ";"))
-        // What can change is more likely a task's own tally than a constant.
-        .filter(it -> it.instanceFields().stream().allMatch(field -> field.is(AccessFlag.FINAL)))
-        .filter(it -> equalsOnlyItself(it.type()))
-        .forEach(types::add);
-  }
-
   private void read(JobClass.Method method) {
-    if (reach.classes.isAuthors(method.owner.name)
-        && method.code().stream()
-            .anyMatch(it -> it instanceof InvokeInstruction call && comparesErased(method, call))) {
-      addElementClasses(method);
-    }
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {

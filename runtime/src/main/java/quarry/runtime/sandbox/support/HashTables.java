@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox.support;
 
+import java.lang.invoke.MethodHandle;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -74,7 +75,14 @@ public final class HashTables {
     }
   }
 
+  private static final MethodHandle MAP_OF_SET = JdkFields.getter(HashSet.class, "map");
+
   private HashTables() {}
+
+  /** A hash map itself, or the one in which a hash set keeps its elements. */
+  public static Map<?, ?> mapOf(Object table) {
+    return (Map<?, ?>) (table instanceof HashSet ? JdkFields.read(MAP_OF_SET, table) : table);
+  }
 
   @SuppressWarnings("NonApiType") // It stands in for the JDK's method.
   public static HashMap<?, ?> newHashMap(int entries) {

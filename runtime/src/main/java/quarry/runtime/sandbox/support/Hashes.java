@@ -86,7 +86,10 @@ public final class Hashes {
         yield switch (object) {
           case Class<?> type -> Texts.getName(type).hashCode();
           case Enum<?> constant -> constant.name().hashCode();
-          default -> 0;
+          default ->
+              object.getClass().isArray()
+                  ? IdentityHashes.identityHashCode(object)
+                  : DistinctCodes.of(object, 0);
         };
       }
     };

@@ -1,7 +1,6 @@
 package quarry.runtime.sandbox.support;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdentityHashes {
   private static final int MAX_NESTED_RECORDS = 8;
-  private static final int MAX_COMPARED = 1 << 17;
   private static final int PART_FUEL = 20;
   private static final long MIX = 0x9E3779B97F4A7C15L;
 
   private IdentityHashes() {}
 
-  /** Objects that have no word for it hash by their class, or by what cannot change in them. */
   public static int identityHashCode(@Nullable Object object) {
+    return object == null ? 0 : DistinctCodes.of(object, lastingCodeOf(object));
+  }
+
+  /** Objects that have no word for it hash by their class, or by what cannot change in them. */
+  static int lastingCodeOf(@Nullable Object object) {
     return switch (object) {
       case null -> 0;
       case Enum<?> constant -> constant.name().hashCode();
@@ -41,7 +43,7 @@ public final class IdentityHashes {
     return (int) (digest >>> 33);
   }
 
-  private static long digestOf(JobRecord outermost) {
+  static long digestOf(JobRecord outermost) {
     Queue<JobRecord> records = new ArrayDeque<>(List.of(outermost));
     long digest = 0;
     for (int i = 0; i < MAX_NESTED_RECORDS && !records.isEmpty(); i++) {
@@ -65,7 +67,7 @@ public final class IdentityHashes {
       case null -> 0;
       case Long number -> number;
       case Double number -> Double.doubleToLongBits(number);
-      case Enum<?> _, JobInstance _, Identity.Plain _ -> identityHashCode(part);
+      case Enum<?> _, JobInstance _, Identity.Plain _ -> lastingCodeOf(part);
       default -> Identity.isPlainValue(part) ? part.hashCode() : Costs.arrayLength(part);
     };
   }
@@ -77,11 +79,17 @@ public final class IdentityHashes {
 
   /** Only for the table inside a job's {@code IdentityHashMap}, which never shows it. */
   public static int address(@Nullable Object object) {
-    boolean isSameByValue =
-        object instanceof Identity.Single
-            || object instanceof GuardedView
-            || (object != null && Identity.isBox(object));
-    return isSameByValue ? identityHashCode(object) : System.identityHashCode(object);
+    return object == null
+            || isSameByValue(object)
+            || (object instanceof JobInstance own && RemadeConstants.isRemade(own))
+        ? lastingCodeOf(object)
+        : System.identityHashCode(object);
+  }
+
+  static boolean isSameByValue(Object object) {
+    return object instanceof Identity.Single
+        || object instanceof GuardedView
+        || Identity.isBox(object);
   }
 
   /** For rewritten code: follows the JDK's {@code clone}, which copies the hidden word too. */
@@ -95,40 +103,5 @@ public final class IdentityHashes {
       made.quarry$word(0);
     }
     return copy;
-  }
-
-  /**
-   * For rewritten code: the job is about to tell this object from others by this hash code, as when
-   * it breaks a tie. A collision would silently make two objects one.
-   */
-  public static int compared(@Nullable Object object, int code) {
-    if (object == null || object instanceof Enum || Identity.isBox(object)) {
-      return code;
-    }
-    Meter meter = Meter.current();
-    if (meter.compared == null || meter.compared.size() == MAX_COMPARED) {
-      meter.compared = new HashMap<>();
-    }
-    // Unlike records collide by chance no more often than in plain Java.
-    long key = object instanceof JobRecord record ? digestOf(record) : code;
-    Object earlier = meter.compared.putIfAbsent(key, object);
-    if (earlier != null && !Identity.same(earlier, object)) {
-      throw Guards.forbiddenHere(
-          "tries to tell apart two objects that have the same identity hash code, as arrays, equal"
-              + " records and objects from different tasks do in a job; give each a number of its"
-              + " own, and compare those");
-    }
-    return code;
-  }
-
-  /** The same after {@code hashCode}, which may as well have come from the object's contents. */
-  public static int comparedIfIdentity(@Nullable Object object, int code) {
-    boolean isIdentity =
-        object instanceof JobInstance own
-            ? code != 0 && code == (own.quarry$word() & ~JobInstance.MAY_BE_FROZEN)
-            : object instanceof Identity.Plain
-                || (object != null && object.getClass().isArray())
-                || (object instanceof JobRecord && Shape.isLambda(object.getClass()));
-    return isIdentity ? compared(object, code) : code;
   }
 }

@@ -271,6 +271,8 @@ public final class Initialisers {
   public static void holderEnds() {
     if (areRunning()) {
       current().running.pop();
+    } else {
+      PerTaskState.current().initialiserEnds();
     }
   }
 

@@ -3,8 +3,8 @@ package quarry.runtime.sandbox.support;
 import java.io.PrintStream;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.StepStopped.Reason;
 
@@ -51,6 +51,9 @@ public final class Meter {
   private static final long FREE_EQUALS_FUEL = 100_000;
   private static final long NESTED_EQUALS = Long.MIN_VALUE;
 
+  private static final int HASH_STEP = 0x9E3779B9;
+  private static final int HASH_STEP_INVERSE = 0x144CBC89;
+
   /** Far from the tasks' sequence, so that a frozen object and a new one do not print alike. */
   private static final int FIRST_HASH_OF_INITIALISERS = 1 << 28;
 
@@ -77,7 +80,7 @@ public final class Meter {
   @Nullable IdentityHashMap<Object, Integer> shownArrays;
 
   /** The objects that this task has told apart by their identity hash codes. */
-  @Nullable Map<Long, Object> compared;
+  @Nullable DistinctCodes compared;
 
   /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
   long frozenLengthBits;
@@ -247,6 +250,9 @@ public final class Meter {
     throwIfStopped();
     int unwound = Math.max(0, depthLeftHere - depthLeft);
     depthLeft = depthLeftHere;
+    if (compared != null) {
+      compared.isWanted = false;
+    }
     tick(CATCH_FUEL * (1 + unwound));
   }
 
@@ -337,7 +343,16 @@ public final class Meter {
 
   /** A hash code for an object that has none of its own: the same sequence in every step. */
   int nextHash() {
-    return (++hashesGiven * 0x9E3779B9) >>> 1 | 1;
+    return perTask != null && perTask.isInitialising()
+        ? perTask.nextHash()
+        : (++hashesGiven * HASH_STEP) >>> 1 | 1;
+  }
+
+  /** Whether this task has drawn the code from that sequence. A code lacks two of its bits. */
+  boolean hasGiven(int code) {
+    return IntStream.range(0, 4)
+        .map(lost -> ((code << 1) ^ lost) * HASH_STEP_INVERSE)
+        .anyMatch(place -> place > 0 && place <= hashesGiven);
   }
 
   /** Where the job prints. */

@@ -1,11 +1,15 @@
 package quarry.runtime.sandbox.support;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.api.PerTask;
 
@@ -25,7 +29,26 @@ public final class PerTaskState {
 
   final List<RemadeConstants.Remade> remade = new ArrayList<>();
 
+  /** The objects of plain classes that this task's initialisers have left in marked fields. */
+  final Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  /** For each initialiser that is running, how far its sequence of hash codes has got. */
+  private final Deque<int[]> sequences = new ArrayDeque<>(1);
+
   private PerTaskState() {}
+
+  boolean isInitialising() {
+    return !sequences.isEmpty();
+  }
+
+  /** Even, unlike all others, and the same in each task: see {@link RemadeConstants}. */
+  int nextHash() {
+    return Math.max(2, (++sequences.element()[0] * 0x9E3779B9) << 2 >>> 1);
+  }
+
+  void initialiserEnds() {
+    sequences.poll();
+  }
 
   static PerTaskState current() {
     Meter meter = Meter.current();
@@ -60,6 +83,8 @@ public final class PerTaskState {
     meter.charge(HOLDER_FUEL + 2L * index + 4L * fields);
     if (meter.initialisers != null) {
       meter.initialisers.holderBegins(className);
+    } else {
+      current().sequences.push(new int[] {className.hashCode() * 0x85EBCA6B});
     }
     current().setHolder(index, holder);
   }

@@ -14,15 +14,75 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that a {@code PerTask} initialiser has made, and that the job knows by identity, as
- * in {@code node == LEAF}. The next task makes its own, so none may leave its task.
+ * in {@code node == LEAF}. The next task makes its own, which must not pass for another object.
+ *
+ * <p>One of a plain class has the same even hash code in each task, so a task fails when it
+ * compares two such twins. Any other has no word for that, and may not leave its task.
  */
 public final class RemadeConstants {
   private static final int MAX_SEARCHED = 10_000;
+  private static final String ADVICE =
+      "mark only the fields that change, and keep constants in unmarked ones, or hand on a copy";
 
   /** {@code place} is that of the initialiser. */
   record Remade(Object object, String field, String place) {}
 
+  /** Marks a class with a field that the job writes. Each task fills a tally of its own. */
+  public interface Tally {}
+
+  private static final ClassValue<Boolean> EQUALS_ONLY_ITSELF =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return Arrays.stream(type.getMethods())
+              .anyMatch(it -> it.getName().equals("equals") && it.isSynthetic());
+        }
+      };
+
   private RemadeConstants() {}
+
+  /** For rewritten code: {@code ==} and the default {@code equals}, in a job with marked fields. */
+  public static boolean same(@Nullable Object a, @Nullable Object b) {
+    return same(a, b, false);
+  }
+
+  /** The same for {@code other == this}, by which a method may refuse to merge with itself. */
+  public static boolean sameAsThis(@Nullable Object a, @Nullable Object b) {
+    return same(a, b, true);
+  }
+
+  private static boolean same(@Nullable Object a, @Nullable Object b, boolean isWithThis) {
+    if (Identity.same(a, b)) {
+      return true;
+    }
+    if (a instanceof JobInstance one
+        && b instanceof JobInstance other
+        && isRemade(one)
+        && one.quarry$word() == other.quarry$word()
+        && one.getClass() == other.getClass()
+        && EQUALS_ONLY_ITSELF.get(one.getClass())
+        && !areOtherTasksTallies(one, other, isWithThis)) {
+      throw Guards.forbiddenHere(
+          "compares two objects of the class "
+              + one.getClass().getName()
+              + " that a @PerTask initialiser made in different tasks. Such a constant cannot"
+              + " travel, since each task makes its own: "
+              + ADVICE);
+    }
+    return false;
+  }
+
+  static boolean isRemade(JobInstance object) {
+    return object.quarry$word() > 0 && object.quarry$word() % 2 == 0;
+  }
+
+  private static boolean areOtherTasksTallies(Object one, Object other, boolean isWithThis) {
+    Set<Object> own = PerTaskState.current().own;
+    return !own.contains(one)
+        && !own.contains(other)
+        && (one instanceof Tally
+            || (isWithThis && partsOf(one).anyMatch(it -> it != null && !hasOneIdentity(it))));
+  }
 
   /**
    * For rewritten code: the initialiser has left this value in a field.
@@ -44,9 +104,11 @@ public final class RemadeConstants {
       if ((i == 0 && isCompared) || classes.contains(";" + next.getClass().getName() + ";")) {
         PerTaskState.current().remade.add(new Remade(next, field, place));
       }
-      if (!classes.isEmpty()) {
-        partsOf(next).limit(MAX_SEARCHED - found.size()).forEach(found::add);
+      if (next instanceof JobInstance made) {
+        int _ = IdentityHashes.lastingCodeOf(made);
+        PerTaskState.current().own.add(made);
       }
+      partsOf(next).limit(MAX_SEARCHED - found.size()).forEach(found::add);
     }
   }
 
@@ -83,8 +145,8 @@ public final class RemadeConstants {
                 + " makes an object for the @PerTask field "
                 + remade.field
                 + ", and the job compares it by identity. It cannot travel, since the next task makes"
-                + " its own: mark only the fields that change, and keep constants in unmarked ones,"
-                + " or hand on a copy");
+                + " its own: "
+                + ADVICE);
       }
     }
   }

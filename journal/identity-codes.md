@@ -1,0 +1,13 @@
+# Identity hash codes that last, and codes that differ
+
+A table needs an object's code to last across tasks. A tie-break needs two objects' codes to differ. Equal tasks must give equal bytes, so no code can do both.
+
+| Option | Verdict |
+|---|---|
+| Fail at any tie, and judge a use by its own method and by names | Tried. It failed a queue whose ties did not matter, and missed codes that passed a constructor or a helper |
+| Count every argument as a tie-break | Tried. It failed hand-written tables that cache a code |
+| Number all objects anew in each task | A table that travels would lose its keys |
+| Let the number travel with its object | Needs a new tag in every reader, and two siblings would still number one array differently |
+| **Follow each code to its uses, and give each call the kind that it needs** | Chosen. The two kinds never meet, or the call is known to need both, and fails at a tie |
+
+A task finds its codes in what it hands on by their values. Among 100,000 codes and as many numbers, five are equal by chance, so there it fails only on clearly more.
