@@ -108,7 +108,11 @@ public final class Daemon implements LocalPeer, AutoCloseable {
             payloadFiles,
             options.hooks().runtimes(),
             new ProcessWorkers.Options(
-                volunteer.preferences().memoryMb(), options.hooks().workerFlags()));
+                volunteer.preferences().memoryMb(),
+                options.hooks().workerFlags(),
+                options.alwaysWilling()
+                    ? ProcessWorkers.Options.JUST_BELOW
+                    : ProcessWorkers.Options.LOWEST));
     // The loop uses the disk, so it must stop before that closes.
     parts.push(loop);
     parts.push(workers);
@@ -285,6 +289,9 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     VolunteerStatus status = volunteer.status();
     if (next.slots() != offer.slots()) {
       metrics.event("peer_slots_changed", next.slots() + " " + status.getPausedBecause());
+    }
+    if (next.slots() < offer.slots()) {
+      workers.coresWereLowered();
     }
     if (!next.equals(offer)) {
       offer = next;

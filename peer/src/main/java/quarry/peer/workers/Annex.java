@@ -39,7 +39,7 @@ final class Annex {
     List<String> flags = new ArrayList<>(shared.jvmFlags());
     flags.add("-Xms" + shared.heapMiB() + "m");
     flags.add("-Xmn" + Math.max(5, shared.heapMiB() / 32) + "m");
-    return new ProcessWorkers.Options(shared.heapMiB(), flags, shared.yields());
+    return new ProcessWorkers.Options(shared.heapMiB(), flags, shared.niceness());
   }
 
   boolean is(WorkerProcess process) {

@@ -32,20 +32,30 @@ import quarry.wire.StepReport;
  * at once. Only a step that kills a worker alone reports trouble. So does one that overflows its
  * stack, which ends its worker and puts its job on trial too.
  *
- * <p>Only {@link #warm}, {@link #tick}, {@link #confinement}, {@link #breakdown}, {@link
- * #busyCores} and {@link #close} may be called from outside the peer's thread.
+ * <p>Only {@link #warm}, {@link #coresWereLowered}, {@link #tick}, {@link #confinement}, {@link
+ * #breakdown}, {@link #busyCores} and {@link #close} may be called from outside the peer's thread.
  */
 public final class ProcessWorkers implements Workers, AutoCloseable {
   /**
    * The cap on the worker's heap, which all of its steps share, and more flags for its JVM.
    *
-   * @param yields whether it runs at the lowest priority, as it does on every volunteer's machine
+   * @param niceness by how much its priority is below the peer's
    */
-  public record Options(int heapMiB, List<String> jvmFlags, boolean yields) {
+  public record Options(int heapMiB, List<String> jvmFlags, int niceness) {
+    /**
+     * On a volunteer's machine. Beside one busy program, a step then gets a seventieth of a core.
+     */
+    public static final int LOWEST = 19;
+
+    /**
+     * On a dedicated one. A step then gets a third, and the peer's own thread still comes first.
+     */
+    public static final int JUST_BELOW = 3;
+
     public static final Options DEFAULT = new Options(2048, List.of());
 
     public Options(int heapMiB, List<String> jvmFlags) {
-      this(heapMiB, jvmFlags, true);
+      this(heapMiB, jvmFlags, LOWEST);
     }
   }
 
@@ -99,7 +109,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
                         mib ->
                             launch(
                                 runtime,
-                                new Options(mib, options.jvmFlags(), options.yields()))))));
+                                new Options(mib, options.jvmFlags(), options.niceness()))))));
   }
 
   /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
@@ -118,6 +128,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
       shared.values().stream().distinct().forEach(WorkerPool::tick);
       keepToTwoHeaps();
     });
+  }
+
+  /** A step that is paused for that reason may not finish its long library call first. */
+  public void coresWereLowered() {
+    peerThread.execute(() -> alive.forEach(WorkerProcess::enforcePauses));
   }
 
   /** What the latest worker said of how the operating system confines it; empty before any. */
@@ -330,7 +345,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     }
     // The step that was to blame for these is cancelled or paused, or has reported its trouble.
     boolean innocent =
-        death.exitStatus() == ChildProtocol.STUCK || death.exitStatus() == ChildProtocol.SPOILT;
+        worker.hasIgnoredAPause()
+            || death.exitStatus() == ChildProtocol.STUCK
+            || death.exitStatus() == ChildProtocol.SPOILT;
     if (alone && !innocent) {
       convict(steps.getFirst(), worker, death);
     } else {

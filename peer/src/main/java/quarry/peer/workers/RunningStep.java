@@ -93,6 +93,10 @@ final class RunningStep {
     hungryTask = hunger.getTask();
   }
 
+  boolean hasCore() {
+    return !workerHasPaused;
+  }
+
   boolean isPaused() {
     return paused;
   }

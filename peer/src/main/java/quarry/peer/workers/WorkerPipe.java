@@ -123,14 +123,14 @@ final class WorkerPipe {
 
   private Process launch() throws IOException {
     List<String> words = new ArrayList<>();
-    if (options.yields() && !Windows.isThisSystem()) {
-      words.addAll(List.of("nice", "-n", "19"));
+    if (options.niceness() > 0 && !Windows.isThisSystem()) {
+      words.addAll(List.of("nice", "-n", String.valueOf(options.niceness())));
     }
     ProcessBuilder builder = command.builder(options);
     builder.environment().put(ChildProtocol.PAYLOADS_VARIABLE, payloads.folder().toString());
     words.addAll(builder.command());
     Process started = start.start(builder.command(words));
-    if (options.yields() && Windows.isThisSystem()) {
+    if (options.niceness() == ProcessWorkers.Options.LOWEST && Windows.isThisSystem()) {
       Windows.lowerPriority(started);
     }
     return started;

@@ -68,6 +68,7 @@ final class WorkerProcess {
   private final LinkedHashMap<Program, Long> programs = new LinkedHashMap<>();
 
   private final WorkerPulse pulse = new WorkerPulse();
+  private final PauseWatch pauses = new PauseWatch();
   private long lastId;
   private boolean started;
   private volatile int heapMiB;
@@ -153,6 +154,14 @@ final class WorkerProcess {
   /** Whether it came as far as reading its first step. */
   boolean hasStarted() {
     return started;
+  }
+
+  void enforcePauses() {
+    pauses.start();
+  }
+
+  boolean hasIgnoredAPause() {
+    return pauses.isIgnored();
   }
 
   boolean hasServedOneJob() {
@@ -260,6 +269,10 @@ final class WorkerProcess {
     if (message.hasBusyCores()) {
       busyCores = message.getBusyCores();
       heapMiB = Math.clamp(message.getHeapMib(), 0, maxHeapMiB);
+      pauses.heard(busyCores, runs.values());
+      if (pauses.isIgnored()) {
+        kill();
+      }
       return;
     }
     if (message.hasHunger()) {

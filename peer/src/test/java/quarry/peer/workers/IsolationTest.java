@@ -151,6 +151,22 @@ class IsolationTest {
     awaitRest(peer.processes().getFirst());
   }
 
+  /** The other step always has more to lose than the stuck one has wasted. */
+  @Test
+  void aLoweredLimitOfCoresStopsAStepThatIsStuckBesideALongerOne() throws Exception {
+    begin(job("return spin(Long.MAX_VALUE);", ""));
+    begin(initialising(STUCK, 80)).setPaused(true);
+    Duration before = cpuTime(worker);
+    peer.workers.coresWereLowered();
+    peer.passUntil(() ->
+        worker
+            .info()
+            .totalCpuDuration()
+            .filter(it -> worker.isAlive() && it.minus(before).toSeconds() < 40)
+            .isEmpty());
+    assertThat(worker.isAlive()).isFalse();
+  }
+
   @Test
   void initialisersWaitForAStepThatIsNotPaused() throws Exception {
     Job job = initialising("return spin(n * 20_000_000L) != 0;", 127);

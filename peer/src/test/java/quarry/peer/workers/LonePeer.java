@@ -76,7 +76,7 @@ final class LonePeer implements AutoCloseable {
             events::add,
             payloads,
             runtimes,
-            new ProcessWorkers.Options(heapMiB, List.of(flags), false));
+            new ProcessWorkers.Options(heapMiB, List.of(flags), 0));
   }
 
   static OwnerId researcher(int number) {
