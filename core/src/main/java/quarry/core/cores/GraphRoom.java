@@ -25,10 +25,12 @@ final class GraphRoom implements ValueRoom {
 
   private final Collection<JobQueue> accounts;
   private final Heap heap;
+  private final Standoffs standoffs;
   private final JobQueue asker;
 
   /** {@code accounts} is a live view. */
-  GraphRoom(Collection<JobQueue> accounts, Heap heap, JobQueue asker) {
+  GraphRoom(Collection<JobQueue> accounts, Heap heap, Standoffs standoffs, JobQueue asker) {
+    this.standoffs = standoffs;
     this.accounts = accounts;
     this.heap = heap;
     this.asker = asker;
@@ -42,8 +44,10 @@ final class GraphRoom implements ValueRoom {
         bytes <= SMALL_BYTES
             && own <= shareBeside(0) + SPARE_BYTES / 2
             && own + others <= TOTAL_BYTES + SPARE_BYTES;
-    return (fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others)))
-        && fitsHeap(bytes <= SMALL_BYTES ? Heap.Use.SMALL_GRAPH : Heap.Use.LARGE_GRAPH, bytes);
+    return grant(
+        fitsSpare || own <= Math.max(ASSURED_BYTES, shareBeside(others)),
+        bytes <= SMALL_BYTES ? Heap.Use.SMALL_GRAPH : Heap.Use.LARGE_GRAPH,
+        bytes);
   }
 
   /**
@@ -54,13 +58,23 @@ final class GraphRoom implements ValueRoom {
   public boolean fits(long bytes) {
     long own = bytes + sum(true, it -> it.heapBytes);
     long others = sum(false, it -> it.heapBytes);
-    return (own <= ASSURED_BYTES || own + own / HELD_PER_LEFT + others <= WITH_VALUES_BYTES)
-        && fitsHeap(Heap.Use.LARGE_GRAPH, bytes);
+    return grant(
+        own <= ASSURED_BYTES || own + own / HELD_PER_LEFT + others <= WITH_VALUES_BYTES,
+        Heap.Use.LARGE_GRAPH,
+        bytes);
   }
 
   @Override
   public boolean fitsSmallGraphs() {
-    return fitsHeap(Heap.Use.SMALL_GRAPH, 0);
+    return grant(true, Heap.Use.SMALL_GRAPH, 0);
+  }
+
+  private boolean grant(boolean isInShare, Heap.Use use, long bytes) {
+    boolean fits = isInShare && !standoffs.bars(asker, bytes) && fitsHeap(use, bytes);
+    if (!fits) {
+      standoffs.refused(asker);
+    }
+    return fits;
   }
 
   private boolean fitsHeap(Heap.Use use, long bytes) {

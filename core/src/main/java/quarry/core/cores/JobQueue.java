@@ -32,6 +32,10 @@ public final class JobQueue {
   LongSupplier graphBytes = () -> 0;
   LongSupplier heapBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
+
+  /** When its graphs were last refused memory. */
+  long refusedMs = Long.MIN_VALUE;
+
   private final long sinceMs;
   private long attainedMicros;
 

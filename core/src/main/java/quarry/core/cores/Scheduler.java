@@ -39,6 +39,7 @@ public final class Scheduler {
   private final HeapBudget heapBudget;
   private final NoCoreReasons obstacles;
   private final TroubledTasks troubled;
+  private final Standoffs standoffs;
   private final Map<Hash, JobQueue> accounts = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<JobQueue> isThrottled = _ -> false;
@@ -54,6 +55,7 @@ public final class Scheduler {
     inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
     slots = new Slots(env.clock(), env.workers());
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
+    standoffs = new Standoffs(accounts, env.clock());
     troubled = new TroubledTasks(env.clock());
     obstacles =
         new NoCoreReasons(slots, heapBudget, env.workers(), account -> isThrottled.test(account));
@@ -65,6 +67,10 @@ public final class Scheduler {
 
   public TroubledTasks troubled() {
     return troubled;
+  }
+
+  public Standoffs standoffs() {
+    return standoffs;
   }
 
   public Slots slots() {
@@ -133,11 +139,11 @@ public final class Scheduler {
 
   /** Whether the job may open a graph that takes so much of this peer's own heap. */
   public boolean hasRoomForGraph(JobQueue account, long bytes) {
-    return new GraphRoom(accounts.values(), env.heap(), account).fitsGraph(bytes);
+    return new GraphRoom(accounts.values(), env.heap(), standoffs, account).fitsGraph(bytes);
   }
 
   public ValueRoom valueRoomOf(JobQueue account) {
-    return new GraphRoom(accounts.values(), env.heap(), account);
+    return new GraphRoom(accounts.values(), env.heap(), standoffs, account);
   }
 
   /** This machine could not do a task of the job, and asks for no more for a while. */

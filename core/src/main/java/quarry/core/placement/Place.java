@@ -10,11 +10,13 @@ import quarry.core.cores.TroubledTasks;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
+import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
 import quarry.core.payloads.Payloads;
 import quarry.core.tiles.Tiling;
+import quarry.wire.Graph;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
 import quarry.wire.StepOrder;
@@ -119,6 +121,11 @@ final class Place implements QueuedStep.Errand {
     // A root never waits for another holder of itself, so holders cannot wait in a ring.
     if (!known.hasOutcome() && !node.isRoot() && loans.adopt(known.holders())) {
       return true;
+    } else if (fact != null && !hasRoomFor(fact.fact().getGraph())) {
+      site.store().add(fact, 0);
+      retries.note(WaitReasons.NO_ROOM_FOR_GRAPH);
+      setAside(Timings.NO_ROOM_MS);
+      return true;
     } else if (fact != null) {
       node.recallCost(site.nowMs());
       placement.graph.accept(node, fact);
@@ -131,6 +138,13 @@ final class Place implements QueuedStep.Errand {
     }
     cut = known.cut() == null ? cut : known.cut();
     return false;
+  }
+
+  private boolean hasRoomFor(Graph graph) {
+    return graph.getVerticesCount() == 0
+        || site.services()
+            .scheduler()
+            .hasRoomForGraph(site.account(), TaskGraph.bytesToOpen(graph));
   }
 
   void makeReady() {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.Standoffs;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
@@ -41,6 +42,9 @@ public final class Placement implements Placer {
   private static final int BACKED_UP_NODES = 8192;
 
   private static final int MANY_CERTIFICATES = 200;
+
+  /** Checks may still free memory within this time. */
+  private static final long STANDOFF_MS = 60_000;
 
   final JobContext site;
   final TaskGraph graph;
@@ -333,6 +337,9 @@ public final class Placement implements Placer {
   public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
     rota.review(root, nodes);
     neededTaskPriority.review(root, running);
+    if (mustGiveWay(root)) {
+      site.env().clock().after(0, () -> giveWay(root.node()));
+    }
     long inheritedMs = ageMs - (site.nowMs() - root.sinceMs());
     nodes.stream()
         .filter(node -> tiler.isStuck(node, inheritedMs))
@@ -424,8 +431,7 @@ public final class Placement implements Placer {
         && !site.services().scheduler().hasRoomForGraph(site.account(), graphBytes)) {
       site.services().scheduler().cramp(site.account());
       place.cut = null;
-      place.troubled(
-          "a peer had no memory for the tasks that it spawns, until others that wait there end");
+      place.troubled(WaitReasons.NO_ROOM_FOR_GRAPH);
       return;
     }
     site.times().ran(micros);
@@ -490,6 +496,26 @@ public final class Placement implements Placer {
             .toList()
             .forEach(Place::makeReady);
       }
+    }
+  }
+
+  private boolean mustGiveWay(Root root) {
+    Standoffs standoffs = site.services().scheduler().standoffs();
+    if (!standoffs.isShort(site.account())
+        || !root.node().isOpen()
+        || root.node().outcome() != null) {
+      return false;
+    }
+    Progress.Builder progress = Reports.of(this, root);
+    return progress.getRunning() == 0
+        && !progress.getWaitReason().isEmpty()
+        && progress.getMsSinceProgress() > STANDOFF_MS + site.times().longestMs()
+        && standoffs.givesWay(site.account());
+  }
+
+  private void giveWay(Node root) {
+    if (!root.isDropped() && root.isOpen()) {
+      unproven(root, "a peer had no memory for it beside another job, which goes first");
     }
   }
 

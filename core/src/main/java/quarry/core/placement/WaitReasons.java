@@ -7,6 +7,9 @@ import quarry.wire.Payload;
 
 /** Puts into words what holds a task up. */
 public final class WaitReasons {
+  static final String NO_ROOM_FOR_GRAPH =
+      "a peer had no memory for the tasks that it spawns, until others that wait there end";
+
   private WaitReasons() {}
 
   /** A fault, which is worth telling even while the rest of the job gets on. */

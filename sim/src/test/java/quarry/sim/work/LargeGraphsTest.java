@@ -9,6 +9,7 @@ import quarry.core.job.Job;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Node;
 import quarry.sim.jobs.Shape;
@@ -18,7 +19,7 @@ import quarry.wire.StepReport;
 
 /** Steps that leave graphs of many megabytes. Nobody lies or fails. */
 class LargeGraphsTest {
-  private final Grid grid = new Grid(1, Fleet.uniform(5));
+  private Grid grid = new Grid(1, Fleet.uniform(5));
 
   @ParameterizedTest
   @ValueSource(ints = {5, 16})
@@ -43,6 +44,19 @@ class LargeGraphsTest {
     assertThat(grid.world().runUntil(other::isClosed, 20_000)).isTrue();
     order.cancel();
     assertThat(grid.world().runUntil(order::isClosed, 10_000)).isTrue();
+  }
+
+  /** Each needs three quarters of what the two peers have for one researcher. */
+  @Test
+  void jobsThatFitOnlyOneAtATimeAllEnd() {
+    grid = new Grid(1, Fleet.uniform(2));
+    pad(Node.Op.SPINE, 16);
+    Researcher researcher = grid.start().newResearcher(0);
+    for (int salt = 0; salt < 3; salt++) {
+      researcher.submit(JobSpec.of(Shape.SPINE, 9, 2000).withDepth(9).withSalt(salt), 1);
+    }
+    assertThat(grid.finish(1_800_000)).isTrue();
+    assertThat(grid.report("graphs").violations()).isEmpty();
   }
 
   /** The bytes go where only a failure would show them. */
