@@ -59,6 +59,13 @@ final class Draw {
     return new ArrayList<>(drawn.values());
   }
 
+  /** For when {@link #take} has found nobody. */
+  List<Member> takeFrom(
+      List<List<Listing>> owners, String runtime, int count, Predicate<Member> wanted) {
+    walk(owners.size(), owners::get, count, it -> it.abilities().has(runtime) && wanted.test(it));
+    return new ArrayList<>(drawn.values());
+  }
+
   private List<Listing> anyOwner() {
     double standFor = unlisted.weight() * unlisted.owners().size();
     return standFor > 0 && env.random().nextDouble(standFor + listedOwners) < standFor

@@ -54,6 +54,7 @@ final class Samples {
   private final SegmentQueries queries;
   private final List<Segment> ofGrid = new ArrayList<>();
   private final Lru<Arc, Segment> ofArcs = new Lru<>(MAX_OF_ARCS);
+  private final Sweep sweep;
   private long salt;
   private int awaited;
   private long fetchesPaidMs = Long.MIN_VALUE;
@@ -66,6 +67,7 @@ final class Samples {
     this.list = list;
     this.unlistedEstimate = unlistedEstimate;
     this.queries = queries;
+    sweep = new Sweep(env, list, queries);
   }
 
   /** Whether a draw from the whole grid can be made now. */
@@ -123,6 +125,7 @@ final class Samples {
 
   /** Replaces all the segments of the whole grid, since nobody in them or in the list will do. */
   void search() {
+    sweep.startIfDue();
     long nowMs = env.clock().nowMs();
     if (nowMs >= searchDueMs) {
       searchSinceMs = searchDueMs < nowMs - RENEWAL_GAP_MS ? nowMs : searchSinceMs;
@@ -130,6 +133,11 @@ final class Samples {
       searchDueMs = nowMs + Math.clamp(gapMs, Timings.TICK_MS, RENEWAL_GAP_MS);
       replace(OF_GRID);
     }
+  }
+
+  /** Those to turn to when a draw from the whole grid finds nobody. */
+  List<List<Listing>> further() {
+    return sweep.owners();
   }
 
   /** One after another, so that draws can go on meanwhile. */

@@ -122,10 +122,13 @@ record View(
     if (unlisted == null) {
       return new ArrayList<>();
     }
-    List<Member> drawn =
-        new Draw(env, list.roster(), arc, unlisted)
-            .take(runtime, count, member -> !isAbsent(member.peer()) && wanted.test(member));
-    if (!unlisted.owners().isEmpty()) {
+    Draw draw = new Draw(env, list.roster(), arc, unlisted);
+    Predicate<Member> fit = member -> !isAbsent(member.peer()) && wanted.test(member);
+    List<Member> drawn = draw.take(runtime, count, fit);
+    if (drawn.isEmpty() && arc.last() + 1 == arc.first()) {
+      drawn = draw.takeFrom(samples.further(), runtime, count, fit);
+    }
+    if (!unlisted.owners().isEmpty() || !samples.further().isEmpty()) {
       drawn.stream().filter(it -> list.standing(it.peer()) == null).forEach(acquaintances::drawn);
     }
     return drawn;
