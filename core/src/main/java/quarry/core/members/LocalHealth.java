@@ -17,6 +17,9 @@ final class LocalHealth {
   /** A wrong verdict costs every peer something, so a larger grid waits longer to be sure. */
   private static final long PATIENCE_PER_PEER_MS = 100;
 
+  /** While a long message trickles in, this peer's own link is the likely cause. */
+  private static final long FULL_LINK_PATIENCE_MS = 60_000;
+
   private final Env env;
   private final MemberList list;
 
@@ -66,7 +69,9 @@ final class LocalHealth {
   }
 
   boolean mayAccuse() {
+    long doubtedMs = env.clock().nowMs() - doubtsSinceMs;
     return !doubts
-        || env.clock().nowMs() - doubtsSinceMs >= PATIENCE_PER_PEER_MS * list.roster().live;
+        || (doubtedMs >= PATIENCE_PER_PEER_MS * list.roster().live
+            && (doubtedMs >= FULL_LINK_PATIENCE_MS || env.network().slowSenders().isEmpty()));
   }
 }

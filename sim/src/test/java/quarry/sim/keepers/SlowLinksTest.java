@@ -238,6 +238,13 @@ class SlowLinksTest {
   }
 
   @Test
+  void suchAPeerAccusesNobodyItself() {
+    Machine busy = crowdedAndCutOff();
+    bench.world.runFor(15_000);
+    assertThat(busy.monitor().value("members_verdicts")).isZero();
+  }
+
+  @Test
   void deadKeepersAreReplacedInSecondsThoughTheOthersServeASlowReader() {
     Chain job = bench.save();
     Machine reader = bench.strangersTo(job).getFirst().machine;
