@@ -10,7 +10,7 @@ import quarry.core.kernel.Monitor;
 /**
  * Finds out that a relay drops envelopes though it answers pings. A sender that goes on writing
  * through one asks the addressee now and then how many have come. A relay that drops under a
- * quarter, or repeats old envelopes to make up the count, is not found.
+ * quarter amid large messages, or repeats old envelopes to make up the count, is not found.
  */
 final class Receipts {
   private static final int PAIRS_REMEMBERED = 4096;
@@ -40,6 +40,11 @@ final class Receipts {
     /** How many a receipt has yet to confirm. */
     int unconfirmed;
 
+    int queriesSinceLarge = 1;
+
+    /** Whether the last receipt lacked some that nothing could have overtaken. */
+    boolean fellShort;
+
     @Nullable PeerId doubted;
     long doubtedUntilMs;
   }
@@ -62,11 +67,12 @@ final class Receipts {
     return pair != null && relay.equals(pair.doubted) && clock.nowMs() < pair.doubtedUntilMs;
   }
 
-  void sent(PeerId relay, PeerId to) {
+  void sent(PeerId relay, PeerId to, boolean isLarge) {
     long nowMs = clock.nowMs();
     Pair pair = pairs.computeIfAbsent(to, _ -> new Pair());
     pair.relay = relay;
     pair.sent++;
+    pair.queriesSinceLarge = isLarge ? 0 : pair.queriesSinceLarge;
     if (pair.unanswered++ == 0) {
       pair.unansweredSinceMs = nowMs;
     }
@@ -75,6 +81,7 @@ final class Receipts {
     if ((isSilent || pair.sent >= MANY) && nowMs >= pair.queryFromMs) {
       pair.queryFromMs = nowMs + QUERY_GAP_MS;
       pair.unconfirmed = pair.sent + 1;
+      pair.queriesSinceLarge++;
       pair.sent = 0;
       queryThrough.accept(relay, to);
       clock.after(ANSWER_MS, () -> judge(pair, relay));
@@ -95,12 +102,17 @@ final class Receipts {
     return received;
   }
 
-  /** The question overtakes bulk, so some may be missing. */
+  /** The question overtakes bulk, so some may be missing. A link that breaks loses some once. */
   void confirmed(PeerId by, int received) {
     Pair pair = pairs.get(by);
-    if (pair != null && received >= pair.unconfirmed * 3 / 4) {
+    if (pair == null) {
+      return;
+    }
+    boolean fallsShort = received < pair.unconfirmed && pair.queriesSinceLarge > 1;
+    if (received >= pair.unconfirmed * 3 / 4 && !(fallsShort && pair.fellShort)) {
       pair.unconfirmed = 0;
     }
+    pair.fellShort = fallsShort && !pair.fellShort;
   }
 
   private void judge(Pair pair, PeerId relay) {

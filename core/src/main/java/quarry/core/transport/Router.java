@@ -111,7 +111,7 @@ public abstract class Router<L extends Connection<F>, F> {
     PeerId relay = bestRelay(to);
     if (relay != null) {
       seal(to, message).forEach(frame -> routes.send(relay, frame));
-      receipts.sent(relay, to);
+      receipts.sent(relay, to, sizeOf(message) > LinkRules.PACKET_BYTES / 2);
     }
     return relay != null;
   }

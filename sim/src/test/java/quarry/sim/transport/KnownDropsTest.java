@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.SetUp;
@@ -21,9 +20,6 @@ import quarry.wire.Message;
 /** An open bug of two peers behind NAT, whose first relay loses a few of their messages. */
 class KnownDropsTest {
   @Test
-  @ExpectedToFail(
-      value = "a relay that drops few enough envelopes goes unnoticed",
-      withExceptions = AssertionError.class)
   void aSenderLeavesARelayThatDropsOneEnvelopeInFortyOne() {
     Grid grid = Wired.grid(new World(SetUp.SEED), 16, i -> i < 14 ? Wired.OPEN : Wired.NAT);
     Machine sender = grid.hosts().get(14).machine();
