@@ -54,6 +54,8 @@ public final class Slots {
   private boolean isShortOfMemory;
   private long lastStepMs;
   private boolean turnIsTimed;
+  private boolean isFull;
+  private long lastFullMs = Long.MIN_VALUE;
 
   Slots(Clock clock, Workers workers) {
     this.workers = workers;
@@ -289,6 +291,11 @@ public final class Slots {
     }
   }
 
+  /** While a slot is free: since when one has been. */
+  public long lastFullMs() {
+    return lastFullMs;
+  }
+
   public long lastStepMs() {
     return lastStepMs;
   }
@@ -303,6 +310,8 @@ public final class Slots {
   /** Pauses the steps for which there is no slot, and lets the others go on. */
   void takeTurns() {
     long nowMs = clock.nowMs();
+    lastFullMs = isFull ? nowMs : lastFullMs;
+    isFull = free() == 0;
     boolean crowded = steps.size() > count;
     if (crowded) {
       steps.sort(

@@ -43,6 +43,9 @@ public final class Placement implements Placer {
 
   private static final int MANY_CERTIFICATES = 200;
 
+  /** Until cores have been idle for so long, an elder sibling may well end and need them. */
+  private static final long SPECULATES_AFTER_MS = 300;
+
   /** Checks may still free memory within this time. */
   private static final long STANDOFF_MS = 60_000;
 
@@ -60,13 +63,14 @@ public final class Placement implements Placer {
   private final BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp;
   private final Map<Node, Place> places = new LinkedHashMap<>();
   private final Set<Place> running = new LinkedHashSet<>();
+  private final long sinceMs;
   private @Nullable Recutter recutter;
   private boolean hasMadeOutcome;
   private long serial;
   private int newCertificates;
   private boolean widening;
   private long steppedMs;
-  private int idleAtLastTick;
+  private boolean isSpeculationTimed;
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
@@ -74,6 +78,7 @@ public final class Placement implements Placer {
     this.site = site;
     this.graph = graph;
     this.giveUp = giveUp;
+    sinceMs = site.nowMs();
     shelf = new StealableTasks(site.account(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
     tiler = new Tiler(this);
@@ -303,8 +308,12 @@ public final class Placement implements Placer {
     }
   }
 
-  /** Cuts the running steps short if their tasks would be taken. */
+  /**
+   * Finds tasks for the cores that are left idle, and cuts the running steps short if theirs would
+   * be taken.
+   */
   public void feed() {
+    speculateOnIdleCores();
     if (!running.isEmpty() && demand() > shelf.ready()) {
       running.forEach(place -> Objects.requireNonNull(place.turn).hurry());
     }
@@ -313,7 +322,6 @@ public final class Placement implements Placer {
   public void tick() {
     tiler.tick();
     trials.tick(places.values(), site.nowMs());
-    speculateOnIdleCores();
     boolean newSuspects = site.suspects().tick();
     long nowMs = site.nowMs();
     for (Place place : List.copyOf(places.values())) {
@@ -521,11 +529,19 @@ public final class Placement implements Placer {
 
   /** No peer steals from itself, so its own idle cores would never get a speculative task. */
   private void speculateOnIdleCores() {
-    int idle = shelf.speculativeCount() == 0 ? 0 : site.services().scheduler().idleSlots();
-    int lasting = Math.min(idle, idleAtLastTick);
-    idleAtLastTick = idle;
-    if (lasting > 0 && !graph.search().isLeftToRight()) {
-      shelf.speculative().stream().limit(lasting).forEach(place -> graph.promote(place.node));
+    int idle =
+        shelf.speculativeCount() == 0 || site.account().hasOwnTurns()
+            ? 0
+            : site.services().scheduler().idleSlots();
+    if (idle == 0 || graph.search().isLeftToRight() || isSpeculationTimed) {
+      return;
+    }
+    long dueMs =
+        Math.max(sinceMs, site.services().scheduler().slots().lastFullMs()) + SPECULATES_AFTER_MS;
+    isSpeculationTimed = true;
+    site.env().clock().after(Math.max(1, dueMs - site.nowMs()), () -> isSpeculationTimed = false);
+    if (site.nowMs() >= dueMs) {
+      shelf.speculative().stream().limit(idle).forEach(place -> graph.promote(place.node));
     }
   }
 

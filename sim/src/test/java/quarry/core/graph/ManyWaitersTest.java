@@ -41,6 +41,7 @@ class ManyWaitersTest {
   private final List<Task> placed = new ArrayList<>();
   private long roomBytes = Long.MAX_VALUE;
   private boolean isHeapFull;
+  private int rowCount = ROWS;
   private Job job;
   private TaskGraph graph;
   private Node top;
@@ -140,6 +141,16 @@ class ManyWaitersTest {
   }
 
   @Test
+  void soDoMoreWaitingValuesThanACheckHolds() {
+    rowCount = 16_000;
+    start("java-25.5", 1, 1, rowCount);
+    while (graph.widen(4000, true) || !placed.isEmpty()) {
+      finishPlaced(ROW);
+    }
+    assertThat(foldedOutcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  @Test
   void evenASmallGraphWaitsWhileTheHeapIsFull() {
     start("java-25.5", 1, 10);
     isHeapFull = true;
@@ -174,8 +185,8 @@ class ManyWaitersTest {
     graph.want(top);
 
     Graph.Builder spawned = Graph.newBuilder();
-    List<Integer> rows = IntStream.range(0, listLength).mapToObj(i -> i % ROWS).toList();
-    for (int row = 0; row < ROWS; row++) {
+    List<Integer> rows = IntStream.range(0, listLength).mapToObj(i -> i % rowCount).toList();
+    for (int row = 0; row < rowCount; row++) {
       spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(Script.task("row" + row, 1));
     }
     Vertex.Builder sums = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
@@ -205,7 +216,7 @@ class ManyWaitersTest {
    * Certifies each smaller graph that the holder comes to ask for, until it can claim an outcome.
    */
   private Outcome foldedOutcome() {
-    for (int i = 0; i < 5 && !top.sound().fact().hasOutcome(); i++) {
+    for (int i = 0; i < 30 && !top.sound().fact().hasOutcome(); i++) {
       script.pass(10_000);
       graph.resumeJoins();
       Folding.Shortcut next = Folding.compacted(job, top, _ -> false);

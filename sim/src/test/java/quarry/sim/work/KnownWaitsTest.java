@@ -39,9 +39,6 @@ class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the later tasks of an any fill one core of a peer each second",
-      withExceptions = AssertionError.class)
   void idleCoresGetTheTasksOfAnAnyWithinTwoSeconds() {
     assertAllCoresSoonWork(Shape.SEARCH);
   }
