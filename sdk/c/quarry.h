@@ -278,6 +278,10 @@ static inline void *quarry_state_of_(quarry_value state) {
   return own;
 }
 
+// Debian's division of __int128 needs these, and its C library lacks them.
+__attribute__((weak)) uintptr_t __stack_chk_guard = 0x9E3779B9;
+__attribute__((weak)) void __stack_chk_fail(void) { __builtin_trap(); }
+
 // Without this, each task would grow its memory for its first malloc.
 __attribute__((weak, constructor)) void quarry_make_heap_(void) {
   void *volatile block = malloc(1 << 15);

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -57,12 +56,6 @@ final class Toolchain {
           "'(std(io|lib)\\.h|bits/.*|vector|iostream|cstd\\w+)' file not found|cannot open .*(crt1|libclang_rt)"
               + "|unable to find library -lc|wasm-ld.*doesn't exist|unable to execute command"
               + "|No available targets|E0463");
-
-  /** Clang's warnings about code that is right only where a {@code long} has 64 bits. */
-  private static final Pattern NEEDS_LONGER_LONGS =
-      Pattern.compile(
-          "(?m)^.* warning: (format specifies type %1$s but the argument has type %2$s|format specifies type %2$s but the argument has type %1$s|implicit conversion from %2$s to %1$s changes value|overflow in expression.* type 'long').*"
-              .formatted(".*'(unsigned )?long( \\*)?'\\)?", ".*long long( \\*)?'\\)?"));
 
   private Toolchain() {}
 
@@ -125,8 +118,9 @@ final class Toolchain {
     survey.addAll(words(PointerChecks.SURVEY_FLAGS));
     List<String> optimised = new ArrayList<>(command);
     optimised.addAll(words(PointerChecks.FLOW_FLAGS));
-    Optional<String> checks =
-        PointerChecks.sourceFor(run(survey, folder, GET_CLANG), run(optimised, folder, GET_CLANG));
+    String flow = run(optimised, folder, GET_CLANG);
+    NarrowNumbers.refuseCalledIn(flow);
+    Optional<String> checks = PointerChecks.sourceFor(run(survey, folder, GET_CLANG), flow);
     if (checks.isPresent()) {
       // The user's flags, such as -std, must fit its language.
       String suffix = hasCpp ? ".cpp" : ".c";
@@ -137,7 +131,8 @@ final class Toolchain {
       // The checks rest on the files' order in memory, which a whole-program build gives up.
       command.addAll(List.of("-DQUARRY_CHECK_POINTERS_", "-fno-lto"));
     }
-    command.addAll(List.of("-mexec-model=reactor", "-o", module.toString()));
+    command.addAll(
+        List.of("-lc-printscan-long-double", "-mexec-model=reactor", "-o", module.toString()));
     run(command, folder, GET_CLANG);
   }
 
@@ -194,11 +189,7 @@ final class Toolchain {
       throw new Refusal(
           "it does not compile:\n" + said + (INCOMPLETE.matcher(said).find() ? "\n" + advice : ""));
     }
-    Matcher warning = NEEDS_LONGER_LONGS.matcher(said);
-    if (warning.find()) {
-      throw new Refusal(
-          "a long has 32 bits in a job, so use int64_t, and %lld in formats:\n" + warning.group());
-    }
+    NarrowNumbers.refuseWarnedOf(said);
     return output.join();
   }
 

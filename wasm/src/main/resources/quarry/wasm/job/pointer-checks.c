@@ -59,6 +59,11 @@ __attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, co
     refuse(copy.site, field, " points into this task's stack");
   if (address > task_heap)
     refuse(copy.site, field, " points into this task's heap (malloc, new or argv)");
+  // Each task changes some of the libraries' data, so only the start of such an object is compared.
+  if (((address > (uintptr_t)&quarry_last_data_ && address < (uintptr_t)&quarry_first_zero_) ||
+       (address > (uintptr_t)&quarry_last_zero_ && address < (uintptr_t)&__heap_base)) &&
+      quarry_has_changed_((char *)address, (char *)address + 32))
+    refuse(copy.site, field, " points into what a library has written for this task");
   if (address >= (uintptr_t)&quarry_first_data_ && !lent_site)
     lent_site = copy.site, lent_field = field;
 }
