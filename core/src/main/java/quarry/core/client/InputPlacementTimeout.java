@@ -1,5 +1,6 @@
 package quarry.core.client;
 
+import quarry.core.blobs.Chunks;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputIndex;
 
@@ -13,7 +14,10 @@ final class InputPlacementTimeout {
   private static final long LONGEST_MS = 45_000;
 
   /** With the time that the client takes for a segment, enough to pass over one lying keeper. */
-  private static final long FIRST_STALL_MS = 5_000;
+  private static final long FIRST_STALL_MS = 3_000;
+
+  /** All keepers fetch a lone segment from the gateway, and it reports nothing meanwhile. */
+  private static final long LONE_STALL_MS = 5_000;
 
   /** Later segments share the links, and a gateway takes 15 s to pass over a dead keeper. */
   private static final long STALL_MS = 18_000;
@@ -72,9 +76,13 @@ final class InputPlacementTimeout {
   }
 
   long msUntilStalled() {
+    long firstMs =
+        inputBytes > InputIndex.SEGMENT_BYTES + Chunks.CHUNK_BYTES / 2
+            ? FIRST_STALL_MS
+            : LONE_STALL_MS;
     return sentBytes == 0
         ? Long.MAX_VALUE
-        : (progressBytes == 0 ? FIRST_STALL_MS : STALL_MS)
+        : (progressBytes == 0 ? firstMs : STALL_MS)
             + Math.min(sendingMs, sendingMs * InputIndex.SEGMENT_BYTES / sentBytes)
             - stalledMs;
   }

@@ -31,7 +31,7 @@ final class InputShare {
   private static final int MAX_FAILURES = SEGMENTS_AT_ONCE;
 
   /** A fetch that has gained no chunk in this time also asks the upload's gateway. */
-  private static final long STALL_MS = 2_000;
+  private static final long STALL_MS = 1_000;
 
   /** Says which segments are wanted, once it is known how many there are. */
   interface Selection {

@@ -217,6 +217,15 @@ final class InputShares {
     return bytes - bytes / BYTES_PER_LISTED;
   }
 
+  /** The sizes of the inputs that are kept of the researcher's ended jobs. */
+  long endedBytes(OwnerId researcher) {
+    return jobs.values().stream()
+        .map(kept -> kept.share.job)
+        .filter(job -> job.owner().equals(researcher) && hasEnded(job.id()))
+        .mapToLong(Job::inputBytes)
+        .sum();
+  }
+
   /** Whether an upload leaves this peer half of its traffic. Its owner's may use most of it. */
   boolean affordsToPassOn(OwnerId researcher, long inputBytes) {
     boolean isOwn = researcher.equals(keeperContext.env().self().owner());
@@ -419,9 +428,9 @@ final class InputShares {
       uploadLoad.renew(chain.id().a(), chain.job().owner(), chain.job().owner(), kept.bytes);
     }
     Set<PeerId> offerers = kept.offers.computeIfAbsent(segment, _ -> new LinkedHashSet<>());
-    if (offerers.size() == MAX_OFFERED_SOURCES || !offerers.add(gateway)) {
+    if (offerers.size() == MAX_OFFERED_SOURCES) {
       return;
-    } else if (offerers.size() == 1) {
+    } else if (offerers.add(gateway) && offerers.size() == 1) {
       SegmentMessage named = offer.toBuilder().clearOffer().build();
       InputShare.Selection own = sharesOf(chain, ownSeat(chain), new BitSet());
       kept.share.demand(

@@ -62,6 +62,9 @@ final class InputUpload {
   /** Keepers whose copies are no longer waited for. */
   final Set<PeerId> lagging = new HashSet<>();
 
+  /** When a keeper was last seen to gain a chunk. */
+  long movedMs = Long.MIN_VALUE;
+
   private final BooleanSupplier hasRoom;
   private final Runnable changed;
   private final Set<PeerId> refusers = new HashSet<>();
@@ -109,8 +112,15 @@ final class InputUpload {
     return state instanceof Failed(String reason) ? reason : null;
   }
 
+  /** A segment that one keeper has counts half, so that a client soon sees this gateway work. */
   long placedBytes() {
-    return placedBytes;
+    return state instanceof Placing(InputIndex index)
+        ? placedBytes
+            + window.entrySet().stream()
+                .filter(it -> it.getValue().hasBeenPassedOn())
+                .mapToLong(it -> index.bytesOf(it.getKey()) / 2)
+                .sum()
+        : placedBytes;
   }
 
   int segmentsHeld() {

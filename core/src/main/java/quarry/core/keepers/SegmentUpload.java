@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,10 @@ final class SegmentUpload {
   private static final long ASK_AGAIN_MS = 3_000;
 
   private static final long OFFER_AGAIN_MS = 15_000;
+
+  /** An offer or its answer may be lost, if no keeper has gained a chunk for so long. */
+  private static final long STALL_MS = 1_000;
+
   private static final long LAG_MS = 20_000;
   private static final int MAX_CLAIMANTS = 8;
 
@@ -58,10 +63,16 @@ final class SegmentUpload {
   private final Map<PeerId, Long> offeredMs = new LinkedHashMap<>();
   private final List<PeerId> keptBy = new ArrayList<>();
   private final Set<PeerId> failed = new HashSet<>();
+
+  /** Those that owe an answer to the question of how far they are, and since when. */
+  private final Map<PeerId, Long> unansweredMs = new HashMap<>();
+
   private State state = new Reading();
   private List<Payload> chunks = List.of();
   private Payloads.Hold hold = () -> {};
   private long lastKeptMs;
+  private long polledMs;
+  private long chosenMs;
 
   SegmentUpload(InputUpload upload, InputIndex index, int number) {
     this.upload = upload;
@@ -94,12 +105,21 @@ final class SegmentUpload {
     if (message.hasHave()) {
       ByteString bits = message.getHave().getChunks();
       Malformed.unless(bits.size() <= InputIndex.MAX_SEGMENT_CHUNKS / Byte.SIZE, "too many chunks");
-      claims.put(from, BitSet.valueOf(bits.asReadOnlyByteBuffer()));
+      BitSet has = BitSet.valueOf(bits.asReadOnlyByteBuffer());
+      BitSet had = claims.put(from, has);
+      if (unansweredMs.remove(from) != null && mayHaveLostAWord(from, has)) {
+        sendOffer(from);
+      }
+      if (offeredMs.containsKey(from)
+          && has.cardinality() > (had == null ? 0 : had.cardinality())) {
+        upload.movedMs = context.nowMs();
+      }
     } else if (!offeredMs.containsKey(from) || keptBy.contains(from)) {
       return;
     } else if (message.getAnswer() == SegmentMessage.Answer.KEPT) {
       keptBy.add(from);
       lastKeptMs = context.nowMs();
+      upload.movedMs = lastKeptMs;
       upload.lagging.remove(from);
     } else if (failed.add(from)) {
       offeredMs.remove(from);
@@ -123,7 +143,7 @@ final class SegmentUpload {
       if (fromClient().allMatch(context.payloads()::isHere)) {
         state = new Offering();
       } else if (nowMs >= askAgainMs) {
-        ask();
+        unanswered().forEach(this::ask);
         state = new Receiving(nowMs + OFFER_AGAIN_MS);
       }
     }
@@ -135,7 +155,12 @@ final class SegmentUpload {
       return true;
     }
     offer();
+    poll();
     return isPlaced();
+  }
+
+  boolean hasBeenPassedOn() {
+    return !keptBy.stream().allMatch(context.self()::equals);
   }
 
   void close() {
@@ -151,7 +176,7 @@ final class SegmentUpload {
         state = new Offering();
       } else {
         state = new Asking(context.nowMs() + ASK_MS);
-        ask();
+        unanswered().forEach(this::ask);
       }
       upload.advance();
     }
@@ -169,37 +194,80 @@ final class SegmentUpload {
     return upload.neighbours.stream().filter(peer -> !claims.containsKey(peer));
   }
 
-  private void ask() {
+  private void ask(PeerId peer) {
     SegmentMessage.Builder ask =
         message().setAsk(SegmentMessage.Ask.newBuilder().addAllChunks(chunks));
-    unanswered().forEach(peer -> context.send(peer, KeepersMessage.newBuilder().setSegment(ask)));
+    context.send(peer, KeepersMessage.newBuilder().setSegment(ask));
+  }
+
+  /** Finds out whether the upload moves. Bytes that cross a slow link show that unasked. */
+  private void poll() {
+    long nowMs = context.nowMs();
+    if (nowMs - polledMs < ASK_MS) {
+      return;
+    }
+    polledMs = nowMs;
+    if (awaited().anyMatch(context.env().network()::isMidTransfer)) {
+      upload.movedMs = nowMs;
+      return;
+    }
+    for (PeerId keeper : awaited().toList()) {
+      unansweredMs.putIfAbsent(keeper, nowMs);
+      ask(keeper);
+    }
+  }
+
+  /** A keeper with no chunk may lack the offer, and one with all may have answered it. */
+  private boolean mayHaveLostAWord(PeerId keeper, BitSet has) {
+    return !keptBy.contains(keeper)
+        && context.nowMs() - offeredMs.getOrDefault(keeper, context.nowMs()) >= STALL_MS
+        && (has.isEmpty() || has.cardinality() == chunks.size());
+  }
+
+  private boolean isSilent(PeerId keeper) {
+    return upload.silent.contains(keeper)
+        || context.nowMs() - unansweredMs.getOrDefault(keeper, context.nowMs()) >= ASK_MS / 2;
   }
 
   private void offer() {
     List<PeerId> awaited = awaited().toList();
-    if (keptBy.isEmpty()) {
-      if (awaited.stream().anyMatch(this::hasFreshOffer)) {
-        return;
-      }
-      upload.slow.addAll(offeredMs.keySet());
-      awaited.stream()
-          .min(
-              Comparator.<PeerId>comparingLong(peer -> offeredMs.getOrDefault(peer, Long.MIN_VALUE))
-                  .thenComparing(upload.slow::contains)
-                  .thenComparing(upload.silent::contains)
-                  .thenComparing(context.self()::equals))
-          .ifPresent(this::offer);
-    } else {
+    if (!keptBy.isEmpty()) {
       awaited.stream().filter(peer -> !hasFreshOffer(peer)).forEach(this::offer);
+    } else if (awaited.stream().noneMatch(this::hasFreshOffer)) {
+      List<PeerId> offered = awaited.stream().filter(offeredMs::containsKey).toList();
+      upload.slow.addAll(offered);
+      // Each one that is at work takes a copy over this peer's link, which may just be slow.
+      if (offered.stream().filter(peer -> !isSilent(peer)).count() <= shape.lying()
+          || context.nowMs() - chosenMs >= OFFER_AGAIN_MS) {
+        chosenMs = context.nowMs();
+        awaited.stream()
+            .filter(peer -> !offered.contains(peer))
+            .min(
+                Comparator.<PeerId, Boolean>comparing(upload.slow::contains)
+                    .thenComparing(this::isSilent)
+                    .thenComparing(context.self()::equals))
+            .ifPresent(this::offer);
+      }
+      offered.forEach(this::offer);
     }
   }
 
   private boolean hasFreshOffer(PeerId keeper) {
     Long sinceMs = offeredMs.get(keeper);
-    return sinceMs != null && context.nowMs() - sinceMs < OFFER_AGAIN_MS;
+    return sinceMs != null
+        && context.nowMs() - sinceMs < OFFER_AGAIN_MS
+        && context.nowMs() - Math.max(sinceMs, upload.movedMs) < STALL_MS;
   }
 
   private void offer(PeerId keeper) {
+    if (offeredMs.isEmpty()) {
+      polledMs = context.nowMs();
+    }
+    offeredMs.put(keeper, context.nowMs());
+    sendOffer(keeper);
+  }
+
+  private void sendOffer(PeerId keeper) {
     Set<PeerId> sources =
         new LinkedHashSet<>(keptBy.subList(0, Math.min(keptBy.size(), shape.lying() + 1)));
     claimants().forEach(sources::add);
@@ -210,7 +278,6 @@ final class SegmentUpload {
     SegmentMessage.Offer.Builder offer =
         SegmentMessage.Offer.newBuilder().setRecord(upload.chain.record());
     listed.forEach(source -> offer.addSources(source.bytes()));
-    offeredMs.put(keeper, context.nowMs());
     context.send(keeper, KeepersMessage.newBuilder().setSegment(message().setOffer(offer)));
   }
 

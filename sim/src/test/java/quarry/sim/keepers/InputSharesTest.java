@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Client;
 import quarry.core.client.JobData;
 import quarry.core.client.Submitted;
@@ -194,7 +193,6 @@ class InputSharesTest {
   }
 
   @Test
-  @ExpectedToFail("it is left after 8 s, and keepers still wait for it a little: 11 and 13 s")
   void itDoesOnOtherSeedsToo() {
     for (long seed : List.of(25, 26)) {
       assertThat(uploadMs(seed, 0) - uploadMs(seed, NOBODY)).isLessThan(10_000);

@@ -1,0 +1,15 @@
+# One lost message made a save of 9 MiB take 15 s
+
+**How it showed.** [The promise check](../promise-check-0.5.md) saw answers after 15 to 19 s. The two whose records were read had 9 MiB of inputs: one met a split, and the other two liars who garbled their messages.
+
+**Found by** a model running the promise check. The simulator then gave 11 to 27 s for a second's loss of offers or answers, a keeper that ignores its offer, or a split of 3 s.
+
+**Cause.** A gateway offered each segment to one keeper, and tried again only after 15 s. The client counted that wait as the time to carry the inputs.
+
+**Fix.** The gateway asks the keepers twice a second how far they are. After a second with no new chunk it repeats its offers, and tries another keeper. It reports a segment as half placed once one keeper has it, so the client can leave a stalled gateway after 3 s, not 5.
+
+**Test.** `PromptUploadTest`. `InputSharesTest.itDoesOnOtherSeedsToo` now passes too.
+
+**Cost.** Ten small questions a second for each segment under way. A gateway may send a segment b + 1 times.
+
+**What stays.** A split that lasts can still make the answer late, or "no answer". It [cannot be "busy"](../busy-after-signing.md).
