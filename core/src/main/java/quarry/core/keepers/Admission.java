@@ -25,6 +25,8 @@ final class Admission {
   private static final long MAX_HEAP_BYTES = 256 << 20;
   private static final long MAX_RESEARCHER_BYTES = 32L << 30;
 
+  final SeatOffers seatOffers;
+
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final ValuePins valuePins;
@@ -49,6 +51,7 @@ final class Admission {
     this.valuePins = valuePins;
     this.seatTokens = seatTokens;
     this.keeperLimits = keeperLimits;
+    seatOffers = new SeatOffers(keeperContext.env().clock());
   }
 
   static Busy busy(Busy.Cause cause, String reason) {
@@ -89,19 +92,23 @@ final class Admission {
     PeerId from = gateway.peer();
     if (probe.getWithdrawn()) {
       inputs.uploadLoad.withdraw(probe.getPlace(), gateway.owner());
+      seatOffers.withdraw(probe.getPlace(), gateway.owner());
       return;
     }
     OwnerId researcher = OwnerId.from(probe.getOwnerKey());
     KeepersMessage.Willing.Builder reply =
         KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
-    Busy overload = overload(researcher, 1);
+    long bytes = probe.getBlobBytes() + probe.getInputShareBytes();
+    Busy overload = overload(researcher, 1, !UploadLoad.counts(bytes));
+    if (overload == null && !mayOffer(probe.getPlace(), researcher, gateway.owner())) {
+      overload = busy(Busy.Cause.OVERLOAD, "too many jobs are being submitted at once");
+    }
     if (overload == null && valuePins.keepsOut(probe.getBlobBytes())) {
       overload = busy(Busy.Cause.DISK_FULL, "results leave the keepers no room for the job's data");
     }
     if (overload == null) {
       overload = inputs.hindrance(researcher, probe.getInputShareBytes());
     }
-    long bytes = probe.getBlobBytes() + probe.getInputShareBytes();
     if (overload == null
         && !inputs.uploadLoad.admit(probe.getPlace(), researcher, gateway.owner(), bytes)) {
       overload = busy(Busy.Cause.OVERLOAD, "other uploads fill the keepers' lines");
@@ -110,6 +117,7 @@ final class Admission {
       keeperContext.send(from, KeepersMessage.newBuilder().setWilling(reply.setBusy(overload)));
       return;
     }
+    seatOffers.add(probe.getPlace(), researcher, gateway.owner());
     // Side by side, so that a slow disk is waited for once.
     keeperContext.disk().confirm(_ -> {});
     testDisk(writable -> {
@@ -119,6 +127,16 @@ final class Admission {
         answer(from, probe, false);
       }
     });
+  }
+
+  /** A signed job is saved up to twice the limits. */
+  private boolean mayOffer(long place, OwnerId researcher, OwnerId sponsor) {
+    int ownRoom =
+        2 * keeperLimits.perResearcher().runningJobs()
+            - recordStore.loadOf(researcher).runningJobs();
+    int room = 2 * keeperLimits.perKeeper().runningJobs() - sharedLoad().runningJobs();
+    return seatOffers.fits(place, sponsor, researcher::equals, ownRoom)
+        && seatOffers.fits(place, sponsor, _ -> true, room);
   }
 
   private void answer(PeerId to, KeepersMessage.Probe probe, boolean writable) {
@@ -173,6 +191,10 @@ final class Admission {
    * null.
    */
   @Nullable Busy overload(OwnerId researcher, int times) {
+    return overload(researcher, times, false);
+  }
+
+  private @Nullable Busy overload(OwnerId researcher, int times, boolean isSmall) {
     if (leaving) {
       return busy(Busy.Cause.TOO_FEW_PEERS, "keepers are shutting down");
     }
@@ -182,6 +204,12 @@ final class Admission {
         || all.bytes() >= keeperLimits.perKeeper().bytes()) {
       mine = mine.less(inputs.repeatedBytes(researcher::equals, true));
       all = all.less(inputs.repeatedBytes(_ -> true, true));
+      if (isSmall) {
+        // Nobody can free a failed job's inputs, so they must not lock their researcher out.
+        mine =
+            mine.less(
+                Math.min(inputs.endedBytes(researcher), keeperLimits.perResearcher().bytes() / 2));
+      }
     }
 
     if (mine.runningJobs() >= times * keeperLimits.perResearcher().runningJobs()) {

@@ -75,6 +75,7 @@ final class AntiEntropy {
         .setRank(entry.rank)
         .setKibibytes(entry.recordBytes >> 10)
         .setEndedMs(entry.hasEnded() ? entry.sinceMs : 0)
+        .setWantsOutcome(seatManager.strandedOutcomes.wants(entry))
         .build();
   }
 
@@ -197,7 +198,9 @@ final class AntiEntropy {
     }
     if (entry != null && entry.hasEnded() && theirs.getExpired()) {
       long leftMs = recordStore.leftMs(entry);
-      if (leftMs < 0) {
+      if (leftMs < 0 && redates(entry)) {
+        return null;
+      } else if (leftMs < 0) {
         entry.noteExpired(from);
       } else if (leftMs
           < Math.min(2 * WORTH_WRITING_MS, keeperContext.charter().getRetentionMs() / 10)) {
@@ -227,7 +230,32 @@ final class AntiEntropy {
       declined.accept(id);
     }
     extendLife(entry, theirs.getEndedMs());
+    if (theirs.getWantsOutcome()) {
+      seatManager.strandedOutcomes.send(from, entry);
+    }
     return ours.getHolding() == Holding.SAVING ? null : ours;
+  }
+
+  /**
+   * Holders that have seen little of a result's retention pass go on keeping it, so newcomers must
+   * be able to take their places. Its date moves on by the time that was skipped.
+   */
+  private boolean redates(Entry entry) {
+    long seenMs = Math.max(0, recordStore.ages.since(entry.sinceMs));
+    long endedMs = recordStore.ages.dateMs() - seenMs;
+    long retentionMs = keeperContext.charter().getRetentionMs();
+    if (!entry.durable
+        || seenMs >= retentionMs
+        || endedMs - entry.sinceMs < retentionMs / 2
+        || entry.holders.saying(Holding.WHOLE::equals).size() < keeperContext.survivors()) {
+      return false;
+    }
+    entry.sinceMs = endedMs;
+    entry.expirers = Set.of();
+    entry.holders.clear();
+    recordStore.writeNote(entry, _ -> {});
+    declined.accept(entry.id);
+    return true;
   }
 
   private static Item refusal(Hash id, int rank) {

@@ -144,6 +144,11 @@ public final class Committee {
     return count(receipts, seat -> Statements.receipt(job, epoch, token(seat))) >= shape.receipts();
   }
 
+  /** Whether more of its keepers than may lie have seen the job saved. */
+  public boolean hasSeenSaved(Hash job, List<Ballot> witnesses) {
+    return count(witnesses, _ -> Statements.saved(job)) > Math.max(1, shape.lying());
+  }
+
   private int requireSeat(int seat) {
     Malformed.unless(seat >= 0 && seat < keepers.size() && !isVacant(seat), "no such seat");
     return seat;

@@ -1,12 +1,15 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
@@ -56,6 +59,7 @@ final class CommitteeSeat {
   private final Undecided undecided;
   private final Holder holder;
   private final Chain chain;
+  private final Entry entry;
   private final ConsensusInstance question;
   private final int self;
   private final boolean resumed;
@@ -67,6 +71,10 @@ final class CommitteeSeat {
   private final ViewTimer viewTimer = new ViewTimer();
 
   private final long[] challenges;
+
+  /** The date at which each seat last said that it votes. */
+  private final long[] votingAtMs;
+
   private final @Nullable Hash[] verified;
   private final BitSet holding = new BitSet();
   private final BitSet lacking = new BitSet();
@@ -115,6 +123,8 @@ final class CommitteeSeat {
     this.undecided = undecided;
     this.holder = holder;
     this.chain = chain;
+    entry = Objects.requireNonNull(recordStore.find(chain.id()));
+    entry.wasSaved |= stored != null && stored.getSaveSeen();
     question =
         new ConsensusInstance(Statements.question(chain.id(), chain.epoch()), chain.committee());
     self = chain.committee().seatOf(keeperContext.self());
@@ -131,6 +141,8 @@ final class CommitteeSeat {
         new ConsensusReplica(
             question, self, keeperContext.env().signer(), motions, stored, catchUp);
     challenges = new long[question.size()];
+    votingAtMs = new long[question.size()];
+    Arrays.fill(votingAtMs, Long.MIN_VALUE);
     verified = new Hash[question.size()];
     holding.set(self, stored != null);
     lacking.set(self, stored == null);
@@ -257,7 +269,15 @@ final class CommitteeSeat {
   boolean isSuperseded() {
     FaultTolerance shape = chain.committee().shape();
     return movedOn.cardinality() >= shape.lying() + Math.max(1, shape.crashed())
-        && voters() < shape.quorum();
+        && voters() < shape.quorum()
+        && !hadQuorumWithinRetention();
+  }
+
+  /** Any decision is then younger than the retention, so its signed record can still be had. */
+  private boolean hadQuorumWithinRetention() {
+    long sinceMs = keeperContext.wallMs() - keeperContext.charter().getRetentionMs();
+    return status() == Stand.Status.VOTING
+        && 1 + LongStream.of(votingAtMs).filter(ms -> ms > sinceMs).count() >= question.quorum();
   }
 
   private long voters() {
@@ -351,6 +371,9 @@ final class CommitteeSeat {
       return;
     }
     voting.set(seat, stand.getStatus() == Stand.Status.VOTING);
+    if (voting.get(seat)) {
+      votingAtMs[seat] = keeperContext.wallMs();
+    }
     echoing.set(seat, stand.getEcho() == leaveChallenge);
     if (stand.getStatus() != Stand.Status.BLANK) {
       holding.set(seat);
@@ -397,6 +420,9 @@ final class CommitteeSeat {
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       consensusReplica.noteQuorum();
+      if (entry.wasSaved) {
+        consensusReplica.noteSave();
+      }
       parkIfCramped();
       if (stuckBytes() > 0) {
         consensusReplica.setValueLoose(true);
@@ -545,6 +571,7 @@ final class CommitteeSeat {
   }
 
   private void advance() {
+    entry.wasSaved |= holding.cardinality() >= chain.committee().shape().receipts();
     if (!stopped && !started && holding.cardinality() >= question.quorum()) {
       started = true;
       holder.started(chain, resumed);

@@ -185,6 +185,12 @@ final class ConsensusReplica {
     }
   }
 
+  void noteSave() {
+    if (!votes.getSaveSeen()) {
+      votes = votes.toBuilder().setSaveSeen(true).build();
+    }
+  }
+
   void setValueLoose(boolean loose) {
     if (votes.getValueIsLoose() != loose) {
       votes = votes.toBuilder().setValueIsLoose(loose).build();

@@ -54,6 +54,9 @@ final class Entry {
    */
   boolean onTrial;
 
+  /** This peer has seen as many keepers hold the job as its acknowledgement needs. */
+  boolean wasSaved;
+
   /** A client has asked for the job's result in this run. */
   boolean isAskedFor;
 

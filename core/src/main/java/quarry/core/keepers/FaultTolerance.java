@@ -35,6 +35,11 @@ public record FaultTolerance(int lying, int crashed, Spare spare) {
         : new FaultTolerance(0, Math.min(2, (owners - 1) / 2));
   }
 
+  /** The shape that a job gets instead if always-on members can fill it. */
+  public FaultTolerance widened() {
+    return lying == 1 ? new FaultTolerance(2, crashed) : this;
+  }
+
   public boolean allowsSpare() {
     return lying == 0 && crashed > 0;
   }

@@ -1,5 +1,7 @@
 package quarry.core.keepers;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,9 @@ final class FirstCommitteeSearch {
   private final KeepersMessage.Probe probe;
   private final List<Member> closest;
   private final List<PeerId> candidates;
+
+  /** The candidates that are always on, if they can fill a widened committee. Else none. */
+  private final List<PeerId> vouched;
 
   /** With a spare seat, if the shape and the grid have one. */
   private final int wanted;
@@ -66,6 +71,11 @@ final class FirstCommitteeSearch {
             .build();
     closest = keeperContext.closest(request.getPlace(), faultTolerance.size() + SPARES);
     candidates = KeeperContext.peers(closest);
+    List<Member> alwaysOn = closest.stream().filter(Member::isAlwaysOn).toList();
+    FaultTolerance wide = faultTolerance.widened();
+    boolean widens =
+        request.getMayWiden() && !wide.equals(faultTolerance) && alwaysOn.size() >= wide.size();
+    vouched = widens ? KeeperContext.peers(alwaysOn) : List.of();
     wanted =
         faultTolerance.size()
             + (faultTolerance.allowsSpare() && closest.size() > faultTolerance.size() ? 1 : 0);
@@ -76,17 +86,15 @@ final class FirstCommitteeSearch {
       tooFew(candidates.size());
       return;
     }
-    if (UploadLoad.counts(probe.getBlobBytes() + probe.getInputShareBytes())) {
-      gatewayRequest.whenAnswered(this::withdrawFromUnseated);
-    }
-    askUpTo(candidates.stream().anyMatch(laggards::containsKey) ? candidates.size() : wanted);
+    gatewayRequest.whenAnswered(this::withdrawFromUnseated);
+    askUpTo(candidates.stream().anyMatch(laggards::containsKey) ? candidates.size() : mostSeats());
     gatewayRequest.after(WAIT_FOR_CLOSER_MS / 2, () -> askUpTo(candidates.size()));
     gatewayRequest.after(
         WAIT_FOR_CLOSER_MS,
         () -> {
           patient = false;
           candidates.stream()
-              .limit(wanted)
+              .limit(mostSeats())
               .filter(this::isSilent)
               .forEach(it -> laggards.put(it, true));
           conclude(false);
@@ -148,21 +156,43 @@ final class FirstCommitteeSearch {
     return laggards.containsKey(candidate) && seats.size() >= wanted;
   }
 
+  private int mostSeats() {
+    return vouched.isEmpty() ? wanted : faultTolerance.widened().size();
+  }
+
   private void conclude(boolean timeIsUp) {
+    List<PeerId> willing = vouched.stream().filter(seats::containsKey).limit(mostSeats()).toList();
+    long awaited = vouched.stream().filter(it -> patient && isSilent(it)).count();
+    if (willing.size() == mostSeats()) {
+      ClientReply.Reserved.Builder reserved = ClientReply.Reserved.newBuilder();
+      willing.forEach(keeper -> seat(reserved, keeper));
+      propose(reserved, faultTolerance.widened(), willing);
+    } else if (willing.size() + awaited < mostSeats()) {
+      concludeUnwidened(timeIsUp);
+    }
+  }
+
+  private void seat(ClientReply.Reserved.Builder reserved, PeerId keeper) {
+    reserved.getSeatingBuilder().addSeats(requireNonNull(seats.get(keeper)));
+    reserved.addSignatures(requireNonNull(answers.get(keeper)).getSignature());
+  }
+
+  private void propose(
+      ClientReply.Reserved.Builder reserved, FaultTolerance shape, List<PeerId> keepers) {
+    seated = keepers;
+    reserved.getSeatingBuilder().setLying(shape.lying()).setCrashed(shape.crashed());
+    reserved.setCharter(keeperContext.env().trust().charter());
+    gatewayRequest.answer(ClientReply.newBuilder().setReserved(reserved));
+  }
+
+  private void concludeUnwidened(boolean timeIsUp) {
     ClientReply.Reserved.Builder reserved = ClientReply.Reserved.newBuilder();
-    reserved
-        .getSeatingBuilder()
-        .setLying(faultTolerance.lying())
-        .setCrashed(faultTolerance.crashed());
     for (PeerId candidate : candidates) {
-      Willing answer = answers.get(candidate);
-      Seat seat = seats.get(candidate);
-      if (answer == null && patient && !mayPassOver(candidate)) {
+      if (isSilent(candidate) && patient && !mayPassOver(candidate)) {
         return;
       }
-      if (answer != null && seat != null) {
-        reserved.getSeatingBuilder().addSeats(seat);
-        reserved.addSignatures(answer.getSignature());
+      if (seats.containsKey(candidate)) {
+        seat(reserved, candidate);
       }
       if (reserved.getSignaturesCount() == wanted) {
         break;
@@ -176,9 +206,10 @@ final class FirstCommitteeSearch {
           .map(
               member -> Seat.newBuilder().setKeeper(member.identity().credential()).setVacant(true))
           .forEach(reserved.getSeatingBuilder()::addSeats);
-      seated = candidates.stream().filter(seats::containsKey).limit(wanted).toList();
-      reserved.setCharter(keeperContext.env().trust().charter());
-      gatewayRequest.answer(ClientReply.newBuilder().setReserved(reserved));
+      propose(
+          reserved,
+          faultTolerance,
+          candidates.stream().filter(seats::containsKey).limit(wanted).toList());
       return;
     }
     List<Busy> refusals =

@@ -115,6 +115,9 @@ final class GatewayReplies {
     if (entry != null && tenure != null && (tenure.hasStarted() || !entry.onTrial)) {
       tell.setReceipt(tenure.receipt()).setStatus(tenure.status());
     }
+    if (entry != null && tenure != null && entry.wasSaved && ask.getWasSaved()) {
+      tell.setSaved(keeperContext.sign(Statements.saved(id)));
+    }
     if (seatManager.isRunning(id)) {
       tell.setProgress(keeperContext.roots().progress(id));
     }

@@ -44,6 +44,9 @@ final class JobListIndex {
   /** The date of the newest job that a list has lost for lack of room. */
   private final Map<OwnerId, Long> trimmedMs = new HashMap<>();
 
+  /** The latest date in each list, so that a submission seldom has the list read. */
+  private final Map<OwnerId, Long> latestMs = new HashMap<>();
+
   private final Map<Hash, Write> writing = new HashMap<>();
   private int rows;
   private long nextSweepMs = Long.MIN_VALUE;
@@ -111,6 +114,7 @@ final class JobListIndex {
     }
     Write write = new Write(rankOf(listing), new ArrayList<>(List.of(stored)));
     writing.put(id, write);
+    latestMs.merge(owner, createdMs(listing), Math::max);
     StoredListing row =
         StoredListing.newBuilder().setListing(listing).setStoredMs(ages.dateMs()).build();
     disk.write(
@@ -125,16 +129,22 @@ final class JobListIndex {
 
   KeepersMessage.ListTell.Builder list(OwnerId owner, ListPart part) {
     ListParts.requireSplits(part.getSplits());
+    if (part.hasSinceMs()) {
+      sweep();
+      if (latestMs.getOrDefault(owner, Long.MIN_VALUE) < part.getSinceMs()) {
+        return KeepersMessage.ListTell.newBuilder();
+      }
+    }
     List<ByteString> keys = keysOf(owner);
     var tell =
         KeepersMessage.ListTell.newBuilder().setSplits(ListParts.splitsFor(part, keys.size()));
-    if (tell.getSplits() > part.getSplits()) {
+    if (ListParts.needsMore(part, tell.getSplits())) {
       return tell;
     }
     List<JobListing> lines =
         keys.stream()
             .filter(key -> ListParts.holds(part, key.substring(Hash.BYTES)))
-            .limit(ListParts.mostLines(part))
+            .limit(part.hasSinceMs() ? keys.size() : ListParts.mostLines(part))
             .map(this::read)
             .filter(row -> row != null && ageMs(row) <= retentionMs())
             .map(StoredListing::getListing)
@@ -169,7 +179,9 @@ final class JobListIndex {
       if (row == null || ages.since(row.getStoredMs()) > retentionMs()) {
         deletions.add(new Disk.Change(TABLE, key, null));
       } else {
-        count(OwnerId.from(key.substring(0, Hash.BYTES)), 1);
+        OwnerId owner = OwnerId.from(key.substring(0, Hash.BYTES));
+        count(owner, 1);
+        latestMs.merge(owner, createdMs(row.getListing()), Math::max);
       }
     }
     if (!deletions.isEmpty()) {

@@ -160,6 +160,8 @@ public final class Keepers {
             tenure(message.getProposal().getJobId(), message.getProposal().getEpoch());
         if (tenure != null) {
           tenure.receive(from, message.getProposal());
+        } else {
+          seatManager.strandedOutcomes.receive(peer, message.getProposal());
         }
       }
       case INVITE -> seatAcceptance.receive(peer, message.getInvite());

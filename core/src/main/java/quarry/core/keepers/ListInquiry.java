@@ -30,6 +30,9 @@ final class ListInquiry {
   private final List<PeerId> standIns = new ArrayList<>();
   private final Map<ByteString, JobListing> listings = new LinkedHashMap<>();
 
+  /** How many holders are not waited for. */
+  private int spared;
+
   ListInquiry(
       KeeperContext keeperContext,
       GatewayRequest gatewayRequest,
@@ -47,10 +50,15 @@ final class ListInquiry {
             .build();
     holders = keeperContext.listHolders(researcher);
     silent = new ArrayList<>(holders);
+    // An acknowledged job's line is with one holder more than that.
+    spared = part.hasSinceMs() ? keeperContext.charter().getLyingKeepers() : 0;
   }
 
   void begin() {
     ask(silent);
+    if (ask.getPart().hasSinceMs()) {
+      gatewayRequest.after(SaveInquiry.LISTING_WAIT_MS, this::hurry);
+    }
     gatewayRequest.after(RESEND_MS, this::askAgain);
     gatewayRequest.after(2 * RESEND_MS, this::answer);
   }
@@ -62,7 +70,7 @@ final class ListInquiry {
     ListParts.requireSplits(tell.getSplits());
     Malformed.unless(
         tell.getListingsCount() <= ListParts.mostLines(ask.getPart()), "a list is too long");
-    if (tell.getSplits() > ask.getPart().getSplits()) {
+    if (ListParts.needsMore(ask.getPart(), tell.getSplits())) {
       gatewayRequest.answer(
           ClientReply.newBuilder()
               .setJobs(ClientReply.Jobs.newBuilder().setSplits(tell.getSplits())));
@@ -78,7 +86,15 @@ final class ListInquiry {
       }
     }
     silent.remove(from);
-    if (silent.isEmpty()) {
+    if (silent.size() <= spared) {
+      answer();
+    }
+  }
+
+  /** A submission waits no longer to read a line than it does to write one. */
+  private void hurry() {
+    spared = holders.size() - keeperContext.charter().getLyingKeepers() - 1;
+    if (silent.size() <= spared) {
       answer();
     }
   }

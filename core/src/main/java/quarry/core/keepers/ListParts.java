@@ -31,6 +31,11 @@ public final class ListParts {
     Malformed.unless(splits >= 0 && splits <= MAX_SPLITS, "a list has too many parts");
   }
 
+  /** Whether to begin again with so many splits. A submission has no time for that. */
+  public static boolean needsMore(ListPart part, int splits) {
+    return splits > part.getSplits() && !part.hasSinceMs();
+  }
+
   /** How often a list of so many lines must be halved. */
   static int splitsFor(ListPart part, int lines) {
     int splits = 0;

@@ -224,6 +224,7 @@ final class RecordStore {
       entry.data = dataOf(entry.owner, chain.job().body());
     }
     Entry old = entries.get(entry.id);
+    entry.wasSaved = old != null && old.wasSaved;
     entry.replacesKeptFiles =
         old != null && (old.keepsBlobs || old.isPromised() || old.replacesKeptFiles);
     replace(entry.id, entry);

@@ -1,10 +1,14 @@
 package quarry.core.keepers;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.wire.Ballot;
 import quarry.wire.ClientReply;
 import quarry.wire.KeepersMessage;
 import quarry.wire.KeepersMessage.Ask;
@@ -13,7 +17,7 @@ import quarry.wire.KeepersMessage.Ask;
 final class SaveInquiry extends CommitteeQuery {
 
   /** A list is only a report, so the answer does not wait long for it. */
-  private static final long LISTING_WAIT_MS = 300;
+  static final long LISTING_WAIT_MS = 300;
 
   private static final long STAND_IN_AFTER_MS = 600;
 
@@ -22,6 +26,8 @@ final class SaveInquiry extends CommitteeQuery {
 
   /** The gateway's saves that wait for such holders, which may go on after their answers. */
   private final List<SaveInquiry> posting;
+
+  private final Map<PeerId, ByteString> witnesses = new LinkedHashMap<>();
 
   private Clock.Timer overdue = () -> {};
   private int listed;
@@ -44,6 +50,26 @@ final class SaveInquiry extends CommitteeQuery {
     if (known.rank() == 1 && seat >= 0 && !serving.containsKey(seat)) {
       ask.setSave(known.record());
     }
+    // Not at first, since nearly every job gets its receipts.
+    ask.setWasSaved(asked.contains(peer));
+  }
+
+  @Override
+  boolean hear(Chain known, PeerId from, KeepersMessage.Tell tell) {
+    int seat = known.committee().seatOf(from);
+    if (seat >= 0 && !tell.getSaved().isEmpty()) {
+      known.committee().verify(seat, Statements.saved(id), tell.getSaved());
+      witnesses.put(from, tell.getSaved());
+    }
+    return false;
+  }
+
+  private List<Ballot> witnesses() {
+    Committee committee = Objects.requireNonNull(chain).committee();
+    return witnesses.entrySet().stream()
+        .map(it -> ConsensusReplica.ballot(committee.seatOf(it.getKey()), it.getValue()))
+        .filter(ballot -> ballot.getSeat() >= 0)
+        .toList();
   }
 
   @Override
@@ -126,6 +152,7 @@ final class SaveInquiry extends CommitteeQuery {
                 ClientReply.Receipts.newBuilder()
                     .setRecord(Objects.requireNonNull(chain).record())
                     .addAllReceipts(receipts())
+                    .addAllWitnesses(witnesses())
                     .setRefusal(refusal)
                     .setCopying(isCopying())));
   }

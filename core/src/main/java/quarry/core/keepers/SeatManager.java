@@ -59,6 +59,8 @@ final class SeatManager implements CommitteeSeat.Holder {
     }
   }
 
+  final StrandedOutcomes strandedOutcomes;
+
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final ValuePins valuePins;
@@ -116,6 +118,7 @@ final class SeatManager implements CommitteeSeat.Holder {
     standIn =
         new StandIn(
             keeperContext, recordStore, valuePins, undecided, runningJobs, this::releaseBlobs);
+    strandedOutcomes = new StrandedOutcomes(keeperContext, recordStore, undecided, standIn);
     keeperContext
         .env()
         .monitor()
@@ -190,7 +193,7 @@ final class SeatManager implements CommitteeSeat.Holder {
     if (tenure != null) {
       tenure.move(ending);
     } else if (entry != null && entry.chain != null && !entry.hasEnded() && standsIn(id)) {
-      standIn.receive(entry.chain, ending);
+      standIn.receive(entry.chain, ending, List.of());
     }
   }
 
@@ -482,6 +485,7 @@ final class SeatManager implements CommitteeSeat.Holder {
     Entry entry =
         recordStore.put(chain, sinceMs, seated || (chain.hasEnded() && chain.keepsBlobs()));
     entry.onTrial = onTrial;
+    admission.seatOffers.taken(entry.id.a());
     if (!seated) {
       changed.accept(entry.id);
     }

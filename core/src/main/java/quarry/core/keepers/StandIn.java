@@ -57,9 +57,7 @@ final class StandIn {
   void consider(Entry entry, Chain chain) {
     // Dropping a job ends its fetch without a callback.
     jobs.removeIf(id -> recordStore.find(id) == null);
-    if (!has(entry.id)) {
-      undecided.dropDiscredited(chain.job());
-    }
+    dropDiscredited(chain);
     if (isWanted(entry, chain)
         && undecided.outcome(entry.id) == null
         && jobs.size() < MAX_JOBS
@@ -76,12 +74,19 @@ final class StandIn {
     }
   }
 
+  /** For a job that it runs, the review does this, and also stops the root. */
+  void dropDiscredited(Chain chain) {
+    if (!has(chain.id())) {
+      undecided.dropDiscredited(chain.job());
+    }
+  }
+
   /** With no committee's anteroom, it stores an outcome's value itself. */
-  void receive(Chain chain, Motion ending) {
+  void receive(Chain chain, Motion ending, List<PeerId> sources) {
     Motions.requireEnding(chain, Proposal.newBuilder().setMotion(ending).build());
     undecided.note(chain.job(), ending);
     valuePins.put(
-        chain.job(), ValuePins.payloadsOf(ending), ValuePins.Purpose.ENDING, List.of(), _ -> {});
+        chain.job(), ValuePins.payloadsOf(ending), ValuePins.Purpose.ENDING, sources, _ -> {});
   }
 
   private void fetched(Entry entry, Chain chain, Blobs.Result result) {

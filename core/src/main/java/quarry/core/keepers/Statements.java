@@ -31,6 +31,11 @@ public final class Statements {
     return Hasher.of("receipt 1").add(job).add(epoch).add(token).hash();
   }
 
+  /** "I have seen as many keepers hold the job as its acknowledgement needs." */
+  public static Hash saved(Hash job) {
+    return Hasher.of("seen saved 1").add(job).hash();
+  }
+
   public static Hash cancellation(Hash job) {
     return Hasher.of("cancellation 1").add(job).hash();
   }
