@@ -27,4 +27,4 @@ The chances for a committee of eight, by the binomial sum, with 2% liars among t
 With nobody vouched for, no rule helps: liars who stay on cannot be told from honest peers who do.
 
 **Two lying keepers.** Two quorums of q among eight share 2q - 8 keepers, so surviving two liars takes q = 6. Then one silent liar and two crashes leave no quorum, which breaks a promise.
-Both at once need more seats: a job at f = 2 has eleven.
+Both at once need [more seats](limits-of-one-end.md).

@@ -10,4 +10,5 @@
 
 **Test.** `EndedInputsTest.whatFailedJobsHaveInCommonCountsOnce` and `inputsThatTwoJobsShareStayUntilTheLaterExpires`.
 
-**Cost.** A keeper at its limit reads its lists of chunks before it says "busy". Failed jobs with 4 GiB of different inputs still fill the share until they expire.
+**Cost.** A keeper at its limit reads its lists of chunks before it says "busy". Failed jobs with 4 GiB of different inputs keep jobs of over 1 MiB out until they expire, since only dropping inputs that were promised would make room.
+Smaller jobs get half a share more: `EndedInputsTest.failedJobsThatFillAShareKeepOnlyLargeJobsOut`.

@@ -9,6 +9,8 @@
 **Fix.** The profile remembers each acknowledgement. A retry of such a job is saved as soon as a keeper shows that it has the job.
 Six receipts for a job that was never acknowledged were rejected: two keepers that never got it, two emptied disks and a liar would be a quorum that denies it.
 
-**Test.** `ProfileMemoryTest.anAcknowledgedJobStaysSavedWhenTooFewKeepersAreLeftToSaveOne`.
+For other profiles the keepers bear witness. Each stores that it has seen as many keepers hold the job as a save needs, and signs that when receipts are lacking. The word of b + 1, and at least two, is enough.
+
+**Test.** `WitnessedSaveTest`, and `ProfileMemoryTest.anAcknowledgedJobStaysSavedWhenTooFewKeepersAreLeftToSaveOne`.
 
 **Cost.** One small synced file for each job, and a wait for it of at most 0.4 s.

@@ -32,10 +32,13 @@ public final class ListCommand implements Callable<Integer> {
         JobCard.Body card = job.getCard().getBody();
         table.row(
             Hash.from(card.getJobId()),
-            JobJson.state(job.getState()),
+            JobJson.state(job.getState()) + (job.getUnverified() ? "?" : ""),
             Units.date(card.getCreatedMs()),
             card.getName(),
             card.getTitle());
+      }
+      if (jobs.stream().anyMatch(JobListing::getUnverified)) {
+        output.note("A state with ? is only what peers say. List again to verify more of them.");
       }
       output.answer(
           Map.of("jobs", jobs.stream().map(JobJson::listing).toList()),

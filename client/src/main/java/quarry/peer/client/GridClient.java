@@ -397,9 +397,18 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.resolve(text, done));
   }
 
-  /** This member's jobs, the newest first. */
+  /** This member's jobs, the newest first. An end that was not verified in time is marked so. */
   public List<JobListing> list() throws IOException {
     return answer(client::list);
+  }
+
+  /** The same, with each end that this profile has not seen left to {@link #verifyEnds}. */
+  public List<JobListing> listAsReported() throws IOException {
+    return answer(client::listAsReported);
+  }
+
+  public List<JobListing> verifyEnds(List<JobListing> jobs) throws IOException {
+    return answer(done -> client.verifyEnds(jobs, done));
   }
 
   public List<Conviction> lies() throws IOException {

@@ -172,7 +172,10 @@ public final class JobJson {
 
   public static Map<String, Object> listing(JobListing job) {
     Map<String, Object> object = card(job.getCard().getBody());
-    object.put("state", state(job.getState()));
+    object.put("state", job.getUnverified() ? "unverified" : state(job.getState()));
+    if (job.getUnverified()) {
+      object.put("reported_state", state(job.getState()));
+    }
     return object;
   }
 

@@ -2,6 +2,7 @@ package quarry.core.client;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,7 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.Busy;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.Fact;
@@ -44,6 +46,8 @@ public final class Client {
 
   private static final long PART_LIMIT_MS = 60_000;
   private static final long CANCEL_WAIT_MS = 6_000;
+  private static final long SHORTEST_VERIFYING_MS = 1_000;
+  private static final long LONGEST_VERIFYING_MS = 5_000;
   private static final long SHORTEST_SAVE_MS = 3_000;
   private static final long STARTING_ALLOWANCE_MS = 1_000;
   private static final long LONGEST_WAIT_MS = Long.MAX_VALUE / 4;
@@ -158,28 +162,59 @@ public final class Client {
             .setPlace(Job.placeOf(body.build()))
             .setCollusion(draft.getCollusion())
             .setRuntime(draft.getRuntime())
+            .setMayWiden(true)
             .setInputBytes(draft.getInputTree().getBytes())
             .setBlobBytes(blobBytes > Chunks.CHUNK_BYTES ? blobBytes : 0)
             .build();
+    long leftMs = Math.min(limitMs, saveLimitMs);
+    long endMs = clock.nowMs() + leftMs;
+    LastOfName byOwnDate = new LastOfName(body.getName(), body.getCreatedMs());
     Consumer<Reservation.Result> reserved =
         result -> {
           Committee committee = result.committee();
           if (committee != null) {
             // The gateways may have brought a newer charter.
             body.setRoll(Electorate.roll(trust.charter().getBody()));
+            long ownMs = body.getCreatedMs();
             dates.overruling(committee, trust.charter().getBody()).ifPresent(body::setCreatedMs);
-            names.dateForNewest(
-                body.getName(),
-                body.getCreatedMs(),
-                dateMs ->
-                    signed.accept(
-                        Chain.sign(body.setCreatedMs(dateMs), committee.seating(), signer)));
+            LastOfName last = byOwnDate;
+            if (body.getCreatedMs() < ownMs) {
+              last = new LastOfName(body.getName(), body.getCreatedMs());
+              seek(last, endMs - clock.nowMs());
+            }
+            signAfter(last, body, committee, signed, failed);
           } else if (result.failure() != null) {
             failed.accept(result.failure());
           }
         };
-    new Reservation(gatewayRotation, trust, request, reserved)
-        .reserve(Math.min(limitMs, saveLimitMs));
+    new Reservation(gatewayRotation, trust, request, reserved).reserve(leftMs);
+    seek(byOwnDate, leftMs);
+  }
+
+  private void seek(LastOfName last, long leftMs) {
+    long limitMs = Math.clamp(leftMs, 0, Reservation.RESERVE_LIMIT_MS);
+    last.seek(gatewayRotation, trust, signer.identity().owner(), limitMs);
+  }
+
+  private void signAfter(
+      LastOfName last,
+      Submission.Body.Builder body,
+      Committee committee,
+      Consumer<JobRecord> signed,
+      Consumer<Submitted> failed) {
+    last.await(answer -> {
+      if (answer instanceof Answer.Got<Optional<JobCard>>(Optional<JobCard> listed)) {
+        names.dateForNewest(
+            body.getName(),
+            listed.map(card -> card.getBody().getCreatedMs()).orElse(0L),
+            body.getCreatedMs(),
+            dateMs ->
+                signed.accept(Chain.sign(body.setCreatedMs(dateMs), committee.seating(), signer)));
+      } else {
+        String why = "too few of the peers that hold your jobs' names answer";
+        failed.accept(new Submitted.Busy(Busy.Cause.TOO_FEW_PEERS, why, 5_000));
+      }
+    });
   }
 
   /** Sends the same signed job again. However often that is done, it is one job. */
@@ -257,25 +292,48 @@ public final class Client {
             : status.chain().record().getEnd().getMotion().getOutcome();
     var walk =
         new TopJoinWalk(
-            job, from, to, trust.signatures(), (task, seen) -> glance(job, task, seen), done);
+            job,
+            from,
+            to,
+            trust.signatures(),
+            (task, seen) -> glance(status.chain(), task, seen),
+            done);
     clock.after(0, () -> walk.begin(end.hasOutcome() ? end.getOutcome() : null));
   }
 
-  private void glance(Job job, Hash taskId, Consumer<Answer<Glance.Seen>> done) {
-    var glance = Glance.newBuilder().setSubmission(job.submission()).setTaskId(taskId.bytes());
-    ask(
-        ClientRequest.newBuilder().setGlance(glance).build(),
-        GatewayRetry.LIMIT_MS,
-        GatewayRetry.PATIENCE_MS,
-        reply -> {
-          GatewayRetry.expect(reply, reply.hasSeen());
-          return reply.getSeen();
-        },
-        done);
+  private void glance(Chain chain, Hash taskId, Consumer<Answer<Glance.Seen>> done) {
+    Glance glance =
+        Glance.newBuilder()
+            .setSubmission(chain.job().submission())
+            .setTaskId(taskId.bytes())
+            .build();
+    int liars = Math.max(1, chain.committee().shape().lying());
+    new GlanceVote(gatewayRotation, glance, liars, done).start(GatewayRetry.LIMIT_MS);
   }
 
-  /** This member's jobs, the newest first. The cards are verified; the states are as reported. */
+  /** This member's jobs, the newest first, after {@link #verifyEnds}. */
   public void list(Consumer<Answer<List<JobListing>>> done) {
+    long endMs = clock.nowMs() + GatewayRetry.LIMIT_MS;
+    listAsReported(
+        answer -> answer.then(done, jobs -> verifyEnds(jobs, endMs - clock.nowMs(), done)));
+  }
+
+  /**
+   * Checks the lines that are marked as unverified against their jobs' records, for a few seconds.
+   * The profile remembers the ends, so the next call goes on with the rest.
+   */
+  public void verifyEnds(List<JobListing> jobs, Consumer<Answer<List<JobListing>>> done) {
+    verifyEnds(jobs, LONGEST_VERIFYING_MS, done);
+  }
+
+  private void verifyEnds(
+      List<JobListing> jobs, long leftMs, Consumer<Answer<List<JobListing>>> done) {
+    new ListedEnds(jobs, this::status, verified -> done.accept(new Answer.Got<>(verified)))
+        .verify(clock, Math.clamp(leftMs, SHORTEST_VERIFYING_MS, LONGEST_VERIFYING_MS));
+  }
+
+  /** As {@link #list}, but each end that this profile has not seen is marked as unverified. */
+  public void listAsReported(Consumer<Answer<List<JobListing>>> done) {
     list(
         ListPart.getDefaultInstance(),
         answer -> answer.then(done, jobs -> ends.correct(jobs, done)));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.Statements;
@@ -18,6 +19,9 @@ import quarry.wire.JobCard;
  * while, so the profile remembers the card of the newest job that it saved or found by each name.
  */
 final class GivenNames {
+  /** Members whose certificates expire before a job's date have no vote in it. */
+  private static final long MOST_POSTDATED_MS = 3_600_000;
+
   private final ProfileMemory profileMemory;
   private final Trust trust;
 
@@ -35,8 +39,12 @@ final class GivenNames {
     }
   }
 
-  /** That date, or a later one if a clock that was fast dated the name's last job after it. */
-  void dateForNewest(String name, long dateMs, LongConsumer done) {
+  /**
+   * That date, or a later one if a clock that was fast dated the name's last job after it.
+   *
+   * @param listedMs the date of the last that the grid lists, or 0
+   */
+  void dateForNewest(String name, long listedMs, long dateMs, LongConsumer done) {
     if (name.isEmpty()) {
       done.accept(dateMs);
       return;
@@ -50,7 +58,11 @@ final class GivenNames {
                   ? card.getBody().getCreatedMs()
                   : 0;
           done.accept(
-              lastMs >= dateMs && lastMs - dateMs <= 2 * Dates.TOLERANCE_MS ? lastMs + 1 : dateMs);
+              LongStream.of(lastMs, listedMs)
+                  .filter(ms -> ms >= dateMs && ms - dateMs <= MOST_POSTDATED_MS)
+                  .map(ms -> ms + 1)
+                  .max()
+                  .orElse(dateMs));
         });
   }
 

@@ -51,7 +51,8 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
     this.self = self;
     this.part = part;
     this.listings = listings;
-    endMs = clock.nowMs() + LIMIT_MS;
+    // A submission needs most of its time for the save.
+    endMs = clock.nowMs() + (part.hasSinceMs() ? 0 : LIMIT_MS);
   }
 
   @Override
@@ -64,7 +65,7 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
     ask(
         gateway,
         ClientRequest.newBuilder().setListJobs(part).build(),
-        PATIENCE_MS,
+        part.hasSinceMs() ? Reservation.PROPOSER_PATIENCE_MS : PATIENCE_MS,
         reply -> read(gateway, turn, reply));
   }
 
@@ -79,7 +80,7 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
     expect(reply, reply.hasJobs());
     int splits = reply.getJobs().getSplits();
     ListParts.requireSplits(splits);
-    if (splits > part.getSplits()) {
+    if (ListParts.needsMore(part, splits)) {
       finish(new Answer.Got<>(splits));
       return;
     }
@@ -96,7 +97,9 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
       }
     }
     if (answered.isEmpty()) {
-      rotation.prefer(gateway);
+      if (!part.hasSinceMs()) {
+        rotation.prefer(gateway);
+      }
       allow(Math.max(SECOND_OPINION_MS, endMs - clock.nowMs()));
       clock.after(SECOND_OPINION_MS, this::finishIfNobodyIsLeft);
     }

@@ -1,5 +1,6 @@
 package quarry.core.client;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,18 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   /** How long other gateways get to show the end, once one has offered an outcome without it. */
   private static final long SECOND_OPINIONS_MS = 4_500;
 
+  /** How long they get once one has said, to a client that does not wait, that the job runs. */
+  private static final long SECOND_WORD_MS = 1_000;
+
   private final Trust trust;
   private final OwnerId self;
   private final ClientRequest.Find request;
   private final Hash id;
   private final long untilMs;
+  private final boolean waits;
+  private final BitSet saidRunning = new BitSet();
+  private @Nullable JobStatus firstWord;
+  private int firstGateway;
   private boolean unanswered;
   private @Nullable SecondOpinions opinions;
 
@@ -45,10 +53,15 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     this.request = request;
     id = Hash.from(request.getJobId());
     untilMs = clock.nowMs() + waitMs;
+    waits = waitMs > 0;
   }
 
   @Override
   void attempt(int gateway) {
+    if (opinions == null && saidRunning.get(gateway)) {
+      finish(giveUp(""));
+      return;
+    }
     long sentMs = clock.nowMs();
     // A long poll hides a silent gateway for longer, and the time allows for only one of those.
     int waitMs = unanswered ? 0 : (int) Math.clamp(untilMs - sentMs, 0, POLL_MS);
@@ -69,9 +82,8 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
 
   @Override
   Answer<JobStatus> giveUp(String lastTrouble) {
-    return opinions == null
-        ? new Answer.Unknown<>(lastTrouble)
-        : new Answer.Got<>(opinions.verdict());
+    JobStatus status = opinions == null ? firstWord : opinions.verdict();
+    return status == null ? new Answer.Unknown<>(lastTrouble) : new Answer.Got<>(status);
   }
 
   private void read(int gateway, int turn, ClientReply.Found found, long sentMs, boolean onlyEnd) {
@@ -124,10 +136,27 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
         () -> moveOn(turn, "no peer answers any more"));
   }
 
+  /** Each command begins at the same gateway, where a liar could hide the end for ever. */
+  private void hearRunning(int gateway, int turn, JobStatus latest) {
+    if (firstWord == null) {
+      firstWord = latest;
+      firstGateway = gateway;
+      allow(Math.clamp(untilMs + LIMIT_MS - clock.nowMs(), 0, SECOND_WORD_MS));
+    }
+    saidRunning.set(gateway);
+    rotation.prefer(firstGateway + 1);
+    int liars = Math.min(latest.chain().committee().shape().lying(), rotation.count() - 1);
+    if (waits || saidRunning.cardinality() > liars) {
+      finish(new Answer.Got<>(firstWord));
+    } else {
+      moveOn(turn, "no other peer answers");
+    }
+  }
+
   /** The wait is over, and the job has not ended as far as this gateway says. */
   private void conclude(int gateway, int turn, JobStatus latest) {
     if (opinions == null && latest.notFinal() == null) {
-      finish(new Answer.Got<>(latest));
+      hearRunning(gateway, turn, latest);
       return;
     }
     if (opinions == null) {

@@ -25,13 +25,13 @@ import quarry.wire.ClientRequest;
  * gateway proposes, and b others must nominate the same keepers: a liar cannot seat its friends.
  */
 final class Reservation extends GatewayRetry<Reservation.Result> {
-  private static final long RESERVE_LIMIT_MS = 5_000;
+  static final long RESERVE_LIMIT_MS = 5_000;
 
   /** A hearing may run past that limit, if it leaves this long to save the job. */
   private static final long LEFT_TO_SAVE_MS = 2_000;
 
   /** Short, as asking twice costs nothing, and two dead gateways must leave time for a third. */
-  private static final long PROPOSER_PATIENCE_MS = 1_000;
+  static final long PROPOSER_PATIENCE_MS = 1_000;
 
   /** After this long further witnesses are asked as well. */
   private static final long WITNESS_PATIENCE_MS = 400;
@@ -115,12 +115,15 @@ final class Reservation extends GatewayRetry<Reservation.Result> {
     Committee committee =
         new Committee(reserved.getSeating(), trust.signatures())
             .drawnFrom(Electorate.asOf(clock.wallMs()));
+    boolean isWide =
+        committee.shape().equals(shape().widened())
+            && committee.keepers().stream()
+                .allMatch(it -> it.credential().getMember().getBody().getAlwaysOn());
+    FaultTolerance shape = isWide ? shape().widened() : shape();
     // Only a spare seat may be vacant, and it is the last.
-    int signers =
-        shape().size() + (committee.shape().spare() == FaultTolerance.Spare.SEATED ? 1 : 0);
+    int signers = shape.size() + (committee.shape().spare() == FaultTolerance.Spare.SEATED ? 1 : 0);
     Malformed.unless(
-        committee.shape().withoutSpare().equals(shape())
-            && reserved.getSignaturesCount() == signers,
+        committee.shape().withoutSpare().equals(shape) && reserved.getSignaturesCount() == signers,
         "a peer proposed a committee of the wrong size");
     for (int seat = 0; seat < signers; seat++) {
       Malformed.unless(trust.admits(committee.keepers().get(seat)), "a keeper is not a member");
@@ -159,14 +162,14 @@ final class Reservation extends GatewayRetry<Reservation.Result> {
           .forEach(witnesses::add);
       // The gateways that were silent as proposers take their time again as witnesses.
       allow(Math.max(0, hearingsUntilMs - clock.nowMs()));
-      proceed(committee.shape().lying());
+      proceed(shape().lying());
     }
 
     private void proceed(int toAsk) {
       if (closed || isFinished()) {
         return;
       }
-      boolean enough = agreed >= committee.shape().lying();
+      boolean enough = agreed >= shape().lying();
       int hopeful = 0;
       while (!enough
           && hopeful < toAsk

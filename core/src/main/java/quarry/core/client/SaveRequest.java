@@ -377,6 +377,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       held |= chain.epoch() > 0 || reply.getReceiptsCount() > 0;
       if (chain.hasEnded()
           || committee.hasSaved(chain.id(), chain.epoch(), reply.getReceiptsList())
+          || committee.hasSeenSaved(chain.id(), reply.getWitnessesList())
           || (isAcknowledged && held)) {
         rotation.prefer(gateway);
         finish(new Submitted.Saved(chain.id()));

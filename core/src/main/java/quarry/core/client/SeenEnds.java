@@ -84,7 +84,7 @@ final class SeenEnds {
                 }));
   }
 
-  /** The listings, each with the state that was seen. A list's states are unverified anyway. */
+  /** The listings, each with the end that was seen. Any other end is marked as unverified. */
   void correct(List<JobListing> listings, Consumer<Answer<List<JobListing>>> done) {
     profileMemory.read(
         listings.stream().map(SeenEnds::idOf).toList(),
@@ -204,7 +204,7 @@ final class SeenEnds {
     }
   }
 
-  private static Hash idOf(JobListing listing) {
+  static Hash idOf(JobListing listing) {
     return Hash.from(listing.getCard().getBody().getJobId());
   }
 
@@ -212,7 +212,7 @@ final class SeenEnds {
     JobListing.State state =
         stored == null || stored.isEmpty() ? null : JobListing.State.forNumber(stored.byteAt(0));
     return state == null || state == JobListing.State.RUNNING
-        ? listing
-        : listing.toBuilder().setState(state).build();
+        ? listing.toBuilder().setUnverified(listing.getState() != JobListing.State.RUNNING).build()
+        : listing.toBuilder().setState(state).clearUnverified().build();
   }
 }

@@ -117,8 +117,8 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply list(Request request) throws IOException {
-    List<JobListing> jobs = fresh.addedTo(client().list());
-    List<?> page = request.page(jobs).stream().map(JobJson::listing).toList();
+    List<JobListing> jobs = fresh.addedTo(client().listAsReported());
+    List<?> page = client().verifyEnds(request.page(jobs)).stream().map(JobJson::listing).toList();
     return Reply.json(Map.of("total", jobs.size(), "jobs", page));
   }
 
@@ -224,7 +224,7 @@ final class JobRoutes implements AutoCloseable {
 
   private Hash resolve(String reference) throws IOException {
     if (fresh.hasName(reference)) {
-      for (JobListing job : fresh.addedTo(client().list())) {
+      for (JobListing job : fresh.addedTo(client().listAsReported())) {
         if (job.getCard().getBody().getName().equals(reference)) {
           return Hash.from(job.getCard().getBody().getJobId());
         }

@@ -48,6 +48,18 @@ class AgreementTest {
   }
 
   @Test
+  void aLiarNeverSplitsSixKeepers() {
+    FaultTolerance six = new FaultTolerance(0, 2, FaultTolerance.Spare.SEATED);
+    assertThat(splits(new Faults(six, 1, 0, true), 100)).isZero();
+    assertThat(splits(new Faults(six.withoutSpare(), 1, 0, true), 100)).isPositive();
+  }
+
+  @Test
+  void twoLiarsNeverSplitElevenKeepers() {
+    assertThat(splits(new Faults(new FaultTolerance(2, 2), 2, 0, true), 20)).isZero();
+  }
+
+  @Test
   void twoOldDisksNeverSplitACommittee() {
     assertThat(splits(new Faults(new FaultTolerance(1, 0), 0, 2, true), 500)).isZero();
   }

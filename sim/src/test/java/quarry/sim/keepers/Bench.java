@@ -166,6 +166,27 @@ final class Bench {
     return attempt;
   }
 
+  /** Signs them so slowly that keepers expect none of them any more, and then sends all at once. */
+  List<Attempt> burstOfSigned(int jobs) {
+    List<Attempt> attempts = new ArrayList<>();
+    for (int i = 0; i < jobs; i++) {
+      Attempt attempt = new Attempt();
+      attempt.ticket = await(done -> client().sign(draft().build(), done, _ -> {}), 10_000);
+      attempts.add(attempt);
+      world.runFor(3_000);
+    }
+    for (int i = 0; i < jobs; i++) {
+      Attempt attempt = attempts.get(i);
+      client(stations.get(i % stations.size()))
+          .send(
+              attempt.ticket,
+              chunks::get,
+              laptop.machine.env().clock().nowMs(),
+              r -> attempt.reply = r);
+    }
+    return attempts;
+  }
+
   Attempt submit(Client client, Submission.Body.Builder draft) {
     Attempt attempt = begin(client, draft);
     assertThat(world.runUntil(() -> attempt.reply != null, 10_000)).as("a reply in 10 s").isTrue();

@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.KeeperLimits;
 import quarry.core.keepers.KeeperLimits.Load;
@@ -35,6 +36,21 @@ class EndedInputsTest {
       }
     }
     bench.save();
+  }
+
+  @Test
+  void failedJobsThatFillAShareKeepOnlyLargeJobsOut() {
+    Load share = new Load(256, 50_000, 10 * MB);
+    Bench bench =
+        new Bench(1, 8, new KeeperLimits(share, KeeperLimits.DEFAULT.perKeeper())).start();
+    for (int i = 0; i < 5; i++) {
+      fail(bench, save(bench, bytes(2 * MB + i)));
+    }
+    var large = bench.draft().setInputTree(bench.inputs(bytes(3 * MB)));
+    assertThat(bench.submit(bench.client(), large).reply).isInstanceOf(Submitted.Busy.class);
+    Chain small = bench.save();
+    bench.finish(small.id());
+    bench.assertAnswer(small.id());
   }
 
   @Test

@@ -2,7 +2,6 @@ package quarry.sim.keepers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -211,10 +210,7 @@ class HalfSavedTest {
     KeeperLimits.Load few = new KeeperLimits.Load(5, 1000, 1 << 30);
     Bench bench = new Bench(0, 8, new KeeperLimits(few, few)).start();
     bench.world.network().setWeather(new SimNetwork.Weather(0, 0, 300));
-    List<Bench.Attempt> attempts = new ArrayList<>();
-    for (int i = 0; i < 200; i++) {
-      attempts.add(bench.begin(bench.client(bench.stations.get(i % 8)), bench.draft()));
-    }
+    List<Bench.Attempt> attempts = bench.burstOfSigned(200);
     attempts.forEach(attempt -> bench.finish(bench.ticketOf(attempt).id()));
     bench.world.runFor(400_000);
     assertThat(bench.stations).allMatch(station -> station.keepers.seats().isEmpty());

@@ -76,10 +76,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "past the retention, a keeper with no quorum believes three who say that the job is over",
-      withExceptions = AssertionError.class)
   void threeLiarsCannotEraseAJobThatHasRunForAWholeRetention() {
     Bench bench = new Bench(SetUp.SEED, 8);
     bench.world.cooperative().amend(charter -> charter.setRetentionMs(300_000));
@@ -117,9 +113,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the keepers that are left store an outcome that is not final",
-      withExceptions = AssertionError.class)
   void anOutcomeThatIsNotFinalOutlivesTwoLaterLosses() {
     Bench bench = new Bench(SetUp.SEED, 24).start();
     Chain job = save(bench, bench.draft());
@@ -170,9 +163,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a peer with the right date takes such a result for expired, and refuses a copy",
-      withExceptions = AssertionError.class)
   void aResultThatEndedWhileAllDatesWereAMonthBehindPassesToNewcomers() {
     long errorMs = Duration.ofDays(31).toMillis();
     Bench bench = new Bench(SetUp.SEED, 8).start();

@@ -26,9 +26,6 @@ class KnownSilencesTest {
       new Bench(SetUp.SEED, 8, new KeeperLimits(TWO_JOBS, TWO_JOBS)).start();
 
   @Test
-  @ExpectedToFail(
-      value = "keepers that fill up after the signing can no longer say busy",
-      withExceptions = AssertionError.class)
   void aRushOfFarMoreJobsThanFitIsToldSavedOrBusy() {
     List<Bench.Attempt> rush =
         Stream.generate(() -> bench.begin(bench.client(), bench.draft())).limit(24).toList();

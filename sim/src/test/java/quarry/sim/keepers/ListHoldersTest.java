@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
@@ -28,9 +27,6 @@ class ListHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a line of a list carries no proof of its state",
-      withExceptions = AssertionError.class)
   void aLyingGatewayCannotListARunningJobAsFailed() {
     Station liar = bench.stations.getFirst();
     save(liar);

@@ -16,6 +16,7 @@ import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.JobListing;
 import quarry.wire.JobListing.State;
+import quarry.wire.JobRecord;
 import quarry.wire.Outcome;
 
 /** Every drive of a grid goes back to an image, which no keeper can notice. A researcher can. */
@@ -181,12 +182,16 @@ class ProfileMemoryTest {
 
   @Test
   void anAcknowledgedJobStaysSavedWhenTooFewKeepersAreLeftToSaveOne() {
+    // Else the keepers would bear witness themselves.
+    bench.world.network().filter((_, _, it) -> it.getKeepers().getTell().getSaved().isEmpty());
+    JobRecord unsent =
+        bench.await(done -> bench.client().sign(bench.draft().build(), done, _ -> {}), 10_000);
     Chain known = bench.save();
     bench.stations.subList(3, 5).forEach(it -> it.machine.powerOff());
     assertThat(bench.retry(bench.client(), known.record()))
         .isEqualTo(new Submitted.Saved(known.id()));
-    assertThat(bench.retry(bench.client(), job.record()))
-        .as("this profile has seen no acknowledgement")
+    assertThat(bench.retry(bench.client(), unsent))
+        .as("it has never had enough keepers")
         .isInstanceOf(Submitted.Unknown.class);
   }
 

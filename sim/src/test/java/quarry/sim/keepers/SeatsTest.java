@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.identity.PeerId;
 import quarry.core.members.Member;
@@ -19,6 +20,17 @@ import quarry.sim.jobs.Shape;
 /** Every liar may call itself steady, so that claim must win no seat from a vouched member. */
 class SeatsTest {
   private static final int ALWAYS_ON = 12;
+
+  @ParameterizedTest(name = "{0} are vouched for, and {1} of them have just gone")
+  @CsvSource({"11, 0, 2", "12, 1, 2", "16, 0, 2", "12, 2, 1", "10, 0, 1"})
+  void elevenVouchedMembersMakeACommitteeThatWithstandsTwoLiars(int vouched, int gone, int liars) {
+    Grid grid = Grid.fast(1, Fleet.uniform(16), peer -> peer < vouched).start();
+    grid.hosts().subList(vouched - gone, vouched).forEach(host -> host.destroy(false));
+    Order job = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4, 100), 1);
+    assertThat(grid.finish(60_000)).isTrue();
+    assertThat(job.chain().committee().shape().lying()).isEqualTo(liars);
+    assertThat(grid.report("seats").violations()).isEmpty();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {24, 70, 150})

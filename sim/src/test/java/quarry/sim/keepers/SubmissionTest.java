@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -208,10 +207,7 @@ class SubmissionTest {
   void aBurstPastTheLimitsIsHeldToThemAndSavedAsJobsEnd() {
     KeeperLimits.Load few = new KeeperLimits.Load(5, 1000, 1 << 30);
     Bench bench = new Bench(1, 12, new KeeperLimits(few, few)).start();
-    List<Bench.Attempt> attempts = new ArrayList<>();
-    for (int i = 0; i < 60; i++) {
-      attempts.add(bench.begin(bench.client(bench.stations.get(i % 12)), bench.draft()));
-    }
+    List<Bench.Attempt> attempts = bench.burstOfSigned(60);
     bench.world.runFor(10_000);
     assertThat(attempts).allMatch(attempt -> attempt.reply != null);
     assertThat(attempts).noneMatch(attempt -> attempt.reply instanceof Submitted.Refused);
