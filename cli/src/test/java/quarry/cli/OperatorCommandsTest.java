@@ -5,6 +5,7 @@ import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
 
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +101,51 @@ class OperatorCommandsTest {
         .contains("These lose a right: ann", "quarry revoke");
     assertThat(operator("members").out()).contains("volunteer; still researcher until 2200-01-0");
     operator("shares", "ann", 1).expect(Exit.OK);
+  }
+
+  @Test
+  void soIsTheTimeThatAShorterInvitationCannotEnd() throws Exception {
+    Cooperative.open(dir.resolve("cooperative"))
+        .invite("cy", "short", true, Instant.parse("2201-01-01T12:00:00Z"));
+    Shell invited =
+        quarry(
+            "invite",
+            "cy",
+            "--valid=1d",
+            "--output",
+            dir.resolve("cy.invitation"),
+            "--dir",
+            dir.resolve("cooperative"));
+    assertThat(invited.expect(Exit.OK).err()).contains("keeps its rights");
+    assertThat(operator("members").out()).contains("still researcher until 2201-01-0");
+  }
+
+  @Test
+  void anExpiredPeerIsRenewedThoughItsFirstContactsAreGone() throws Exception {
+    Instant end = Instant.now().plusSeconds(40);
+    Path laptop = dir.resolve("laptop");
+    Cooperative.open(dir.resolve("cooperative")).invite("laptop", "lid", false, end).join(laptop);
+    List<String> args = List.of("peer", "--profile=" + laptop, "--listen=127.0.0.1:0", "--slots=0");
+    ProcessBuilder command = JavaProcess.forPeer(Quarry.class, args, dir.resolve("laptop.log"));
+    Process peer = command.start();
+    try {
+      await(() -> member("peers", "--campus", "lid").out().contains("1 peer"));
+      DataFolder.stopPeer(laptop);
+      Files.writeString(laptop.resolve("contacts.txt"), "127.0.0.1:" + closedPort() + "\n");
+      await(() -> Instant.now().isAfter(end));
+      operator("renew", "laptop", "--over", "1s").expect(Exit.OK);
+      peer = command.start();
+      await(() -> Profile.open(laptop).identity().expiresMs() > end.toEpochMilli());
+    } finally {
+      DataFolder.stopPeer(laptop);
+      JavaProcess.kill(peer.toHandle());
+    }
+  }
+
+  private static int closedPort() throws IOException {
+    try (ServerSocket own = new ServerSocket(0)) {
+      return own.getLocalPort();
+    }
   }
 
   @Test

@@ -98,12 +98,12 @@ public final class RenewCommand implements Callable<Integer> {
         output.note(member.getName() + " is revoked, and was left out.");
       } else if (given != null) {
         Terms terms = given.applyTo(member.getName(), Terms.of(member));
-        if (terms.withdrawsFrom(Terms.of(member))) {
-          losingRights.add(member.getName());
-        }
         // A machine takes only a certificate that lasts longer than its own.
         Instant least = Instant.ofEpochMilli(member.getExpiresMs() + 1);
         renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
+        if (renewed.getLast().withdrawsFrom(Terms.of(member))) {
+          losingRights.add(member.getName());
+        }
       }
     }
     if (!wanted.isEmpty()) {

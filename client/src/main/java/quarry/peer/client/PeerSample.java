@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import quarry.core.identity.PeerId;
 import quarry.model.Malformed;
-import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.wire.PeerListing;
 
@@ -53,9 +52,8 @@ final class PeerSample {
 
   private static Optional<Contact> contact(PeerListing peer) {
     try {
-      return Optional.of(
-          new Contact(Address.parse(peer.getAddress()), PeerId.from(peer.getPeerKey())));
-    } catch (IllegalArgumentException | Malformed nonsense) {
+      return Contact.announced(peer.getAddress(), PeerId.from(peer.getPeerKey()));
+    } catch (Malformed nonsense) {
       return Optional.empty();
     }
   }

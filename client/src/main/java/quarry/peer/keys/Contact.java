@@ -1,6 +1,7 @@
 package quarry.peer.keys;
 
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
@@ -19,6 +20,15 @@ public record Contact(Address address, @Nullable PeerId key) {
       throw new IllegalArgumentException("the key in \"" + text + "\" is not 64 hex digits");
     }
     return new Contact(address, new PeerId(Hash.fromHex(key)));
+  }
+
+  /** Empty if what that peer has announced is no address. */
+  public static Optional<Contact> announced(String address, PeerId peer) {
+    try {
+      return Optional.of(new Contact(Address.parse(address), peer));
+    } catch (IllegalArgumentException noAddress) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -44,10 +44,11 @@ public record Terms(
         Math.min(machines, other.machines));
   }
 
-  /** Whether the earlier terms gave a right that these lack. */
+  /** Whether the earlier terms gave a right, or time, that these lack. */
   public boolean withdrawsFrom(Terms earlier) {
     return (earlier.maySubmit && !maySubmit)
         || (earlier.alwaysOn && !alwaysOn)
-        || earlier.machines > machines;
+        || earlier.machines > machines
+        || earlier.expires.isAfter(expires);
   }
 }

@@ -63,6 +63,10 @@ final class Contacts {
         && contacts.add(member);
   }
 
+  List<Member> all() {
+    return List.copyOf(contacts);
+  }
+
   boolean isEmpty() {
     return contacts.isEmpty();
   }

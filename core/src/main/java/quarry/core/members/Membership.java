@@ -136,6 +136,11 @@ public final class Membership {
     return view;
   }
 
+  /** The first contacts, and those that the disk remembered at the start. */
+  public List<Member> contacts() {
+    return contacts.all();
+  }
+
   public Bulletins bulletins() {
     return board;
   }

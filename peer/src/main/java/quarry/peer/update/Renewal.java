@@ -29,15 +29,19 @@ public final class Renewal {
 
   /** The renewed profile, or the same if it is far from its end or no renewal is to be had. */
   public static Profile fetchIfDue(Profile profile, @Nullable Contact first) throws IOException {
+    return fetchIfDueAmong(profile, Stream.ofNullable(first).toList());
+  }
+
+  /** Asks all of those, beside a few that the profile knows. */
+  static Profile fetchIfDueAmong(Profile profile, List<Contact> first) throws IOException {
     if (profile.expiryWarning(Instant.now()).isEmpty()) {
       return profile;
     }
     List<Contact> peers = KnownPeers.gateways(profile);
     Collections.shuffle(peers);
     List<MemberCertificate> offers =
-        Stream.concat(Stream.ofNullable(first), peers.stream())
-            .limit(PEERS_TRIED)
-            .gather(Gatherers.mapConcurrent(PEERS_TRIED, peer -> ask(profile, peer)))
+        Stream.concat(first.stream(), peers.stream().limit(PEERS_TRIED))
+            .gather(Gatherers.mapConcurrent(first.size() + PEERS_TRIED, peer -> ask(profile, peer)))
             .flatMap(Optional::stream)
             .toList();
     Profile latest = profile;

@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +16,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.identity.Identity;
+import quarry.core.members.Member;
 import quarry.core.operator.Edition;
 import quarry.core.operator.Topic;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.peer.Daemon;
+import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.keys.Version;
 import quarry.peer.workers.ChildJvm;
@@ -32,6 +37,7 @@ import quarry.wire.Payload;
 public final class Updater implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
   private static final int LOOKS_TO_BE_CURRENT = 4;
+  private static final int ACQUAINTANCES_ASKED = 16;
 
   /** When to try one edition again: ever more seldom, up to every few hours. */
   private static final class Pace {
@@ -138,11 +144,24 @@ public final class Updater implements AutoCloseable {
     }
   }
 
+  /** Some that the peer knows, since the first contacts may be gone. */
+  private List<Contact> acquaintances() {
+    List<Member> known = new ArrayList<>(daemon.call(peer -> peer.membership().members().all()));
+    known.addAll(daemon.call(peer -> peer.membership().contacts()));
+    Collections.shuffle(known);
+    return known.stream()
+        .filter(it -> !it.presence().address().isEmpty())
+        .limit(ACQUAINTANCES_ASKED)
+        .flatMap(it -> Contact.announced(it.presence().address(), it.peer()).stream())
+        .toList();
+  }
+
   /** Whether the profile now has a later certificate than the running peer. */
   private boolean renew() throws IOException, InterruptedException, ExecutionException {
     Path folder = releases.profile();
     if (self.expiresMs() < System.currentTimeMillis()) {
-      return renewals.takeTurn(null) && isRenewed(Renewal.fetchIfDue(Profile.open(folder), null));
+      return renewals.takeTurn(null)
+          && isRenewed(Renewal.fetchIfDueAmong(Profile.open(folder), acquaintances()));
     }
     Edition edition = dueEdition(Topic.RENEWALS, self.expiresMs() - Renewal.MARGIN.toMillis());
     if (edition == null || !renewals.takeTurn(edition.id())) {
