@@ -79,7 +79,7 @@ The lab's needless loans cost a full fleet nothing even before, since that liar 
 
 ## Still open
 
-- **Needless loans that are renewed for ever,** or that are small enough to finish, cost their lender nothing. `EndlessLoansTest` has the expected failure. Copies of a job's real root, as in false merges and false losses, are of that kind.
+- **Needless loans that are renewed for ever,** or that are small enough to finish, cost their lender nothing. The job now [takes its cores back](appeals.md). Copies of a job's real root, as in false merges and false losses, are of that kind.
 - One endless check at each peer, or checks that are withdrawn before they end, still get their member's ration.
 - A balance is one peer's. A liar who moves on to fresh peers pays nothing for the first loss at each, and a grid of 30,000 has many. Only a proof that spreads would bound that.
   The third option above, made before a loan is lent on, is where I would start.

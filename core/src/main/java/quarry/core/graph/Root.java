@@ -16,6 +16,8 @@ public final class Root {
   boolean resting;
   boolean oneStep;
   private boolean unhurried;
+  private boolean crowdedOut;
+  private List<Integer> lenders = List.of();
   long progressedMs;
   private long certificates;
   private long round;
@@ -70,6 +72,24 @@ public final class Root {
 
   public void setUnhurried(boolean unhurried) {
     this.unhurried = unhurried;
+  }
+
+  /** Whether its job is said to have far fewer cores than its researcher. */
+  public boolean isCrowdedOut() {
+    return crowdedOut;
+  }
+
+  public void setCrowdedOut(boolean crowdedOut) {
+    this.crowdedOut = crowdedOut;
+  }
+
+  /** The members through whom it has come from the job's root, by a part of their keys. */
+  public List<Integer> lenders() {
+    return lenders;
+  }
+
+  public void setLenders(List<Integer> lenders) {
+    this.lenders = lenders;
   }
 
   /** Of one job's roots, those of the latest round get cores first. */

@@ -187,6 +187,7 @@ final class PlaceLoans implements LendableTask {
         .setLenderTaskId(node.root().node().id().bytes())
         .setResting(node.root().isResting())
         .setSeldom(isRenewedSeldom())
+        .setCrowdedOut(node.root().isCrowdedOut())
         .setUnhurried(isUnhurried)
         .setAttainedMicros(site.account().attainedMicros())
         .build();
@@ -209,6 +210,7 @@ final class PlaceLoans implements LendableTask {
             .setLongestStepMs(Math.clamp(site.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
             .setDecisive(node.isDecisive())
+            .addAllLenders(node.root().lenders())
             .addAllSuspects(site.suspects().toTell())
             .addAllLeads(site.account().leads().toTell())
             .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.cores.JobQueue;
+import quarry.core.graph.Root;
 import quarry.core.graph.Search;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -142,6 +143,16 @@ final class StealableTasks implements Offering {
   public boolean lendToBusyCore(Identity thief) {
     return lendNeeded(thief, true)
         || (!speculativeOnOffer().isEmpty() && lendFrom(speculative.descendingSet(), thief));
+  }
+
+  boolean offersUnder(Root root) {
+    return !isClosed && ready.stream().anyMatch(place -> place.node.root() == root);
+  }
+
+  boolean lendUnder(Root root, Identity thief) {
+    Set<Place> own = new LinkedHashSet<>(ready);
+    own.removeIf(place -> place.node.root() != root);
+    return lendFrom(own, thief);
   }
 
   private boolean lendNeeded(Identity thief, boolean orBackup) {

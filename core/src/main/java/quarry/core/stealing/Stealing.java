@@ -180,6 +180,11 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
+  public double coresOf(OwnerId researcher) {
+    return shares.allCores(researcher) * shares.sharesOf(researcher);
+  }
+
+  @Override
   public Crew crewOf(Job job) {
     return crews.of(job);
   }

@@ -58,6 +58,11 @@ public interface WorkMatcher {
   /** A holder's result has pledged so many more cores. {@link #changed} follows. */
   default void freed(Identity holder, int cores) {}
 
+  /** How many cores the boards have counted for the researcher, checks included. */
+  default double coresOf(OwnerId researcher) {
+    return 0;
+  }
+
   /** Who checks the job. */
   Crew crewOf(Job job);
 

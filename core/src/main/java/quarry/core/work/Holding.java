@@ -22,6 +22,7 @@ import quarry.core.members.Eligibility;
 import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
 import quarry.core.placement.StallWatchdog;
+import quarry.core.stealing.WorkMatcher;
 import quarry.wire.Fact;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -49,6 +50,7 @@ final class Holding {
   final Leases claims;
   final Depositor depositor;
   final OutcomeRedelivery delivery;
+  final Appeals appeals;
   private final StallWatchdog stallWatchdog;
   private final Holdings holdings;
   private final Env env;
@@ -77,6 +79,7 @@ final class Holding {
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
     delivery = new OutcomeRedelivery(share, root, this::sendAgain);
+    appeals = new Appeals(share, root);
     stallWatchdog = new StallWatchdog(share.placement, root);
   }
 
@@ -109,6 +112,9 @@ final class Holding {
       become(State.WANTED);
     }
     root.setUnhurried(terms.getUnhurried());
+    if (!isJobRoot()) {
+      root.setCrowdedOut(terms.getCrowdedOut());
+    }
     share.site.account().attained(terms.getAttainedMicros());
     reviewRest();
     if (terms.getCertify()) {
@@ -266,6 +272,14 @@ final class Holding {
       env.monitor().count("loans_orphans_abandoned", 1);
       end(true);
     }
+  }
+
+  /** Each tick, after {@link #tick}. */
+  void appeal(WorkMatcher matcher) {
+    if (isJobRoot()) {
+      appeals.judge(reported, matcher);
+    }
+    appeals.tick(matcher);
   }
 
   /** Whether it is time to ask if the job has ended, of which a silent lender would not tell. */

@@ -131,8 +131,10 @@ final class Holdings {
     // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
     boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
     // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
+    boolean isGuest = share != null && share.guests.claim(lender.peer());
     boolean welcome =
-        lender.peer().equals(env.self().peer())
+        isGuest
+            || lender.peer().equals(env.self().peer())
             || (workMatcher.claimAsked(lender.peer())
                 && job != null
                 && !(credit.unmasks(lender, job) && workMatcher.withdrawsFrom(lender.peer()))
@@ -147,11 +149,35 @@ final class Holdings {
         || (share != null && !share.job.id().equals(job.id()))) {
       refuse(lender, lend);
     } else {
-      take(
-          lender,
-          shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)),
-          lend,
-          workMatcher);
+      Holding holding =
+          take(
+              lender,
+              shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)),
+              lend,
+              workMatcher);
+      if (isGuest) {
+        holding.share.guests.add(holding);
+      }
+    }
+  }
+
+  void appealed(Identity from, LoanMessage.Appeal appeal) {
+    JobShare share = shareOf(Hash.from(appeal.getJobId()));
+    if (share != null
+        && share.job.reliesOn(from, env.trust())
+        && isAccepting()
+        && credit.waitMs(from.peer()) == 0
+        && share.guests.grant(from, appeal.getLendersList())) {
+      WorkMessages.send(
+          env, from.peer(), LoanMessage.newBuilder().setGrant(appeal.toBuilder().clearLenders()));
+    }
+  }
+
+  void granted(Identity from, LoanMessage.Appeal appeal) {
+    JobShare share = shareOf(Hash.from(appeal.getJobId()));
+    Holding holding = share == null ? null : share.holdings.get(Hash.from(appeal.getTaskId()));
+    if (holding != null) {
+      holding.appeals.granted(from);
     }
   }
 
@@ -241,7 +267,7 @@ final class Holdings {
     return claimed;
   }
 
-  private void take(
+  private Holding take(
       Identity lender, JobShare share, LoanMessage.Lend lend, WorkMatcher workMatcher) {
     JobContext site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
@@ -258,6 +284,9 @@ final class Holdings {
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
+    if (!holding.isJobRoot()) {
+      holding.root.setLenders(Guests.lenders(lend.getLendersList(), lender));
+    }
     borrowed.add(holding, lender, lend);
     heedUnserved(holding, lend);
     claim(holding, lender, lend.getTicket(), lend.getTerms());
@@ -274,6 +303,7 @@ final class Holdings {
             share.job, lender.peer(), hasCode -> start(holding, lend, workMatcher, hasCode));
       }
     }
+    return holding;
   }
 
   private void start(

@@ -31,6 +31,7 @@ final class JobShare {
   final Placement placement;
   final Batcher batcher;
   final WantedPayloads wants;
+  final Guests guests;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
 
@@ -72,6 +73,7 @@ final class JobShare {
             placement::unproven);
     graph.start(placement, batcher);
     site.account().weighBy(graph::openBytes, graph::heapBytes);
+    guests = new Guests(this, env.clock());
     wants = new WantedPayloads(job, graph, services.payloads());
   }
 

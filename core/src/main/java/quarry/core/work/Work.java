@@ -238,6 +238,8 @@ public final class Work {
       case RENEW -> holdings.renew(from, message.getRenew());
       case RELEASE -> holdings.release(from, message.getRelease());
       case LEADS -> holdings.hear(from, message.getLeads());
+      case APPEAL -> holdings.appealed(from, message.getAppeal());
+      case GRANT -> holdings.granted(from, message.getGrant());
       case TAKE_OVER -> handover.takeOver(from, message.getTakeOver().getTicket());
       case REPORT -> lender.reported(from, message.getReport());
       case RESULT -> returned(from, message.getResult());
@@ -403,6 +405,7 @@ public final class Work {
 
   private void tick(JobShare share) {
     share.tick();
+    List.copyOf(share.holdings.values()).forEach(holding -> holding.appeal(finder()));
     if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
         || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
       stopIfEnded(share.job);

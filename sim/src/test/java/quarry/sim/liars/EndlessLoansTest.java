@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -46,12 +45,19 @@ class EndlessLoansTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only dropped loans are a debt", withExceptions = AssertionError.class)
   void loansThatAreRenewedForEverLeaveTheJobMostOfTheGrid() {
     Grid grid = withLiar(1);
     Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 640, 2000), 1);
     order.whenSaved(() -> job = order.chain().job());
     assertThat(grid.world().runUntil(order::isClosed, 800_000)).as("twice its usual time").isTrue();
+  }
+
+  @Test
+  void aJobThatFillsTheGridItselfMakesNoAppeals() {
+    Grid grid = new Grid(1, Fleet.uniform(8)).start();
+    grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 160, 2000), 1);
+    assertThat(grid.finish(200_000)).isTrue();
+    assertThat(grid.world().log().count("loans_appeals")).isZero();
   }
 
   @Test
