@@ -351,7 +351,7 @@ public final class Batcher implements Prover {
           .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
       node.spent(cost, env.clock().nowMs());
     } else {
-      node.root().add(cost, env.clock().nowMs());
+      node.charge(cost, env.clock().nowMs());
     }
     if (fact == null) {
       unproven.accept(node, pendingClaim.whyUnproven());

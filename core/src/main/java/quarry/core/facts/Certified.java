@@ -13,8 +13,10 @@ public final class Certified implements Evidence.Sound {
   private final Hash taskId;
   private final Fact fact;
   private final List<Identity> voters;
+  private final Cost cost;
 
-  private Certified(Fact fact, List<Identity> voters) {
+  private Certified(Fact fact, List<Identity> voters, Cost cost) {
+    this.cost = cost;
     this.voters = List.copyOf(voters);
     taskId = Hash.from(fact.getTaskId());
     this.fact = fact;
@@ -27,7 +29,7 @@ public final class Certified implements Evidence.Sound {
         !SignedNotes.areRequiredIn(job)
             || new SignedNotes(fact.getVotersBelowList()).areSignedOn(job, fact),
         "a fact's voters did not sign its notes");
-    return new Certified(fact, voters);
+    return new Certified(fact, voters, Cost.NONE);
   }
 
   public Hash taskId() {
@@ -39,6 +41,14 @@ public final class Certified implements Evidence.Sound {
     return voters;
   }
 
+  public Cost cost() {
+    return cost;
+  }
+
+  public Certified costing(Cost other) {
+    return new Certified(fact, voters, other);
+  }
+
   @Override
   public Fact fact() {
     return fact;
@@ -48,6 +58,6 @@ public final class Certified implements Evidence.Sound {
   Certified annotated(Fact notes) {
     Fact.Builder signed =
         fact.toBuilder().clearSources().clearVotersBelow().clearScreened().clearContested();
-    return new Certified(signed.mergeFrom(notes).build(), voters);
+    return new Certified(signed.mergeFrom(notes).build(), voters, cost);
   }
 }

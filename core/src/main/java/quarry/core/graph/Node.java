@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Cost;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.RemainingGraph;
@@ -59,6 +60,9 @@ public final class Node {
 
   /** The CPU time of its step, and of what was done for it and is no longer in the graph. */
   long spentMicros;
+
+  /** Of its own step or loan, and of the children that it no longer has. */
+  Cost cost = Cost.NONE;
 
   Node(Hash id, Task task, Vertex.Kind kind, Function<Node, Root> root, long bornMs) {
     this.id = id;
@@ -178,16 +182,20 @@ public final class Node {
     }
   }
 
-  /** Counts the work of the orphan whose outcome it takes. */
-  public void recallCost(long nowMs) {
-    Progress cost = earlier == null ? null : earlier.takeCost(id);
-    if (cost != null) {
-      count(cost, nowMs);
-    }
+  /** Adds to what it has cost, beside the path through it. */
+  public void charge(ProgressOrBuilder work, long nowMs) {
+    cost = cost.plus(Cost.of(work));
+    root.add(work, nowMs);
   }
 
   /** Adds to what it has cost, and to the path through it. */
   public void spent(ProgressOrBuilder work, long nowMs) {
+    cost = cost.plus(Cost.of(work));
+    lentFor(work, nowMs);
+  }
+
+  /** The same for a loan, whose cost comes with its fact. */
+  public void lentFor(ProgressOrBuilder work, long nowMs) {
     path = count(work, nowMs);
   }
 

@@ -3,6 +3,9 @@ package quarry.core.graph;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Cost;
 import quarry.wire.Progress;
 import quarry.wire.ProgressOrBuilder;
 
@@ -11,7 +14,10 @@ public final class Root {
   final Node node;
   final Runnable observer;
   final long sinceMs;
-  final Progress.Builder finished = Progress.newBuilder();
+
+  /** All but the nodes' own {@link Cost}s. */
+  final Progress.Builder overheads = Progress.newBuilder();
+
   boolean decisive;
   boolean resting;
   boolean oneStep;
@@ -149,14 +155,32 @@ public final class Root {
 
   /** Work that is finished here, or by holders whose loans are closed. */
   public Progress.Builder finished() {
-    return finished
-        .clone()
-        .setSpanMicros(Math.max(0, longest.spanMicros() - node.start.spanMicros()))
+    Progress.Builder sum = cost().wire();
+    Tally.add(sum, overheads);
+    return sum.setSpanMicros(Math.max(0, longest.spanMicros() - node.start.spanMicros()))
         .setWaits(longest.waits());
   }
 
+  Cost cost() {
+    Predicate<Node> counts = each -> each.root == this || isInheritedBy(each.root.node.parent());
+    Cost sum = Cost.NONE;
+    for (Node each : node.subtree(counts)) {
+      sum = counts.test(each) ? sum.plus(each.cost) : sum;
+    }
+    return sum;
+  }
+
+  /**
+   * A root's lender counts its work. A parent here does so only if it has taken over from another
+   * holder, who then was most likely that lender.
+   */
+  static boolean isInheritedBy(@Nullable Node parent) {
+    return parent != null && parent.earlier != null;
+  }
+
+  /** Takes only the {@linkplain Tally#overheads overheads}. */
   public void add(ProgressOrBuilder work, long nowMs) {
-    Tally.add(finished, work);
+    Tally.add(overheads, Tally.overheads(work));
     progressedMs = work.getCpuMicros() + work.getCheckCpuMicros() > 0 ? nowMs : progressedMs;
   }
 

@@ -33,18 +33,15 @@ public final class Tally {
     }
   }
 
-  /** An earlier holder's account, as its successor counts it. */
-  public static Progress.Builder regained(Progress.Builder earlier) {
-    return earlier.setWorkRegained(earlier.getWorkDone());
-  }
-
-  /** The work that a later account has beyond an earlier one. */
-  public static Progress.Builder beyond(Progress later, Progress earlier) {
-    return Progress.newBuilder()
-        .setTasksDone(Math.max(0, later.getTasksDone() - earlier.getTasksDone()))
-        .setCpuMicros(Math.max(0, later.getCpuMicros() - earlier.getCpuMicros()))
-        .setCheckCpuMicros(Math.max(0, later.getCheckCpuMicros() - earlier.getCheckCpuMicros()))
-        .setWorkDone(Math.max(0, later.getWorkDone() - earlier.getWorkDone()));
+  /** What is left of the totals without their {@link quarry.core.facts.Cost}. */
+  static Progress.Builder overheads(ProgressOrBuilder work) {
+    Progress.Builder rest = Progress.newBuilder();
+    add(rest, work);
+    return rest.clearTasksDone()
+        .setCpuMicros(rest.getReworkCpuMicros())
+        .clearCheckCpuMicros()
+        .clearWorkDone()
+        .clearWorkRegained();
   }
 
   /** The first, unless the second has got further in the same search. */

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.CopyRoom;
+import quarry.core.facts.Cost;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
@@ -210,7 +211,10 @@ public final class TaskGraph {
     if (parent == null) {
       together(() -> drop(root.node, handedOn));
     } else {
-      parent.root.add(root.finished, clock.nowMs());
+      parent.root.add(root.finished(), clock.nowMs());
+      if (!Root.isInheritedBy(parent)) {
+        root.nodes().stream().filter(it -> it.root == root).forEach(it -> it.cost = Cost.NONE);
+      }
       moveTo(root.node, parent.root);
     }
   }
@@ -240,13 +244,27 @@ public final class TaskGraph {
             placer().withdraw(node, false);
             prover().withdraw(node);
             node.branches.spawn = evidence;
+            costGraph(node, evidence);
             offerProof(node);
             fold(node);
           } else {
             open(node, evidence, isUnproven);
+            costGraph(node, evidence);
           }
           observe(node);
         });
+  }
+
+  private static void costGraph(Node node, Evidence.Sound spawn) {
+    if (spawn instanceof Certified fact && node.branches != null && node.branches.spawn == fact) {
+      node.branches.spawn = costed(node, fact);
+    }
+  }
+
+  /** A fact stands for all that the node has folded in, so their costs are not added. */
+  private static Certified costed(Node node, Certified fact) {
+    node.cost = node.cost.orFuller(fact.cost());
+    return fact.costing(node.cost);
   }
 
   /**
@@ -315,6 +333,7 @@ public final class TaskGraph {
         () -> {
           prover().withdraw(node);
           close(node);
+          node.cost = Cost.NONE;
           node.outcome = null;
           node.evidence = null;
         });
@@ -608,9 +627,12 @@ public final class TaskGraph {
     prover().withdraw(node);
     close(node);
     if (evidence instanceof Certified certified) {
-      placer().certified(node, certified);
+      Certified fact = costed(node, certified);
+      placer().certified(node, fact);
+      finish(node, outcome, fact);
+    } else {
+      finish(node, outcome, evidence);
     }
-    finish(node, outcome, evidence);
   }
 
   private void finish(Node node, Outcome outcome, Evidence evidence) {
@@ -713,6 +735,7 @@ public final class TaskGraph {
   private void unlink(Edge edge) {
     if (detach(edge)) {
       drop(edge.child, false);
+      edge.parent().cost = edge.parent().cost.plus(edge.child.cost);
     }
   }
 
@@ -722,6 +745,9 @@ public final class TaskGraph {
     edge.from.setEdge(edge.vertex, null);
     child.parents.remove(edge);
     if (child.isRoot()) {
+      if (child.parents.isEmpty() && Root.isInheritedBy(edge.parent())) {
+        edge.parent().cost = edge.parent().cost.plus(child.root.cost());
+      }
       once(child, Chore.REVIEW_ROOT);
       return false;
     } else if (child.parents.isEmpty()) {
@@ -732,6 +758,7 @@ public final class TaskGraph {
     return false;
   }
 
+  /** The top is left with the cost of all that go. */
   private void drop(Node top, boolean handedOn) {
     ArrayDeque<Node> open = new ArrayDeque<>(List.of(top));
     while (!open.isEmpty()) {
@@ -746,6 +773,7 @@ public final class TaskGraph {
         }
       }
       setBranches(node, null);
+      top.cost = node == top ? top.cost : top.cost.plus(node.cost);
     }
   }
 

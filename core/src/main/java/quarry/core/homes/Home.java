@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Cost;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -112,7 +113,11 @@ public final class Home {
           .forEach(ledgerStore::supersede);
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
-    outcome.addEntriesBuilder().setTask(fact.taskId().a()).setFact(fact.fact());
+    outcome
+        .addEntriesBuilder()
+        .setTask(fact.taskId().a())
+        .setFact(fact.fact())
+        .setCost(Cost.of(ending.getCost()).wire());
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));

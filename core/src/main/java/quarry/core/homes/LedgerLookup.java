@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Cost;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
 import quarry.core.graph.TaskGraph;
@@ -30,7 +31,6 @@ import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
-import quarry.wire.Progress;
 
 /**
  * One look for what is known of a task, at its homes and its earlier holders. Facts are taken from
@@ -63,12 +63,9 @@ public final class LedgerLookup {
     void heardLate();
 
     /** Once at most, before either: a holder has sent more than its homes can have kept. */
-    default void heardLarge(Progress finished) {}
+    default void heardLarge() {}
 
     default void heardSpan(long task, long micros) {}
-
-    /** Of an orphan's outcome, which the last holder did not have. */
-    default void heardCost(long task, Progress cost) {}
   }
 
   /** One entry of one writer's. */
@@ -124,9 +121,6 @@ public final class LedgerLookup {
 
   /** The tasks that the last holder has said something of. */
   private final Set<Long> mentioned = new HashSet<>();
-
-  /** Those whose outcome it had, and so their cost. */
-  private final Set<Long> counted = new HashSet<>();
 
   final Hash taskId;
   private List<PeerId> homes = List.of();
@@ -296,7 +290,7 @@ public final class LedgerLookup {
         && last != null
         && !hasHeardLarge) {
       hasHeardLarge = true;
-      listener.heardLarge(last.getFinished());
+      listener.heardLarge();
     }
     if (over) {
       takeNotes();
@@ -344,7 +338,7 @@ public final class LedgerLookup {
         fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
     if (entry.hasFact()) {
       Certified fact = verify(entry);
-      store.add(fact, rank);
+      store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);
@@ -420,15 +414,9 @@ public final class LedgerLookup {
    */
   private void takeNotes() {
     notes.stream().filter(this::isLast).forEach(note -> mentioned.add(note.entry().getTask()));
-    notes.stream()
-        .filter(note -> isLast(note) && note.entry().getFact().hasOutcome())
-        .forEach(note -> counted.add(note.entry().getTask()));
     for (Note note : notes) {
       Ledger ledger = note.ledger();
       Ledger.Entry entry = note.entry();
-      if (entry.hasCost() && !counted.contains(entry.getTask())) {
-        listener.heardCost(entry.getTask(), entry.getCost());
-      }
       boolean isOrphans = ledger.getAgeMs() == 0 && entry.getHolder().equals(ledger.getWriter());
       if (isOrphans
           || isLast(note)

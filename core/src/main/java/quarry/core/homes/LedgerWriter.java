@@ -110,7 +110,10 @@ public final class LedgerWriter {
    */
   public void end(Certified outcome) {
     var ending =
-        HomeMessage.Ending.newBuilder().setSubmission(job.submission()).setFact(outcome.fact());
+        HomeMessage.Ending.newBuilder()
+            .setSubmission(job.submission())
+            .setFact(outcome.fact())
+            .setCost(outcome.cost().wire());
     tellHomes(HomeMessage.newBuilder().setEnding(ending));
   }
 

@@ -9,7 +9,6 @@ import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
-import quarry.core.graph.Tally;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
@@ -60,13 +59,9 @@ public final class Ledgers {
 
   /** A root as its lender would have listed it. */
   public static Ledger.Entry note(Node node, PeerId self) {
-    Ledger.Entry.Builder entry = entry(node.id());
     return (node.evidence() instanceof Certified fact
-            ? entry
-                .setFact(fact.fact())
-                .setCost(
-                    Tally.beyond(node.root().finished().build(), Progress.getDefaultInstance()))
-            : entry.setHolder(self.bytes()))
+            ? entry(fact)
+            : entry(node.id()).setHolder(self.bytes()))
         .build();
   }
 
@@ -173,7 +168,7 @@ public final class Ledgers {
       return;
     }
     factBytes += bytes;
-    ledger.addEntries(entry(fact.taskId()).setFact(fact.fact()));
+    ledger.addEntries(entry(fact));
     payloads.addAll(Facts.payloads(fact.fact()));
   }
 
@@ -193,6 +188,12 @@ public final class Ledgers {
 
   private long clock(long localMs) {
     return Math.max(0, localMs - originMs);
+  }
+
+  private static Ledger.Entry.Builder entry(Certified fact) {
+    return entry(fact.taskId())
+        .setFact(fact.fact())
+        .setCost(fact.cost().wire().clearWorkRegained());
   }
 
   private static Ledger.Entry.Builder entry(Hash taskId) {

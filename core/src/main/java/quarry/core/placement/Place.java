@@ -127,7 +127,6 @@ final class Place implements QueuedStep.Errand {
       setAside(Timings.NO_ROOM_MS);
       return true;
     } else if (fact != null) {
-      node.recallCost(site.nowMs());
       placement.graph.accept(node, fact);
       return true;
     } else if (trouble != null && !node.isRoot() && !retries.any()) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
+import quarry.core.facts.Cost;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Facts;
@@ -162,7 +163,12 @@ final class PlaceLoans implements LendableTask {
       if (node.isDropped() && node.outcome() == null) {
         cost.setCancelledCpuMicros(cost.getCpuMicros());
       }
-      node.root().add(cost, site.nowMs());
+      if (node.isDropped()) {
+        node.charge(cost, site.nowMs());
+      } else {
+        // Whoever gives the task's result in its place reports the same work.
+        node.root().add(cost, site.nowMs());
+      }
     }
     if (!handedOn && !node.isDropped()) {
       lending.overtakenBy(node.outcome());
@@ -295,10 +301,10 @@ final class PlaceLoans implements LendableTask {
     fact.voters()
         .forEach(voter -> site.services().payloads().heldBy(site.job(), payloads, voter.peer()));
     hear(loan, result, payloads);
-    node.spent(costOf(loan), site.nowMs());
+    node.lentFor(costOf(loan), site.nowMs());
     // The backups' work is not counted twice.
     lending().close(false);
-    placement.graph.accept(node, fact);
+    placement.graph.accept(node, fact.costing(Cost.of(loan.progress())));
     return true;
   }
 

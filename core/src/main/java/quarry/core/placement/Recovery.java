@@ -22,7 +22,6 @@ import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.EarlierPaths;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
-import quarry.core.graph.Tally;
 import quarry.core.homes.LedgerLookup;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
@@ -128,13 +127,10 @@ final class Recovery {
     LedgerLookup.Listener listener =
         new LedgerLookup.Listener() {
           private boolean isLarge;
-          private Progress late = Progress.getDefaultInstance();
-          private Progress counted = Progress.getDefaultInstance();
 
           @Override
-          public void heardLarge(Progress finished) {
+          public void heardLarge() {
             isLarge = true;
-            late = finished;
           }
 
           @Override
@@ -143,16 +139,10 @@ final class Recovery {
           }
 
           @Override
-          public void heardCost(long task, Progress cost) {
-            paths.addCost(task, cost);
-          }
-
-          @Override
           public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
             readings--;
             if (isAwaited && place != null && place.state == Place.State.READING) {
               isLarge = false;
-              counted = last == null ? counted : last.getFinished();
               resume(place, last, silentHolders);
             } else {
               heardLate();
@@ -161,9 +151,6 @@ final class Recovery {
 
           @Override
           public void heardLate() {
-            if (isLarge && isAwaited && !node.isDropped()) {
-              node.count(Tally.regained(Tally.beyond(late, counted)), site.nowMs());
-            }
             if (!node.isDropped()) {
               node.subtree(each -> each.outcome() == null)
                   .forEach(each -> applyLate(each, startMs, isLarge));
@@ -252,8 +239,8 @@ final class Recovery {
     }
     if (last != null) {
       place.waiting.heardLedger();
-      node.count(Tally.regained(last.getFinished().toBuilder()), site.nowMs());
-    } else if (wastedMicros != null) {
+      node.count(last.getFinished(), site.nowMs());
+    } else if (wastedMicros != null && site.store().peek(node.id()) == null) {
       node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
     }
     place.find();
@@ -291,7 +278,6 @@ final class Recovery {
         && (known.hasOutcome()
             || (isLarge && node.isOpen())
             || (place != null && place.state == Place.State.RUNNING))) {
-      node.recallCost(site.nowMs());
       placement.graph.accept(node, fact);
     } else if (place != null && place.state == Place.State.LENT) {
       place.loans.adopt(known.holders());
@@ -320,7 +306,7 @@ final class Recovery {
 
   /** Keeps what is still good of a node that is about to go. */
   private void salvage(Node node) {
-    factsOf(node).forEach(fact -> site.store().add(fact, 0));
+    factsOf(node).forEach(fact -> site.store().add(fact.costing(fact.cost().asRegained()), 0));
     if (node.sound() instanceof OwnEvidence ownEvidence) {
       ownEvidence.cuts().forEach((id, cut) -> site.store().addCut(id.a(), cut, 0));
     }

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
@@ -101,7 +100,7 @@ class ProfileTest {
   }
 
   @Test
-  void handOversSeldomLoseCountedWorkAndAreNoRecoveries() {
+  void handOversLoseNoCountedWorkAndAreNoRecoveries() {
     List<Progress> ends =
         List.of(
             endAfter(ProfileTest::pause, Shape.BINARY, 4),
@@ -109,14 +108,11 @@ class ProfileTest {
             endAfter(ProfileTest::pause, Shape.SKEWED, 4),
             endAfter(ProfileTest::pause, Shape.WIDE, 1),
             endAfter(ProfileTest::pause, Shape.ROUNDS, 1));
-    assertThat(ends).filteredOn(it -> !isCountedOnce(it)).hasSizeLessThan(3);
+    assertThat(ends).allMatch(ProfileTest::isCountedOnce);
     assertThat(ends.stream().mapToLong(Progress::getRecoveries).sum()).isLessThan(4);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "work that is found with no ledger is not counted, and some is counted twice",
-      withExceptions = AssertionError.class)
   void allWorkIsCountedOnceUnderFaults() {
     assertThat(endAfter(ProfileTest::pause, Shape.SKEWED, 4)).matches(ProfileTest::isCountedOnce);
     for (int seed = 1; seed <= 8; seed++) {
