@@ -1,4 +1,4 @@
-# Appeals against needless loans (tried, and not in the product)
+# Appeals against needless loans
 
 **Problem.** Needless loans that are renewed for ever [cost their lender nothing](credit.md). Their parts reach every idle peer, a busy peer never steals, and so the real job kept only the peers that it had.
 
@@ -32,17 +32,13 @@ One liar, and a job of 160 CPU seconds for each peer, in simulated seconds. Each
 | Wide rounds, 16 peers | 351 | | 941 |
 | A tree, 16 peers | 323 | | 399 |
 
-## Why it was left out
+## A first attempt was left out
 
-Its longer loans moved two seeded tests into rework after hand-overs, whose cause was not found. Mend that first. [The patches](appeals.patch) have both attempts.
+Its longer loans moved `WorkTest` and `KeptWorkTest` into rework after hand-overs: 18% on one seed of 24, where one task had two lenders.
+Both passed once [two holders of a root](bugs/two-holders-of-a-root.md) and [a hand-over during a recovery](bugs/hand-over-during-a-recovery.md) were mended.
+With the first attempt `OutbreakTest.alsoWhoeverIsDrawnToCheck` also failed a job falsely on seed 5, and three honest members were shunned. That did not recur, and was not traced.
 
-- `WorkTest.itDoesOnEverySeed` gave 3.114 and 3.108 runs for each inner task, against 3.1. Release 0.4.0 gives 3.109 on seed 50. The extra runs came in the job's last four seconds, when several holders did not hand over to their backups.
-- `KeptWorkTest.junkAtEveryHomeAddsNoRework` had 18% rework on one seed of 24, and at most 3% on the others. One task had two lenders, each of whom made a backup.
-
-[Counting work by facts](bugs/miscounted-progress.md) was applied on top, by reverting db8cf8b8 without its change to failed roots' ledgers. The strict `ProfileTest` passed, and the first test above still failed.
-`OutbreakTest.alsoWhoeverIsDrawnToCheck` failed on seed 5, with a false failure of the job and three honest members shunned. That was not traced, and may be an older fault.
-
-## What appeals would leave open
+## Still open
 
 - The needless work goes on, in the researcher's share and on idle cores, until the job ends or the liar is revoked. Its messages still load the steady peers.
 - A liar who holds a real loan can report many running steps, and so hide the shortage until that loan is backed up.
