@@ -7,11 +7,12 @@ import json
 import pathlib
 import random
 import struct
+import time
 import unittest
 from concurrent.futures import Future
 from decimal import Decimal
 
-from quarry import Refused, _inputs, _upload, sweep
+from quarry import Refused, _inputs, _peer, _upload, sweep
 
 
 def sent(*args):
@@ -53,6 +54,15 @@ class ArgumentsTest(unittest.TestCase):
     def test_text_and_lists_that_look_like_numbers_say_what_they_are(self):
         self.assertEqual(sent("007", [7], 7), [{"text": "007"}, {"list": "7"}, 7])
         self.assertEqual(sent(["007"]), [{"texts": "007"}])
+
+    def test_a_long_integer_is_read_exactly_in_the_time_of_a_few_products(self):
+        for number in 7**3000, -(7**3000), 10**2000, 10**2000 + 1:
+            self.assertEqual(_peer._integer(str(Decimal(number))), number)
+        began = time.process_time()
+        sevens = 10**600_000 // 9 * 7
+        between = time.process_time()
+        self.assertTrue(_peer._integer("7" * 600_000) == sevens)
+        self.assertLess(time.process_time() - between, 25 * (between - began))
 
     def test_a_rows_fields_keep_their_names(self):
         row = collections.namedtuple("Row", "steps rate")

@@ -28,8 +28,14 @@ def default_profile() -> Path:
 
 
 def _integer(digits: str) -> int:
-    # A job may return a BigInteger with more digits than int() agrees to read.
-    return int(digits) if len(digits) <= _MAX_PLAIN_DIGITS else int(Decimal(digits))
+    # int() refuses a long BigInteger, and Decimal holds up all threads for a quadratic time.
+    if len(digits) <= _MAX_PLAIN_DIGITS:
+        return int(digits)
+    if digits[0] == "-":
+        return -_integer(digits[1:])
+    low = len(digits) // 2
+    fives: int = 5**low
+    return (_integer(digits[:-low]) * fives << low) + _integer(digits[-low:])
 
 
 def _real(text: str) -> float | Decimal:
