@@ -4,16 +4,21 @@ import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import quarry.core.job.Runtimes;
 import quarry.model.Hasher;
 import quarry.peer.Hooks;
@@ -40,6 +45,8 @@ public final class KeptWorkers implements Hooks {
   /** Of so many releases, as each worker takes a share of the volunteer's memory. */
   private static final int MAX_RELEASES = 3;
 
+  private static final Pattern NUMBER = Pattern.compile("\\d+");
+
   private final Map<String, WorkerCommand> runtimes = new HashMap<>(Hooks.NONE.runtimes());
   private final List<Path> programs = new ArrayList<>();
 
@@ -49,7 +56,8 @@ public final class KeptWorkers implements Hooks {
     try {
       int most = runtimes.size() * MAX_RELEASES;
       for (Path file : releases.workerFiles()) {
-        FILE.readIfSound(file, profile.folder())
+        read(file, releases)
+            .filter(it -> !isOfALaterRelease(it))
             .filter(it -> runtimes.size() < most && !runtimes.containsKey(it.getRuntime()))
             .filter(it ->
                 isIntact(it) && !Runtimes.isRetired(it.getRuntime(), profile.charter().getBody()))
@@ -101,8 +109,7 @@ public final class KeptWorkers implements Hooks {
     Releases releases = new Releases(profile);
     Path copy = null;
     for (Path file : releases.workerFiles()) {
-      WorkerFile worker =
-          FILE.readIfSound(file, profile).filter(KeptWorkers::isIntact).orElse(null);
+      WorkerFile worker = read(file, releases).filter(KeptWorkers::isIntact).orElse(null);
       if (worker == null || Hooks.NONE.runtimes().containsKey(worker.getRuntime())) {
         continue;
       }
@@ -116,6 +123,37 @@ public final class KeptWorkers implements Hooks {
         }
       }
     }
+  }
+
+  /** The profile may have been moved, with the earlier release in it. */
+  private static Optional<WorkerFile> read(Path file, Releases releases) throws IOException {
+    Optional<WorkerFile> found = FILE.readIfSound(file, releases.profile());
+    if (found.isEmpty() || programsOf(found.get()).isEmpty()) {
+      return found;
+    }
+    WorkerFile worker = found.get();
+    UnaryOperator<String> move = releases.moveFrom(Path.of(programsOf(worker).getFirst()));
+    WorkerFile.Builder moved = worker.toBuilder().clearCommand().clearStamps().clearHashes();
+    worker.getCommandList().forEach(word -> moved.addCommand(move.apply(word)));
+    worker.getEnvironmentMap().forEach((name, it) -> moved.putEnvironment(name, move.apply(it)));
+    worker.getStampsMap().forEach((path, it) -> moved.putStamps(move.apply(path), it));
+    worker.getHashesMap().forEach((path, it) -> moved.putHashes(move.apply(path), it));
+    moved.setDirectory(move.apply(worker.getDirectory()));
+    return Optional.of(moved.build()).filter(KeptWorkers::isIntact).or(() -> found);
+  }
+
+  /** Its jobs may go by rules that this peer does not know. */
+  private static boolean isOfALaterRelease(WorkerFile worker) {
+    return Hooks.NONE.runtimes().keySet().stream()
+        .allMatch(own -> Arrays.compare(numbersIn(worker.getRuntime()), numbersIn(own)) > 0);
+  }
+
+  private static BigInteger[] numbersIn(String runtime) {
+    return NUMBER
+        .matcher(runtime)
+        .results()
+        .map(it -> new BigInteger(it.group()))
+        .toArray(BigInteger[]::new);
   }
 
   private static WorkerFile runningFrom(WorkerFile worker, String jar, Path copy) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quarry.peer.disk.SqliteDisk;
@@ -34,7 +35,11 @@ public record Releases(Path profile) {
   private static final String FAILURE_NAME = "failed.txt";
   private static final String DRAFT_NAME = "unpacking";
   private static final String ARCHIVE_NAME = "archive";
-  private static final String WORKER_SUFFIX = ".worker";
+
+  /** That release would run a later one's workers by its own rules, so it must not find them. */
+  private static final String WORKER_SUFFIX_OF_0_4 = ".worker";
+
+  private static final String WORKER_SUFFIX = ".start";
   private static final String KEPT_SUFFIX = ".kept";
   private static final long COMMAND_MINUTES = 10;
 
@@ -81,6 +86,7 @@ public record Releases(Path profile) {
       String name = nameOf(entry);
       if (Version.parse(name).isPresent()
           || name.endsWith(WORKER_SUFFIX)
+          || name.endsWith(WORKER_SUFFIX_OF_0_4)
           || name.endsWith(KEPT_SUFFIX)
           || List.of(FAILURE_NAME, DRAFT_NAME).contains(name)) {
         delete(entry);
@@ -214,12 +220,25 @@ public record Releases(Path profile) {
 
   /** The latest first. */
   List<Path> workerFiles() throws IOException {
-    return latestFirst(WORKER_SUFFIX);
+    return latestFirst(WORKER_SUFFIX, WORKER_SUFFIX_OF_0_4);
   }
 
-  private List<Path> latestFirst(String suffix) throws IOException {
+  /** Turns paths in the folder of releases that held that file into paths in this one. */
+  UnaryOperator<String> moveFrom(Path file) throws IOException {
+    for (Path above = file.getParent(); above != null; above = above.getParent()) {
+      if (nameOf(above).equals(FOLDER_NAME)
+          && Files.exists(folder().resolve(above.relativize(file)))) {
+        String from = above.toString();
+        String to = folder().toRealPath().toString();
+        return word -> word.replace(from, to);
+      }
+    }
+    return UnaryOperator.identity();
+  }
+
+  private List<Path> latestFirst(String... suffixes) throws IOException {
     return entries().stream()
-        .filter(it -> nameOf(it).endsWith(suffix))
+        .filter(it -> Stream.of(suffixes).anyMatch(nameOf(it)::endsWith))
         .sorted(Comparator.comparingLong(it -> -it.toFile().lastModified()))
         .toList();
   }
