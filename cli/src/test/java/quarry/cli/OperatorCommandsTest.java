@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -90,6 +91,43 @@ class OperatorCommandsTest {
       DataFolder.stopPeer(sleeper);
       JavaProcess.kill(peer.toHandle());
     }
+  }
+
+  @Test
+  void aLaterRenewalChangesNobodyElsesTurn() throws Exception {
+    List<Path> folders = List.of(dir.resolve("hasty"), dir.resolve("patient"));
+    List<Process> peers = new ArrayList<>();
+    Instant end = Instant.now().plus(Duration.ofDays(300));
+    try {
+      for (Path folder : folders) {
+        Cooperative.open(dir.resolve("cooperative"))
+            .invite(String.valueOf(folder.getFileName()), "turns", false, end)
+            .join(folder);
+      }
+      operator("renew", "patient", "--over=200d").expect(Exit.OK);
+      operator("renew", "hasty", "--over=1s").expect(Exit.OK);
+      peers.add(startPeer(folders.getLast()));
+      assertThat(Patience.await(Duration.ofSeconds(35), () -> isRenewed(folders.getLast(), end)))
+          .isFalse();
+
+      operator("renew", "patient", "--over=200d").expect(Exit.OK);
+      peers.add(startPeer(folders.getFirst()));
+      await(() -> isRenewed(folders.getFirst(), end));
+    } finally {
+      for (Path folder : folders) {
+        DataFolder.stopPeer(folder);
+      }
+      peers.forEach(it -> JavaProcess.kill(it.toHandle()));
+    }
+  }
+
+  private static boolean isRenewed(Path folder, Instant end) throws IOException {
+    return Profile.open(folder).identity().expiresMs() > end.toEpochMilli();
+  }
+
+  private static Process startPeer(Path folder) throws IOException {
+    List<String> args = List.of("peer", "--profile=" + folder, "--listen=127.0.0.1:0", "--slots=0");
+    return JavaProcess.forPeer(Quarry.class, args, Path.of(folder + ".log")).start();
   }
 
   @Test

@@ -67,7 +67,7 @@ public final class RenewCommand implements Callable<Integer> {
     Amendments.Change change =
         cooperative -> {
           renewed.addAll(chosen(cooperative));
-          cooperative.invite(renewed);
+          cooperative.renew(renewed, over);
         };
     new Amendments(folder.dir, grid, output)
         .publishWithRenewals(change, over, force, "the renewal is signed, but run this again");

@@ -7,6 +7,7 @@ import static quarry.peer.keys.MemberNames.plain;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Charters;
 import quarry.core.identity.SigningKey;
@@ -24,6 +26,7 @@ import quarry.core.identity.Successions;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.wire.CertificateAdditions;
 import quarry.wire.Charter;
 import quarry.wire.CooperativeFile;
 import quarry.wire.InvitationFile;
@@ -163,14 +166,26 @@ public final class Cooperative {
 
   /** Invites all of them, or throws and invites none. */
   public List<Invitation> invite(List<Terms> people) throws IOException {
+    return admit(people, CertificateAdditions.getDefaultInstance());
+  }
+
+  /** Signs certificates that the members' running peers take in turn, within that time. */
+  public void renew(List<Terms> people, Duration over) throws IOException {
+    var turns = CertificateAdditions.newBuilder().setRenewedMs(System.currentTimeMillis());
+    admit(people, turns.setSpreadMs(over.toMillis()).build());
+  }
+
+  private List<Invitation> admit(List<Terms> people, CertificateAdditions turns)
+      throws IOException {
     List<InvitationFile.Builder> invitations = new ArrayList<>();
     change(() -> {
       MemberNames names = names();
+      Map<String, MemberCertificate> earlier = membersByName();
       List<MemberCertificate> signed = new ArrayList<>();
       for (Terms terms : people) {
         names.add(terms.name());
         Ed25519Key key = currentKeyOf(terms.name());
-        MemberCertificate member = certify(terms, key);
+        MemberCertificate member = certify(terms, key, earlier.get(terms.name()), turns);
         signed.add(member);
         invitations.add(InvitationFile.newBuilder().setOwnerSeed(key.seed()).setMember(member));
       }
@@ -239,7 +254,8 @@ public final class Cooperative {
           if (kept.equals(given)) {
             later.add(theirs);
           } else {
-            later.addAll(List.of(theirs, certify(kept, currentKeyOf(kept.name()))));
+            CertificateAdditions turns = Certificates.additionsOf(theirs.getBody());
+            later.addAll(List.of(theirs, certify(kept, currentKeyOf(kept.name()), theirs, turns)));
             lesser.add(kept.name());
           }
         }
@@ -251,12 +267,14 @@ public final class Cooperative {
 
   private boolean supersedes(MemberCertificate.Body one, MemberCertificate.Body other) {
     return !isRevoked(one.getOwnerKey())
-        && (isRevoked(other.getOwnerKey()) || one.getExpiresMs() > other.getExpiresMs());
+        && (isRevoked(other.getOwnerKey())
+            || Certificates.rankMs(one) > Certificates.rankMs(other));
   }
 
-  private MemberCertificate certify(Terms terms, Ed25519Key key) throws IOException {
-    return Certificates.member(
-        root,
+  private MemberCertificate certify(
+      Terms terms, Ed25519Key key, @Nullable MemberCertificate replaced, CertificateAdditions turns)
+      throws IOException {
+    MemberCertificate.Body body =
         MemberCertificate.Body.newBuilder()
             .setOwnerKey(key.publicKey().bytes())
             .setName(terms.name())
@@ -266,7 +284,10 @@ public final class Cooperative {
             .setMachines(terms.machines())
             .setExpiresMs(terms.expires().toEpochMilli())
             .addAllSuccessions(charter().getBody().getSuccessionsList())
-            .build());
+            .setAdditions(turns.toByteString())
+            .build();
+    return Certificates.member(
+        root, replaced == null ? body : Replacement.of(replaced.getBody(), body));
   }
 
   /** A copy of the members' names, against which new ones can be tried. */

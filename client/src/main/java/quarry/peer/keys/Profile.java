@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quarry.core.identity.Certificates;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
@@ -175,9 +176,17 @@ public final class Profile {
     }
   }
 
-  /** Saves the certificate if it is a sound one of this member that lasts longer. */
+  /**
+   * Saves the certificate if it is a sound one of this member that lasts longer. One that the
+   * present certificate has replaced must wait until that expires.
+   */
   public Profile renew(MemberCertificate offered) throws IOException {
-    if (!offered.getBody().getOwnerKey().equals(identity().owner().bytes())
+    MemberCertificate.Body own = machine.getCredential().getMember().getBody();
+    boolean isReplaced =
+        Certificates.rankMs(offered.getBody()) < Certificates.rankMs(own)
+            && own.getExpiresMs() > System.currentTimeMillis();
+    if (isReplaced
+        || !offered.getBody().getOwnerKey().equals(identity().owner().bytes())
         || offered.getBody().getExpiresMs() <= identity().expiresMs()) {
       return this;
     }

@@ -1,8 +1,11 @@
 package quarry.core.identity;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.model.Incoming;
+import quarry.wire.CertificateAdditions;
 import quarry.wire.Charter;
 import quarry.wire.Credential;
 import quarry.wire.MemberCertificate;
@@ -41,6 +44,19 @@ public final class Certificates {
         .setMachineKey(machineKey.bytes())
         .setOwnerSignature(owner.sign(machineDigest(machineKey)))
         .build();
+  }
+
+  public static CertificateAdditions additionsOf(MemberCertificate.Body member) {
+    try {
+      return Incoming.parse(CertificateAdditions.parser(), member.getAdditions());
+    } catch (InvalidProtocolBufferException ofAnotherForm) {
+      return CertificateAdditions.getDefaultInstance();
+    }
+  }
+
+  /** Of two certificates for one key, that with the greater rank replaces the other. */
+  public static long rankMs(MemberCertificate.Body member) {
+    return Math.max(member.getExpiresMs(), additionsOf(member).getRankMs());
   }
 
   static Hash digest(Charter.Body body) {

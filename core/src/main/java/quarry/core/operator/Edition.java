@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
+import quarry.core.identity.Certificates;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
@@ -14,6 +15,8 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
+import quarry.wire.CertificateAdditions;
+import quarry.wire.MemberCertificate;
 import quarry.wire.Payload;
 import quarry.wire.Publication;
 
@@ -51,13 +54,28 @@ public record Edition(Topic topic, ByteString key, Hash id, Publication.Body bod
    * newest runtime, which half the members must have.
    */
   public long turnMs(Identity peer, long latestMs) {
-    long draw = Hasher.of("turn 1").add(id).add(peer.peer().key()).hash().a();
-    long spreadMs = Math.max(0, Math.min(body.getSpreadMs(), latestMs - body.getPublishedMs()));
+    return drawMs(
+        Hasher.of("turn 1").add(id), peer, body.getPublishedMs(), body.getSpreadMs(), latestMs);
+  }
+
+  /** A renewal keeps its own turns in all the editions that carry it on. */
+  public long turnMs(Identity peer, long latestMs, MemberCertificate renewal) {
+    CertificateAdditions turns = Certificates.additionsOf(renewal.getBody());
+    long fromMs = turns.getRenewedMs();
+    return fromMs == 0
+        ? turnMs(peer, latestMs)
+        : drawMs(
+            Hasher.of("renewal's turn 1").add(fromMs), peer, fromMs, turns.getSpreadMs(), latestMs);
+  }
+
+  private long drawMs(Hasher seed, Identity peer, long fromMs, long overMs, long latestMs) {
+    long draw = seed.add(peer.peer().key()).hash().a();
+    long spreadMs = Math.max(0, Math.min(overMs, latestMs - fromMs));
     double place = (double) (draw >>> 1) * 0x1p-63;
     if (topic == Topic.RELEASE && peer.maySubmit()) {
       place = (2 + place) / 3;
     }
-    return body.getPublishedMs() + (long) ((double) spreadMs * StrictMath.cbrt(place));
+    return fromMs + (long) ((double) spreadMs * StrictMath.cbrt(place));
   }
 
   List<Payload> chunks() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
@@ -36,6 +37,7 @@ import quarry.wire.Payload;
 /** Watches for a running peer's turn to update or renew, and then has it hand over and stop. */
 public final class Updater implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
+  private static final Duration READ_WITHIN = Duration.ofSeconds(30);
   private static final int LOOKS_TO_BE_CURRENT = 4;
   private static final int ACQUAINTANCES_ASKED = 16;
 
@@ -67,6 +69,8 @@ public final class Updater implements AutoCloseable {
   private final Pace renewals = new Pace();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("quarry-updater").unstarted(this::run);
+  private @Nullable MemberCertificate offered;
+  private long turnMs = Long.MAX_VALUE;
   private int looksInCompany;
   private volatile boolean stoppedPeer;
 
@@ -163,16 +167,33 @@ public final class Updater implements AutoCloseable {
       return renewals.takeTurn(null)
           && isRenewed(Renewal.fetchIfDueAmong(Profile.open(folder), acquaintances()));
     }
-    Edition edition = dueEdition(Topic.RENEWALS, self.expiresMs() - Renewal.MARGIN.toMillis());
-    if (edition == null || !renewals.takeTurn(edition.id())) {
+    lookForRenewal();
+    MemberCertificate due = offered;
+    if (due == null || System.currentTimeMillis() < turnMs) {
       return false;
+    }
+    offered = null;
+    turnMs = Long.MAX_VALUE;
+    return isRenewed(Profile.open(folder).renew(due));
+  }
+
+  /** Only the certificate says when its turn is, so each edition is read long before that. */
+  private void lookForRenewal() throws InterruptedException, ExecutionException {
+    Edition edition =
+        dueEdition(Topic.RENEWALS, it -> it.body().getPublishedMs() + READ_WITHIN.toMillis());
+    if (edition == null || !renewals.takeTurn(edition.id())) {
+      return;
     }
     CompletableFuture<Optional<MemberCertificate>> coming = new CompletableFuture<>();
     daemon.execute(peer ->
         peer.publications()
             .findRenewal(self.owner(), it -> coming.complete(Optional.ofNullable(it))));
-    Optional<MemberCertificate> found = coming.get();
-    return found.isPresent() && isRenewed(Profile.open(folder).renew(found.get()));
+    MemberCertificate found = coming.get().orElse(null);
+    if (found != null && found.getBody().getExpiresMs() > self.expiresMs()) {
+      offered = found;
+      long latestMs = self.expiresMs() - Renewal.MARGIN.toMillis();
+      turnMs = Math.min(turnMs, edition.turnMs(self, latestMs, found));
+    }
   }
 
   private boolean isRenewed(Profile profile) {
@@ -185,7 +206,7 @@ public final class Updater implements AutoCloseable {
 
   /** Whether a newer release now lies ready. */
   private boolean update() throws IOException, InterruptedException, ExecutionException {
-    Edition edition = dueEdition(Topic.RELEASE, Long.MAX_VALUE);
+    Edition edition = dueEdition(Topic.RELEASE, _ -> Long.MAX_VALUE);
     Version version =
         edition == null ? null : Version.parse(edition.body().getVersion()).orElse(null);
     if (edition == null
@@ -222,7 +243,7 @@ public final class Updater implements AutoCloseable {
   private boolean isWanted(Edition edition) throws IOException {
     Instant published = Instant.ofEpochMilli(edition.body().getPublishedMs());
     return daemon.volunteer().preferences().updates()
-        && edition.equals(dueEdition(Topic.RELEASE, Long.MAX_VALUE))
+        && edition.equals(dueEdition(Topic.RELEASE, _ -> Long.MAX_VALUE))
         && releases
             .failure()
             .filter(it -> it.bars(edition.body().getVersion(), published, Instant.now()))
@@ -255,12 +276,12 @@ public final class Updater implements AutoCloseable {
     }
   }
 
-  private @Nullable Edition dueEdition(Topic topic, long latestMs) {
+  private @Nullable Edition dueEdition(Topic topic, ToLongFunction<Edition> latestMs) {
     // A peer that has just started or woken may not have heard that a release was stopped.
     return daemon
         .call(peer -> peer.publications().latest(topic))
         .filter(_ -> looksInCompany >= LOOKS_TO_BE_CURRENT)
-        .filter(it -> it.turnMs(self, latestMs) <= System.currentTimeMillis())
+        .filter(it -> it.turnMs(self, latestMs.applyAsLong(it)) <= System.currentTimeMillis())
         .orElse(null);
   }
 }

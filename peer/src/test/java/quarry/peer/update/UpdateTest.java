@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.model.Hash;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
@@ -259,5 +260,50 @@ class UpdateTest {
     assertThat(profile.renew(cooperative.certificatesInForce().getLast())).isSameAs(profile);
     profile.renew(own).renew(profile.identity().credential().getMember());
     assertThat(Profile.open(profile.folder()).identity().credential().getMember()).isEqualTo(own);
+  }
+
+  @Test
+  void anEarlierCertificateDoesNotUndoAShorterInvitation() throws Exception {
+    Cooperative cooperative = Cooperative.create(dir, "test", _ -> {});
+    join(cooperative, 400);
+    List<MemberCertificate> published = cooperative.certificatesInForce();
+    Instant end = Instant.now().plus(Duration.ofDays(120));
+    Profile profile = cooperative.invite("ada", "north", true, end).join(dir.resolve("profile"));
+    assertThat(profile.renew(published.getFirst()).identity().maySubmit()).isTrue();
+    cooperative.learnRenewals(new Hash(1, 2, 3, 4), published);
+    assertThat(cooperative.members().getFirst().getMaySubmit()).isTrue();
+
+    cooperative.invite("ada", "north", true, end.plusSeconds(1));
+    assertThat(profile.renew(cooperative.certificatesInForce().getFirst()).identity().expiresMs())
+        .isEqualTo(end.toEpochMilli() + 1000);
+  }
+
+  @Test
+  void anEarlierWorkerMovesWithItsProfile() throws Exception {
+    Path first = join(Cooperative.create(dir, "test", _ -> {}), 100).folder().toRealPath();
+    Path lib = Files.createDirectories(first.resolve("releases/0.1.0/lib"));
+    Path jar = Files.writeString(lib.resolve("old.jar"), "old");
+    WorkerCommand old =
+        options ->
+            new ProcessBuilder("java", options.jvmFlags().getFirst(), "-Da=" + lib, jar.toString())
+                .directory(lib.toFile());
+    KeptWorkers.save(releases(), "java-1", old);
+
+    Path moved = Files.move(first, dir.resolve("moved")).toRealPath();
+
+    Path movedLib = moved.resolve(first.relativize(lib));
+    assertThat(commandOf(Profile.open(moved), "java-1"))
+        .endsWith("-Da=" + movedLib, movedLib.resolve("old.jar").toString());
+  }
+
+  @Test
+  void aPeerThatGoesBackRunsNoWorkerOfALaterRelease() throws Exception {
+    Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
+    WorkerCommand later = options -> new ProcessBuilder("java", options.jvmFlags().getFirst());
+    KeptWorkers.save(releases(), "java-25.10", later);
+    assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey("java-25.10");
+    assertThat(profile.folder().resolve("releases").toFile().list())
+        .as("release 0.4.0 starts any such file")
+        .noneMatch(it -> it.endsWith(".worker"));
   }
 }
