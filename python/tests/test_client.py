@@ -111,6 +111,9 @@ class ClientTest(unittest.TestCase):
             }""")
         rows = [namedtuple("Row", "low high")(1, 6)]
         self.assertEqual(list(self.client.map(source, rows, 10)), [0.5])
+        swapped = [namedtuple("Row", "top n")(6, 1)]
+        with self.assertRaisesRegex(quarry.Refused, "field n would go to Steps's parameter high"):
+            self.client.map(source, swapped, 10)
 
     def test_any_text_and_number_come_back_as_they_went(self):
         source = self.scratch / "Same.java"

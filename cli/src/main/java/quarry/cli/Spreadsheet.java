@@ -99,7 +99,8 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
    */
   public static Layout layoutOf(Path file, Text text, String column, Predicate<String> isColumn)
       throws IOException {
-    return typedLayoutOf(file, text, column, it -> isColumn.test(it) ? Cells.TEXT : Cells.UNREAD);
+    return new TableReadings(file, text)
+        .naming(column, it -> isColumn.test(it) ? Cells.TEXT : Cells.UNREAD, true);
   }
 
   /** For a table whose columns may have any names. The header is its first row. */
@@ -110,7 +111,7 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
   /** The header is the row with the most titles whose cells are read. */
   public static Layout typedLayoutOf(
       Path file, Text text, String column, Function<String, Cells> cellsUnder) throws IOException {
-    return new TableReadings(file, text).naming(column, cellsUnder);
+    return new TableReadings(file, text).naming(column, cellsUnder, false);
   }
 
   private static boolean isLastLine(Path file, CsvLine row) {

@@ -30,9 +30,7 @@ final class TableReadings {
   private static final int MAX_ECHOED_CHARS = 100;
   private static final Pattern DIGIT = Pattern.compile("\\b\\d");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
-  private static final Pattern DECIMAL_COMMA =
-      Pattern.compile("[-+]?(\\d+|[1-9]\\d{0,2}([.'\\h]\\d{3})+),\\d+([eE][-+]?\\d+)?");
-  private static final Pattern PARTING_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)|,.*,");
+  private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
   /** How the rows below a header suit it. */
   private enum Fit {
@@ -74,8 +72,13 @@ final class TableReadings {
     candidates.sort(Comparator.comparingLong(Layout::headerLine));
   }
 
-  /** The header is a row that names the most columns. {@code column} puts the test in words. */
-  Layout naming(String column, Function<String, Cells> cellsUnder) throws IOException {
+  /**
+   * The header is a row that names the most columns. {@code column} puts the test in words.
+   *
+   * @param readsOthers whether the caller also reads columns that the test does not name
+   */
+  Layout naming(String column, Function<String, Cells> cellsUnder, boolean readsOthers)
+      throws IOException {
     Predicate<String> isColumn = title -> cellsUnder.apply(title) != Cells.UNREAD;
     long most = candidates.stream().mapToLong(it -> names(it, isColumn)).max().orElse(0);
     if (most == 0) {
@@ -96,7 +99,9 @@ final class TableReadings {
         if (fit == Fit.FULL && fit(chosen) == Fit.NONE && isTitleOf(chosen, other)) {
           chosen = other;
         } else if (fit.compareTo(Fit.RAGGED) >= 0
-            && !isRuledOutByTypes(other, chosen, cellsUnder)) {
+            && !isRuledOutByTypes(other, chosen, cellsUnder)
+            && (readsOthers || !isHarmlessAsARow(other, chosen, isColumn))
+            && !isNumberedAsARow(other, chosen)) {
           throw ambiguous(chosen, other);
         }
       } else if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
@@ -106,8 +111,9 @@ final class TableReadings {
       }
     }
     requireNoRarerSeparator(chosen);
-    if (most == 1 && chosen.titles().stream().map(cellsUnder).noneMatch(Cells.PLAIN::equals)) {
-      requireNoDecimalCommas(chosen);
+    if (most == 1) {
+      requireNoDecimalCommas(
+          chosen, cellsUnder.apply(chosen.titles().get(places(chosen, isColumn).getFirst())));
     }
     return chosen;
   }
@@ -132,7 +138,7 @@ final class TableReadings {
       }
     }
     requireNoRarerSeparator(chosen);
-    requireNoDecimalCommas(chosen);
+    requireNoDecimalCommas(chosen, Cells.UNREAD);
     return chosen;
   }
 
@@ -155,10 +161,48 @@ final class TableReadings {
     List<Integer> places = places(first, isColumn);
     return !places(later, isColumn).equals(places)
         || later.titles().size() > first.titles().size()
-        || (first.titles().stream().anyMatch(DIGIT.asPredicate())
+        || (hasNumber(first)
             && !later.titles().get(places.getFirst()).equals(first.titles().get(places.getFirst())))
         || (later.titles().size() > 1
-            && later.titles().stream().map(CsvLine::trimmed).noneMatch(NUMBER.asMatchPredicate()));
+            && later.titles().stream().noneMatch(TableReadings::isNumber));
+  }
+
+  private static boolean hasNumber(Layout layout) {
+    return layout.titles().stream().anyMatch(DIGIT.asPredicate());
+  }
+
+  /**
+   * With the names in the same places, both readings give the same cells for the rows below both.
+   * So the first is taken, unless a number or an empty row marks it as a title.
+   */
+  private boolean isHarmlessAsARow(Layout later, Layout first, Predicate<String> isColumn) {
+    List<Integer> places = places(first, isColumn);
+    return later.separator() == first.separator()
+        && places.size() == 1
+        && places(later, isColumn).equals(places)
+        && later.titles().size() <= first.titles().size()
+        && !later.titles().equals(first.titles())
+        && !hasNumber(first)
+        && candidates.stream()
+            .anyMatch(it ->
+                it.separator() == later.separator() && it.headerLine() == later.headerLine() - 1);
+  }
+
+  /** Whether it has a number where all rows have one. A year may be a column's title. */
+  private boolean isNumberedAsARow(Layout later, Layout first) throws IOException {
+    if (later.separator() != first.separator() || hasNumber(first) || fit(first) != Fit.FULL) {
+      return false;
+    }
+    for (int i : places(later, it -> isNumber(it) && !YEAR.matcher(it.strip()).matches())) {
+      if (!hasRow(first, row -> i >= row.width() || !isNumber(row.cells().get(i)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isNumber(String cell) {
+    return NUMBER.matcher(CsvLine.trimmed(cell)).matches();
   }
 
   /**
@@ -228,23 +272,26 @@ final class TableReadings {
   }
 
   /** The same for "Dose, mg" above "2,5", where a single column leaves no semicolon to see. */
-  private void requireNoDecimalCommas(Layout chosen) throws IOException {
-    if (chosen.separator() != ','
-        || chosen.titles().size() < 2
-        || !chosen.titles().get(1).startsWith(" ")) {
+  private void requireNoDecimalCommas(Layout chosen, Cells cells) throws IOException {
+    if (chosen.separator() != ',' || chosen.titles().size() < 2) {
       return;
     }
-    if (hasRow(chosen, row -> !row.hasQuotes() && DECIMAL_COMMA.matcher(joined(row)).matches())
-        && !hasRow(chosen, row -> row.width() > 1 && PARTING_COMMA.matcher(joined(row)).find())) {
+    if (!hasRow(chosen, DecimalCommas::hasPartingComma)
+        && hasRow(chosen, DecimalCommas::isOneFraction)
+        && (DecimalCommas.isOneTitle(chosen.titles(), cells)
+            || (cells != Cells.PLAIN && hasRowsOfFractions(chosen)))) {
       throw ambiguous(
           chosen,
           new Layout(';', chosen.headerLine(), List.of(String.join(",", chosen.titles()))),
-          "If the commas part columns, take the spaces out of the header. If they are decimal, write points");
+          "If the commas part columns, save it with tabs or semicolons. If they are decimal, write points");
     }
   }
 
-  private static String joined(CsvLine row) {
-    return CsvLine.trimmed(String.join(",", row.cells()));
+  /** A second column would be in every row, and its zeros would pad it to one length. */
+  private boolean hasRowsOfFractions(Layout chosen) throws IOException {
+    return hasRow(chosen, row -> row.cells().size() == 1 && row.width() == 1)
+        || (hasRow(chosen, row -> DecimalCommas.decimalsOf(row).length() == 1)
+            && hasRow(chosen, row -> DecimalCommas.decimalsOf(row).matches("0\\d+")));
   }
 
   private Fit fit(Layout layout) throws IOException {

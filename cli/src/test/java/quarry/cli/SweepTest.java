@@ -133,6 +133,14 @@ class SweepTest {
         "int n | n | n,control/10,N/20,N/30,Y | 10,N,10,/20,N,20,/30,Y,30,",
         "int n | n | n, seed/10,1/20,2 | 10,1,10,/20,2,20,",
         "double x | x | x, seed/0.5,1/1.5,2 | 0.5,1,0.5,/1.5,2,1.5,",
+        "String word | word.length() | word,kind/the,article/word,noun/go,verb | the,article,3,/word,noun,4,/go,verb,2,",
+        "String n | n.length() | N,Stands for/n,ploidy/mu,mean | n,ploidy,1,/mu,mean,2,",
+        "String text | text.length() | id,text,kind/1,hi,text/2,a.png,image | 1,hi,text,2,/2,a.png,image,5,",
+        "int n | n | n,ms/10,250/20,500 | 10,250,10,/20,500,20,",
+        "double x | x | x,id/1,001/2,012 | 1,001,1.0,/2,012,2.0,",
+        "double x | x | x/1.000/2.500 | 1.000,1.0,/2.500,2.5,",
+        "double x | x | x/1/1.125 | 1,1.0,/1.125,1.125,",
+        "int n | n | n\tx/1.000\t0.500 | 1.000,0.500,1,",
         "int n | n | n/1/\"\"/2 | 1,1,/2,2,",
         "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
       })
@@ -142,6 +150,20 @@ class SweepTest {
     sweep(job(components, "return Step.done(" + value + ");")).expect(Exit.OK);
     assertThat(Files.readAllLines(values()).stream().skip(1))
         .containsExactly(expected.split("/", -1));
+  }
+
+  @Test
+  void aUnitInATitleDoesNotMakeAFractionWhole() throws IOException {
+    Files.writeString(table(), "Time,s\n2,5\n");
+    assertThat(sweep(job("int time", "return Step.done(time);")).expect(Exit.USAGE).err())
+        .contains("two ways");
+  }
+
+  @Test
+  void aColumnOfRowNumbersIsNoArgumentOfAModule() throws IOException {
+    Files.writeString(table(), ",n\n0,40\n1,60\n");
+    assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err())
+        .contains("column 1 has no title");
   }
 
   @Test
@@ -157,6 +179,13 @@ class SweepTest {
       value = {
         "char x | x/a/ /b | only spaces in line 3",
         "double[] x | x;note/1.234,5;a | may be the list 1234.5 or 1.234, 5",
+        "double x | x,mg/2,5/0,75 | two ways",
+        "double x | x,daily/2,5/3 | two ways",
+        "double x | x,daily/2,5/3,05 | two ways",
+        "String x | X,March run//X,note/Ann,a | two ways",
+        "String x | X,batch 7/X,note/Ann,a | two ways",
+        "int x | x/1.000/20.000 | 1.000 in line 2, which may be 1000 or 1",
+        "double x | x/500/1.500 | 1.500 in line 3, which may be 1500 or 1.5",
         "int x | X,trial/2024,x/1,2 | two ways",
         "int x | X,trial/id,x/1,a | must be a whole number"
       })
@@ -255,6 +284,25 @@ class SweepTest {
             .text("id");
     assertThat(ask("result", "small", "--json").text("id")).isEqualTo(id);
     assertThat(ask("status", id, "--json").json().get("priority").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aRunningSweepIsCancelledOnlyOnceItsSuccessorIsSaved() throws Exception {
+    Files.writeString(table(), "rate,steps\n2,11\n");
+    Thread first =
+        Thread.ofPlatform().start(() -> sweep(example("Logistic"), "--name=vast", "--memory=900g"));
+    assertThat(Patience.await(PATIENCE, () -> Files.exists(values()) && Files.size(values()) > 0))
+        .isTrue();
+    first.interrupt();
+    first.join();
+    String id = ask("status", "vast", "--json").text("id");
+
+    sweep(example("Logistic"), "--name", "x".repeat(999), "--memory=1m").expect(Exit.USAGE);
+    assertThat(ask("status", id, "--json").text("state")).isEqualTo("running");
+
+    sweep(example("Logistic"), "--memory=1m").expect(Exit.OK);
+    assertThat(ask("status", id, "--json").text("state")).isEqualTo("cancelled");
+    assertThat(ask("status", "vast", "--json").text("resumes")).isEqualTo(id);
   }
 
   @Test

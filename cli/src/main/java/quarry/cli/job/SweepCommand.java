@@ -1,5 +1,8 @@
 package quarry.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,6 +145,7 @@ public final class SweepCommand implements Callable<Integer> {
       return saveNew(draft, folder, client);
     }
     output.note("Going on with the sweep " + id);
+    cancelReplaced(folder, client);
     JobStatus status = client.status(id);
     Submission.Body had = earlier.getSubmission().getBody();
     Draft wanted = draft.body().getName().isEmpty() ? draft.withName(had.getName()) : draft;
@@ -158,18 +162,32 @@ public final class SweepCommand implements Callable<Integer> {
         return id;
       }
       output.note(
-          "Its name, priority or memory has changed, so it is cancelled, and a new job takes over its work. If that is not saved, run the same command again.");
-      if (client.cancel(id).hasValue()) {
-        return isRenamed ? saveNew(wanted, folder, client) : id;
-      }
+          "Its name, priority or memory has changed, so a new job takes over its work, and then it is cancelled.");
     }
     Draft resumed =
         client
-            .resumption(id, wanted)
+            .successor(status, wanted)
             .withName(asked.getName())
             .withPriority(asked.getPriority())
             .withMemoryMib(asked.getMemoryMib());
-    return saveNew(resumed, folder, client);
+    Hash successor = saveNew(resumed, folder, client);
+    cancelReplaced(folder, client);
+    return successor;
+  }
+
+  /** Call it once the folder's job is saved. The command that saved it may have ended before. */
+  private void cancelReplaced(SweepFolder folder, GridClient client) throws IOException {
+    ByteString replaced = requireNonNull(folder.signed()).getSubmission().getBody().getResumes();
+    if (replaced.isEmpty()) {
+      return;
+    }
+    try {
+      client.cancel(Hash.from(replaced));
+    } catch (GridException e) {
+      output.note(
+          "The job that this one replaces may still run (%s). To stop it: quarry cancel %s"
+              .formatted(e.getMessage(), Hash.from(replaced)));
+    }
   }
 
   private static boolean hasSameTasks(Submission.Body one, Submission.Body other) {

@@ -75,6 +75,13 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
     if (titles().size() == 1 && cellsUnder.apply(titles().getFirst()) == Cells.TEXT) {
       layout.requireNoLineOfSpaces(name, text());
     }
+    if (layout.separator() != ';') {
+      List<Cells> columns =
+          titles().stream()
+              .map(components.isEmpty() ? _ -> Cells.WITH_COMMAS : cellsUnder)
+              .toList();
+      ThousandsPoints.requireNone(name, columns, layout.separator(), rows());
+    }
     return new Sweep.Table(titles(), rows(), layout.separator() == ';');
   }
 

@@ -200,6 +200,13 @@ public final class GridClient implements AutoCloseable {
     return resumption(ancestor.hex(), same);
   }
 
+  /** A {@linkplain #resumption resumption} of a job that may still run, for its owner to cancel. */
+  public Draft successor(JobStatus ancestor, Draft same) throws IOException {
+    Submission.Body body = Resumption.successorOf(ancestor, self);
+    Resumption.requireSame(body, same.body());
+    return new Draft(body, same.chunks(), same.inputs());
+  }
+
   /** Takes any text that {@link #resolve} does. All its questions share a submission's limit. */
   Draft resumption(String ancestor, @Nullable Draft same) throws IOException {
     long limitMs = loop.<Long>await(done -> done.accept(client.saveLimitMs()));

@@ -14,12 +14,22 @@ final class Resumption {
   /** The new job's description: all of the ancestor's but what signing fills in. */
   static Submission.Body of(JobStatus ancestor, OwnerId self) throws GridException.Refused {
     Chain chain = ancestor.chain();
-    Submission.Body body = chain.job().body();
-    require(chain.job().owner().equals(self), "only its owner can resume a job");
-    require(chain.state() != JobListing.State.DONE, "that job is done: it has its result");
+    Submission.Body body = successorOf(ancestor, self);
     require(
         chain.hasEnded() || ancestor.isStranded(),
         "that job is still running, and its keepers answer; cancel it first to resume it");
+    return body;
+  }
+
+  /** The same, even if the ancestor still runs. */
+  static Submission.Body successorOf(JobStatus ancestor, OwnerId self)
+      throws GridException.Refused {
+    Chain chain = ancestor.chain();
+    Submission.Body body = chain.job().body();
+    require(
+        chain.job().owner().equals(self),
+        "only its owner can resume a job, and only with the same key; submit it anew");
+    require(chain.state() != JobListing.State.DONE, "that job is done: it has its result");
     require(
         Runtimes.isCurrent(body.getRuntime()),
         "that job ran under another release or JDK, whose work this one cannot use; submit it anew");

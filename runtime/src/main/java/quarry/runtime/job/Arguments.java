@@ -110,6 +110,12 @@ final class Arguments {
 
   /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
   Object construct(List<String> args, List<WordForm> forms) throws RefusedJob {
+    return constructFromFields(args, forms, List.of());
+  }
+
+  /** The same, for words of which the first have names. */
+  Object constructFromFields(List<String> args, List<WordForm> forms, List<String> fields)
+      throws RefusedJob {
     List<RefusedJob> misfits = new ArrayList<>();
     Map<Constructor<?>, Object[]> fitting = new LinkedHashMap<>();
     for (Constructor<?> constructor : constructors) {
@@ -123,6 +129,7 @@ final class Arguments {
     }
     if (!fitting.isEmpty()) {
       Constructor<?> chosen = Overloads.choose(List.copyOf(fitting.keySet()), args, forms);
+      requireInPlace(fields, chosen);
       return call(chosen, Objects.requireNonNull(fitting.get(chosen)));
     } else if (!misfits.isEmpty()) {
       throw new RefusedJob(
@@ -137,6 +144,20 @@ final class Arguments {
             + (args.size() == 1 ? " argument" : " arguments")
             + " after --"
             + (args.isEmpty() ? "" : ": " + Titles.clip(String.join(" ", args), MAX_ECHOED_CHARS)));
+  }
+
+  private void requireInPlace(List<String> fields, Constructor<?> chosen) throws RefusedJob {
+    List<Named> parameters = knownParameters.computeIfAbsent(chosen, this::parameters);
+    for (int i = 0; i < fields.size(); i++) {
+      String field = fields.get(i);
+      String parameter = parameters.get(i).name;
+      if (!Sweep.names(field, parameter)
+          && parameters.stream().anyMatch(it -> Sweep.names(field, it.name))) {
+        throw new RefusedJob(
+            "the field %s would go to %s's parameter %s: put the fields in the order %s"
+                .formatted(field, main.getSimpleName(), parameter, usage(chosen)));
+      }
+    }
   }
 
   static String reason(Throwable thrown) {

@@ -64,6 +64,7 @@ public final class Sweep {
   }
 
   private static final int MAX_ROWS = 10_000_000;
+  private static final Pattern GAPS = Pattern.compile("[\\h\\v_-]+");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d+,\\d+([eE][-+]?\\d+)?");
   private static final Pattern POINT_BEFORE_THREE_DIGITS =
       Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
@@ -103,6 +104,12 @@ public final class Sweep {
     if (!table.columns().isEmpty() && !components.isEmpty()) {
       matchColumns();
     }
+    int untitled = table.columns().stream().map(String::strip).toList().indexOf("");
+    if (components.isEmpty() && untitled >= 0) {
+      throw new RefusedJob(
+          "column %d has no title, and this job takes each column as an argument: delete it if it only numbers the rows, or else give it a title"
+              .formatted(untitled + 1));
+    }
   }
 
   /** Whether a column's title names a component, as "Step size" does {@code stepSize}. */
@@ -111,7 +118,7 @@ public final class Sweep {
   }
 
   private static String loosely(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[\\h\\v_-]+", "");
+    return GAPS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
   /** The code that a job of one row would have. */
@@ -244,7 +251,7 @@ public final class Sweep {
     forms.addAll(
         Collections.nCopies(words.size() - shared.size() - forms.size(), WordForm.ANY_WORD));
     forms.addAll(sharedForms);
-    return parser.construct(words, forms);
+    return parser.constructFromFields(words, forms, table.columns());
   }
 
   private List<String> wordsOf(Row row) throws RefusedJob {

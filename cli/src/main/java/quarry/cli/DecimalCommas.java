@@ -1,0 +1,44 @@
+package quarry.cli;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import quarry.cli.Spreadsheet.Cells;
+
+/** The signs that a table's commas part no columns, but lie within one column of fractions. */
+final class DecimalCommas {
+  private static final Pattern DECIMAL_COMMA =
+      Pattern.compile("[-+]?(\\d+|[1-9]\\d{0,2}([.'\\h]\\d{3})+),\\d+([eE][-+]?\\d+)?");
+  private static final Pattern PARTING_COMMA = Pattern.compile("(?<!\\d),|,(?!\\d)|,.*,");
+  private static final String BASE_UNIT =
+      "([pnuµμmcdkMG]?(g|l|L|m|s|M|mol|Hz|Pa|J|W|V|A|N|eV)[23²³]?|h|d|min|sec|K|°[CF]?|%|ppm|rpm|bar|EUR|€)";
+  private static final Pattern UNIT = Pattern.compile(BASE_UNIT + "(/" + BASE_UNIT + "){0,2}");
+  private static final Pattern CAPTION = Pattern.compile("\\p{Lu}\\p{Ll}.*");
+
+  private DecimalCommas() {}
+
+  /** Whole numbers and a module's arguments need a plainer sign, as "n,ms" is common there. */
+  static boolean isOneTitle(List<String> titles, Cells cells) {
+    String second = CsvLine.trimmed(titles.get(1));
+    boolean takesFractions = cells == Cells.TEXT || cells == Cells.WITH_COMMAS;
+    return (cells != Cells.PLAIN && titles.get(1).startsWith(" "))
+        || (UNIT.matcher(second).matches()
+            && (CAPTION.matcher(titles.getFirst()).matches()
+                || (takesFractions && !second.matches("[a-zA-Z]"))));
+  }
+
+  static boolean isOneFraction(CsvLine row) {
+    return !row.hasQuotes() && DECIMAL_COMMA.matcher(joined(row)).matches();
+  }
+
+  static boolean hasPartingComma(CsvLine row) {
+    return row.width() > 1 && PARTING_COMMA.matcher(joined(row)).find();
+  }
+
+  static String decimalsOf(CsvLine row) {
+    return row.width() > 1 ? CsvLine.trimmed(row.cells().get(1)) : "";
+  }
+
+  private static String joined(CsvLine row) {
+    return CsvLine.trimmed(String.join(",", row.cells()));
+  }
+}
