@@ -8,6 +8,8 @@
 
 **Fix.** The gateway asks the keepers twice a second how far they are. After a second with no new chunk it repeats its offers, and tries another keeper. It reports a segment as half placed once one keeper has it, so the client can leave a stalled gateway after 3 s, not 5.
 
+If two keepers were cut off, the client left a gateway that had six receipts just before their heirs were seated, and could end with "no answer". It now goes on asking that gateway too. Such a save takes up to 11 s, of which finding the keepers lost takes six.
+
 **Test.** `PromptUploadTest`. `InputSharesTest.itDoesOnOtherSeedsToo` now passes too.
 
 **Cost.** Ten small questions a second for each segment under way. A gateway may send a segment b + 1 times.

@@ -7,6 +7,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Committee;
+import quarry.core.keepers.FaultTolerance;
 import quarry.core.keepers.Keepers;
 import quarry.core.keepers.SeatTokens;
 import quarry.model.Malformed;
@@ -67,6 +68,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
 
   private boolean held;
   private boolean isAcknowledged;
+  private boolean isWatched;
   private boolean isUploading;
   private boolean hasLeftSlowGateway;
 
@@ -370,7 +372,8 @@ final class SaveRequest extends GatewayRetry<Submitted> {
           && bytesLeft > Math.max(Chunks.CHUNK_BYTES, bytes / 2);
     }
 
-    private void judge(ClientReply.Receipts reply) {
+    /** Finishes if the job is saved, and else returns the shape of its committee. */
+    private @Nullable FaultTolerance finishIfSaved(ClientReply.Receipts reply) {
       Chain chain = Chain.verify(reply.getRecord(), trust.signatures());
       Malformed.unless(chain.id().equals(signed.id()), "a peer answered for another job");
       Committee committee = chain.committee();
@@ -381,13 +384,44 @@ final class SaveRequest extends GatewayRetry<Submitted> {
           || (isAcknowledged && held)) {
         rotation.prefer(gateway);
         finish(new Submitted.Saved(chain.id()));
+        return null;
+      }
+      return committee.shape();
+    }
+
+    /**
+     * A quorum soon seats heirs, while the next gateway may be cut off, or want the upload again.
+     */
+    private void watch() {
+      if (isFinished()) {
         return;
+      }
+      rotation.ask(
+          gateway,
+          ClientRequest.newBuilder().setSave(named(ClientRequest.Save.newBuilder())).build(),
+          LIMIT_MS,
+          reply -> {
+            if (reply.hasReceipts() && finishIfSaved(reply.getReceipts()) != null) {
+              clock.after(POLL_MS, this::watch);
+            }
+          },
+          _ -> {});
+    }
+
+    private void judge(ClientReply.Receipts reply) {
+      FaultTolerance shape = finishIfSaved(reply);
+      if (shape == null) {
+        return;
+      }
+      if (!isWatched && !isSmall() && reply.getReceiptsCount() >= shape.quorum()) {
+        isWatched = true;
+        watch();
       }
       String reason = plain(reply.getRefusal().getReason());
       String why = reason.isEmpty() ? "" : " (" + reason + ")";
       shortfall =
           "%d of the %d keepers that are needed have confirmed%s"
-              .formatted(reply.getReceiptsCount(), committee.shape().receipts(), why);
+              .formatted(reply.getReceiptsCount(), shape.receipts(), why);
       Malformed.unless(isCurrent() && reply.getCopying() && copyingMsLeft > 0, shortfall);
       // Another gateway would need the upload again.
       long copiedMs =

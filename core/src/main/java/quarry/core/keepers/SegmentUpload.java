@@ -209,6 +209,7 @@ final class SegmentUpload {
     polledMs = nowMs;
     if (awaited().anyMatch(context.env().network()::isMidTransfer)) {
       upload.movedMs = nowMs;
+      unansweredMs.clear();
       return;
     }
     for (PeerId keeper : awaited().toList()) {
@@ -225,8 +226,11 @@ final class SegmentUpload {
   }
 
   private boolean isSilent(PeerId keeper) {
-    return upload.silent.contains(keeper)
-        || context.nowMs() - unansweredMs.getOrDefault(keeper, context.nowMs()) >= ASK_MS / 2;
+    return upload.silent.contains(keeper) || silenceMs(keeper) >= ASK_MS / 2;
+  }
+
+  private long silenceMs(PeerId keeper) {
+    return context.nowMs() - unansweredMs.getOrDefault(keeper, context.nowMs());
   }
 
   private void offer() {
@@ -256,7 +260,8 @@ final class SegmentUpload {
     Long sinceMs = offeredMs.get(keeper);
     return sinceMs != null
         && context.nowMs() - sinceMs < OFFER_AGAIN_MS
-        && context.nowMs() - Math.max(sinceMs, upload.movedMs) < STALL_MS;
+        && (context.nowMs() - sinceMs < STALL_MS
+            || (upload.movedMs > context.nowMs() - STALL_MS && silenceMs(keeper) < ASK_MS));
   }
 
   private void offer(PeerId keeper) {
@@ -301,7 +306,9 @@ final class SegmentUpload {
       awaited().forEach(upload.lagging::add);
     }
     return keptBy.size() > shape.lying() + shape.crashed()
-        || (keptBy.size() > shape.lying() && awaited().allMatch(upload.lagging::contains));
+        || (keptBy.size() > shape.lying()
+            && awaited()
+                .allMatch(it -> upload.lagging.contains(it) || silenceMs(it) >= 2 * STALL_MS));
   }
 
   private Stream<PeerId> awaited() {

@@ -58,6 +58,28 @@ class PromptUploadTest {
     assertSaved(bench);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void twoKeepersOfASegmentAreCutOffForGoodAsItIsOfferedToThem(long seed) {
+    Bench bench = new Bench(seed, 13).start();
+    List<Machine> gone = new ArrayList<>();
+    bench
+        .world
+        .network()
+        .filter((from, to, message) -> {
+          var segment = message.getKeepers().getSegment();
+          if (segment.hasOffer()
+              && segment.getSegment() == 0
+              && gone.size() < 2
+              && !gone.contains(to)) {
+            gone.add(to);
+          }
+          return !gone.contains(from) && !gone.contains(to);
+        });
+    // It takes a hand-over, so it gets all that is promised: ten seconds and the time to carry it.
+    assertThat(saveMs(bench)).isLessThan(10_000 + saveMs(new Bench(seed, 13).start()));
+  }
+
   private static void assertSavedDespiteLoss(long seed, long forMs, Predicate<Message> kind) {
     Bench bench = new Bench(seed, 13).start();
     Predicate<Message> isLost = window(bench, forMs, kind).and(kind);
@@ -77,6 +99,10 @@ class PromptUploadTest {
   }
 
   private static void assertSaved(Bench bench) {
+    assertThat(saveMs(bench)).isLessThan(9_000);
+  }
+
+  private static long saveMs(Bench bench) {
     byte[] input = new byte[9 << 20];
     new SplittableRandom(1).nextBytes(input);
     long beganMs = bench.world.nowMs();
@@ -84,7 +110,7 @@ class PromptUploadTest {
         bench.begin(
             bench.client(), bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input))));
     bench.world.runUntil(() -> attempt.reply != null, 60_000);
-    assertThat(bench.world.nowMs() - beganMs).as("%s", attempt.reply).isLessThan(9_000);
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
+    return bench.world.nowMs() - beganMs;
   }
 }
