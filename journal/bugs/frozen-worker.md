@@ -11,4 +11,4 @@ CPU time alone would not do, since macOS does not give it and a paused step uses
 
 **Test.** `FrozenWorkerTest.aStoppedWorkerIsReplaced` and `aWorkerWhoseStepIsPausedStays`.
 
-**Cost.** One small message a second. A kept worker of 0.4.0 promises no such word, and is not watched once it has started.
+**Cost.** One small message a second. A kept worker of 0.4.0 promises no such word. So a quiet worker is told to load a program that does not exist, and answers by asking for its code.

@@ -18,4 +18,7 @@ And the peer behind that link hears nobody, and accuses them.
 reader counted as such too. A second tester showed that dead keepers then stayed listed for 20 to 50 s, so two pairs that were lost 20 s apart stranded a job. That is worse, so it was undone
 (`deadKeepersAreReplacedInSecondsThoughTheOthersServeASlowReader`).
 
+**Its own verdicts.** A peer that hears few others while a long message trickles in accuses nobody for a minute (`suchAPeerAccusesNobodyItself`). Peers that hear the rest are as quick as before.
+Asking every peer as a witness would find the sender, but would let one liar vouch for any dead keeper.
+
 **Still open.** A peer whose link is full can briefly be taken for dead by those that it sends no long message. `aPeerWhoseLinkIsFullOfWhatItReceivesIsNotTakenForDeadAndAccusesNobody` is expected to fail.

@@ -56,7 +56,7 @@ public final class LastTries extends ForwardingWorkers {
               .build();
       return new TimedStep(clock.after(0, () -> done.accept(refusal)));
     }
-    StepOrder alone = order.toBuilder().setCut(Cuts.after(1)).clearAdvice().build();
+    StepOrder alone = order.toBuilder().setCut(Cuts.after(1)).clearAdvice().clearLeads().build();
     long startMs = clock.nowMs();
     return workers.run(job, alone, report -> done.accept(judge(job, order, report, startMs)));
   }

@@ -1,5 +1,6 @@
 package quarry.sim.work;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,15 @@ class LargeGraphsTest {
     assertThat(grid.world().runUntil(order::isClosed, 10_000)).isTrue();
   }
 
-  /** Each needs three quarters of what the two peers have for one researcher. */
+  @Test
+@ExpectedToFail(value = "open graphs are kept only in peers' heaps", withExceptions = AssertionError.class)
+void aJobWhoseGraphsFitNowhereEnds() {
+grid = new Grid(1, Fleet.uniform(2));
+pad(Node.Op.SPINE, 16);
+grid.start().newResearcher(0).submit(JobSpec.of(Shape.SPINE, 60, 2000).withDepth(60), 1);
+assertThat(grid.finish(900_000)).isTrue();
+}
+
   @Test
   void jobsThatFitOnlyOneAtATimeAllEnd() {
     grid = new Grid(1, Fleet.uniform(2));

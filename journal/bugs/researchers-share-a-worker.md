@@ -1,0 +1,13 @@
+# Jobs of different researchers shared a worker
+
+**How it showed.** A job that broke out of the JVM could have read and falsified every job in that process, then or later. From the list of 0.4.0's known bugs.
+
+**Fix.** A process serves one researcher for all its life, in the pool and in the annex. The first has the whole heap as its cap, and each further one a quarter.
+Idle workers end when all together pass one heap. If the busy ones report over two heaps, the fullest ends, and its jobs move to the annex.
+
+**Rejected.** Caps that add up to the limit allow only a few workers. A fifth researcher would then wait behind long steps, or each step would start a JVM. A worker for each job would lose the compiled code of repeated jobs.
+
+**Test.** `ResearchersApartTest`.
+
+**Cost.** A researcher's first step on a peer waits for a JVM, and each worker takes about 100 MB beside its heap. Large jobs of different researchers take turns in the annex.
+Workers that all grow at once can pass the two heaps for a second or two. Those of 0.4.0 report no size.

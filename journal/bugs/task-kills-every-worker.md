@@ -1,0 +1,17 @@
+# A job waited for ever if a task killed every worker
+
+**How it showed.** A task that needed 3 GB, or overflowed the stack inside the JDK, was tried again every ten minutes without end. From the list of 0.4.0's known bugs.
+
+**Cause.** Machines differ in heap and stack, so such a death was never an outcome.
+
+**Fix.** After six minutes of trouble, a death is followed by a last try, which a special cut names. The task then runs without its subtree, and only on a machine with 2 GiB or the declared memory, whichever is more.
+If it dies again, the step's outcome is a failure, which f checkers must find too. So liars and small machines cannot make one, and a task that the job does not need fails nothing.
+A checker that survives gives no vote, since a differing one would convict the host. No attempt catches the failure, an `any` puts it before others, and a resumed job does not inherit it.
+
+**Rejected.** A tally at the keepers, as for tasks that do not repeat. Nothing would show that the job needs the task, so a liar could lend a made-up one.
+
+**Test.** `LastTriesTest`. On three real peers, the task of 3 GB failed its job after 400 s, and the overflow after 663 s.
+
+**Cost.** A job that declares too little can fail, though a few larger machines might in time have run it.
+
+**Left.** A job of 0.4.0's runtimes still waits, as does one in a grid where no f + 1 members have that much memory, or whose worker the system kills.
