@@ -13,8 +13,8 @@ while fewer than six are known. Its pauses grow with its age, from 1 to 45 s, wh
 | Before | 170 | 2 | 13 | 165 | 18 | 146 |
 | After | 51 | 2 | 13 | 56 | 18 | 36 |
 
-Random segments still took up to a minute, and a peer whose estimate of the unlisted was 0 sampled none. `Sweep` now also asks the registrars in turn. Five pairs among 240 peers met after 5 to 23 s.
+Random segments still took up to a minute, and a peer whose estimate of the unlisted was 0 sampled none. `Sweep` now also asks the registrars in turn. Five pairs among 240 peers met after 5 to 23 s (`KnownWaitsTest.itDoesSoInHalfAMinute`).
 
-`FewVolunteersTest` allows 30 s. Its first limit of 180 s passed without the fix: we had expected such a job to wait for much longer, and did not trace what ended it.
+`FewVolunteersTest` allows 90 s. Its first limit of 180 s passed without the fix: we had expected such a job to wait for much longer, and did not trace what ended it.
 
 **Left.** The search begins only when the crew has widened to the whole grid and every listed peer has refused. Nobody knows which peers give cores, so each is asked.

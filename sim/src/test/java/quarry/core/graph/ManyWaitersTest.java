@@ -97,8 +97,12 @@ class ManyWaitersTest {
   void aPeerGoesOnFromItsOwnShortcutWithNoCollusion() {
     start("java-25.5", 0, 1100);
     OwnEvidence claim = firstShortcut();
+roomBytes = 0;
     graph.acceptProof(top, claim, script.certified(TOP, claim.fact().toBuilder()));
     assertThat(placed.contains(TOP)).isFalse();
+assertThat(top.lacksMemory()).isTrue();
+roomBytes = Long.MAX_VALUE;
+graph.resumeJoins();
     assertThat(finishAll()).isLessThan(1100);
     assertThat(top.outcome()).isNotNull();
   }

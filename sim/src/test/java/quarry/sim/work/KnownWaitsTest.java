@@ -61,7 +61,12 @@ class KnownWaitsTest {
   @ExpectedToFail(
       value = "a host looks among unlisted peers only after all listed ones have refused",
       withExceptions = AssertionError.class)
-  void aCheckSoonFindsTheOnlyOtherPeerWithCores() {
+  void aCheckSoonFindsTheOnlyOtherPeerWithCores() { assertPairsMeetWithin(5_000); }
+
+@Test
+void itDoesSoInHalfAMinute() { assertPairsMeetWithin(30_000); }
+
+private static void assertPairsMeetWithin(long ms) {
     Grid grid = Grid.fast(SetUp.SEED, Fleet.uniform(240));
     List<Host> unlisted = grid.hosts().subList(200, 240);
     unlisted.forEach(it -> it.machine().setSteady(false));
@@ -81,8 +86,8 @@ class KnownWaitsTest {
                   () -> pair.stream().anyMatch(it -> it.machine().startedSteps() > 0), 120_000),
           "one of the two runs the task");
 
-      assertThat(grid.finish(5_000))
-          .as("an end 5 s after a task of 10 ms, for pair %d", i / 2)
+      assertThat(grid.finish(ms))
+          .as("an end %d ms after a task of 10 ms, for pair %d", ms, i / 2)
           .isTrue();
       pair.forEach(it -> it.peer().work().setSlots(0));
     }

@@ -1,5 +1,6 @@
 package quarry.sim.work;
 
+import quarry.model.Cuts;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,9 @@ import quarry.wire.StepReport;
 /** Steps that leave graphs of many megabytes. Nobody lies or fails. */
 class LargeGraphsTest {
   private Grid grid = new Grid(1, Fleet.uniform(5));
+
+/** Each graph then also takes a second to make, so that jobs go down side by side. */
+private boolean cutsEveryCall;
 
   @ParameterizedTest
   @ValueSource(ints = {5, 16})
@@ -56,13 +60,12 @@ grid.start().newResearcher(0).submit(JobSpec.of(Shape.SPINE, 60, 2000).withDepth
 assertThat(grid.finish(900_000)).isTrue();
 }
 
-  @Test
-  void jobsThatFitOnlyOneAtATimeAllEnd() {
-    grid = new Grid(1, Fleet.uniform(2));
+  /** Each needs seven of the eight graphs that the peer has room for. */
+@Test void jobsThatFitOnlyOneAtATimeAllEnd() { grid = new Grid(1, new Fleet(1, 1, 3, 3, 1)); cutsEveryCall = true;
     pad(Node.Op.SPINE, 16);
     Researcher researcher = grid.start().newResearcher(0);
     for (int salt = 0; salt < 3; salt++) {
-      researcher.submit(JobSpec.of(Shape.SPINE, 9, 2000).withDepth(9).withSalt(salt), 1);
+      researcher.submit(JobSpec.of(Shape.SPINE, 7, 2000).withDepth(7).withSalt(salt), 0);
     }
     assertThat(grid.finish(1_800_000)).isTrue();
     assertThat(grid.report("graphs").violations()).isEmpty();
@@ -73,11 +76,13 @@ assertThat(grid.finish(900_000)).isTrue();
     String padding = "x".repeat(mib << 20);
     grid.world()
         .setEngine((Job job, StepOrder order, double speed, long eagerFromFuel) -> {
-          Engine.Step step = grid.engine().step(job, order, speed, eagerFromFuel);
+          StepOrder cut = cutsEveryCall ? order.toBuilder().setCut(Cuts.after(1)).build() : order;
+Engine.Step step = grid.engine().step(job, cut, speed, eagerFromFuel);
           StepReport.Builder report = step.report().toBuilder();
           if (report.hasGraph() && Node.of(order.getTask()).op() == op) {
             int last = report.getGraph().getVerticesCount() - 1;
             report.getGraphBuilder().getVerticesBuilder(last).addPath(padding);
+report.setFuel(report.getFuel() + (cutsEveryCall ? 1_000_000 * Engine.FUEL_PER_US : 0));
           }
           return new Engine.Step(report.build(), step.begunFuel(), step.ran());
         });
