@@ -1,17 +1,17 @@
 package quarry.peer;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quarry.peer.Eventually.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import static quarry.peer.Eventually.eventually;
 import quarry.peer.keys.Address;
 
 @EnabledOnOs(OS.LINUX)
@@ -22,18 +22,40 @@ class PriorityTest {
 
   @Test
   void aDedicatedPeersWorkerRunsJustBelowIt() throws IOException {
-    Hooks hooks = new Hooks() { @Override public List<String> workerFlags() { return List.of(MARK); } };
+    Hooks hooks =
+        new Hooks() {
+          @Override
+          public List<String> workerFlags() {
+            return List.of(MARK);
+          }
+        };
     DaemonOptions options = DaemonOptions.dedicated(new Address("127.0.0.1", 0), 1).with(hooks);
     try (Daemon _ = Daemon.start(TestCooperative.in(folder).join("owner").folder(), options)) {
       eventually("it has started", () -> worker().isPresent());
-assertThat(niceness(worker().orElseThrow())).isEqualTo(Math.min(19, niceness(ProcessHandle.current()) + 3));
+      assertThat(niceness(worker().orElseThrow()))
+          .isEqualTo(Math.min(19, niceness(ProcessHandle.current()) + 3));
     }
   }
 
   private static Optional<ProcessHandle> worker() {
-return ProcessHandle.current().children().filter(it -> it.info().command().orElse("").endsWith("java") && it.info().commandLine().orElse("").contains(MARK)).findFirst(); }
+    return ProcessHandle.current()
+        .children()
+        .filter(
+            it -> words(it).startsWith(System.getProperty("java.home")) && words(it).contains(MARK))
+        .findFirst();
+  }
 
-private static int niceness(ProcessHandle process) throws IOException {
-    return Integer.parseInt(Files.readString(Path.of("/proc/" + process.pid() + "/stat")).split(" ", -1)[18]);
+  /** The JDK gives only the start of a long command line. */
+  private static String words(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"));
+    } catch (IOException hasEnded) {
+      return "";
+    }
+  }
+
+  private static int niceness(ProcessHandle process) throws IOException {
+    return Integer.parseInt(
+        Files.readString(Path.of("/proc/" + process.pid() + "/stat")).split(" ", -1)[18]);
   }
 }

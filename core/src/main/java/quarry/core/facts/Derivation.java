@@ -184,10 +184,14 @@ public final class Derivation {
     return tails.getLast().isHeldUp() && firstUnfinished < 0;
   }
 
-  /** Values to the right of an unfinished task do not count, since a liar can choose the order. */
+  /**
+   * Unless one list needs them all, values to the right of an unfinished task do not count, since a
+   * liar can choose the order.
+   */
   private boolean isTooLarge(Graph left) {
     return RemainingGraph.bytesOf(left) > MAX_GRAPH_BYTES
         && (firstUnfinished < 0
+            || RemainingGraph.largestOpenListBytes(left) > MAX_VALUE_BYTES
             || RemainingGraph.valueBytesBefore(tails.getLast(), firstUnfinished)
                 > MAX_GRAPH_BYTES / 2);
   }

@@ -94,6 +94,18 @@ public final class RemainingGraph {
         .sum();
   }
 
+  /** The most that the outcomes take which one of the graph's lists has been given so far. */
+  static long largestOpenListBytes(Graph graph) {
+    return graph.getVerticesList().stream()
+        .filter(it -> it.getKind() == Vertex.Kind.ALL || it.getKind() == Vertex.Kind.CONCAT)
+        .mapToLong(list ->
+            list.getInputsList().stream()
+                .mapToLong(v -> graph.getVertices(v).getOutcome().getSerializedSize())
+                .sum())
+        .max()
+        .orElse(0);
+  }
+
   private static BitSet needed(Join join, boolean keepsLists) {
     Graph graph = join.graph();
     int size = graph.getVerticesCount();

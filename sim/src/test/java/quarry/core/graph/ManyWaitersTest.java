@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
 import quarry.core.facts.CopyRoom;
@@ -97,12 +99,12 @@ class ManyWaitersTest {
   void aPeerGoesOnFromItsOwnShortcutWithNoCollusion() {
     start("java-25.5", 0, 1100);
     OwnEvidence claim = firstShortcut();
-roomBytes = 0;
+    roomBytes = 0;
     graph.acceptProof(top, claim, script.certified(TOP, claim.fact().toBuilder()));
     assertThat(placed.contains(TOP)).isFalse();
-assertThat(top.lacksMemory()).isTrue();
-roomBytes = Long.MAX_VALUE;
-graph.resumeJoins();
+    assertThat(top.lacksMemory()).isTrue();
+    roomBytes = Long.MAX_VALUE;
+    graph.resumeJoins();
     assertThat(finishAll()).isLessThan(1100);
     assertThat(top.outcome()).isNotNull();
   }
@@ -144,10 +146,14 @@ graph.resumeJoins();
     assertThat(foldedOutcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
   }
 
-  @Test
-  void soDoMoreWaitingValuesThanACheckHolds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoMoreWaitingValuesThanACheckHolds(boolean isFirstRowSlow) {
     rowCount = 16_000;
     start("java-25.5", 1, 1, rowCount);
+    if (isFirstRowSlow) {
+      placed.removeFirst();
+    }
     while (graph.widen(4000, true) || !placed.isEmpty()) {
       finishPlaced(ROW);
     }

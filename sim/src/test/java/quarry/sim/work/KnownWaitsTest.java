@@ -61,12 +61,16 @@ class KnownWaitsTest {
   @ExpectedToFail(
       value = "a host looks among unlisted peers only after all listed ones have refused",
       withExceptions = AssertionError.class)
-  void aCheckSoonFindsTheOnlyOtherPeerWithCores() { assertPairsMeetWithin(5_000); }
+  void aCheckSoonFindsTheOnlyOtherPeerWithCores() {
+    assertPairsMeetWithin(5_000);
+  }
 
-@Test
-void itDoesSoInHalfAMinute() { assertPairsMeetWithin(30_000); }
+  @Test
+  void itDoesSoInHalfAMinute() {
+    assertPairsMeetWithin(30_000);
+  }
 
-private static void assertPairsMeetWithin(long ms) {
+  private static void assertPairsMeetWithin(long ms) {
     Grid grid = Grid.fast(SetUp.SEED, Fleet.uniform(240));
     List<Host> unlisted = grid.hosts().subList(200, 240);
     unlisted.forEach(it -> it.machine().setSteady(false));

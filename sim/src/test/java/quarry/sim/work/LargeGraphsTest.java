@@ -1,13 +1,13 @@
 package quarry.sim.work;
 
-import quarry.model.Cuts;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.job.Job;
+import quarry.model.Cuts;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -23,8 +23,8 @@ import quarry.wire.StepReport;
 class LargeGraphsTest {
   private Grid grid = new Grid(1, Fleet.uniform(5));
 
-/** Each graph then also takes a second to make, so that jobs go down side by side. */
-private boolean cutsEveryCall;
+  /** Each graph then also takes a second to make, so that jobs go down side by side. */
+  private boolean cutsEveryCall;
 
   @ParameterizedTest
   @ValueSource(ints = {5, 16})
@@ -52,16 +52,21 @@ private boolean cutsEveryCall;
   }
 
   @Test
-@ExpectedToFail(value = "open graphs are kept only in peers' heaps", withExceptions = AssertionError.class)
-void aJobWhoseGraphsFitNowhereEnds() {
-grid = new Grid(1, Fleet.uniform(2));
-pad(Node.Op.SPINE, 16);
-grid.start().newResearcher(0).submit(JobSpec.of(Shape.SPINE, 60, 2000).withDepth(60), 1);
-assertThat(grid.finish(900_000)).isTrue();
-}
+  @ExpectedToFail(
+      value = "open graphs are kept only in peers' heaps",
+      withExceptions = AssertionError.class)
+  void aJobWhoseGraphsFitNowhereEnds() {
+    grid = new Grid(1, Fleet.uniform(2));
+    pad(Node.Op.SPINE, 16);
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.SPINE, 60, 2000).withDepth(60), 1);
+    assertThat(grid.finish(900_000)).isTrue();
+  }
 
   /** Each needs seven of the eight graphs that the peer has room for. */
-@Test void jobsThatFitOnlyOneAtATimeAllEnd() { grid = new Grid(1, new Fleet(1, 1, 3, 3, 1)); cutsEveryCall = true;
+  @Test
+  void jobsThatFitOnlyOneAtATimeAllEnd() {
+    grid = new Grid(1, new Fleet(1, 1, 3, 3, 1));
+    cutsEveryCall = true;
     pad(Node.Op.SPINE, 16);
     Researcher researcher = grid.start().newResearcher(0);
     for (int salt = 0; salt < 3; salt++) {
@@ -77,12 +82,12 @@ assertThat(grid.finish(900_000)).isTrue();
     grid.world()
         .setEngine((Job job, StepOrder order, double speed, long eagerFromFuel) -> {
           StepOrder cut = cutsEveryCall ? order.toBuilder().setCut(Cuts.after(1)).build() : order;
-Engine.Step step = grid.engine().step(job, cut, speed, eagerFromFuel);
+          Engine.Step step = grid.engine().step(job, cut, speed, eagerFromFuel);
           StepReport.Builder report = step.report().toBuilder();
           if (report.hasGraph() && Node.of(order.getTask()).op() == op) {
             int last = report.getGraph().getVerticesCount() - 1;
             report.getGraphBuilder().getVerticesBuilder(last).addPath(padding);
-report.setFuel(report.getFuel() + (cutsEveryCall ? 1_000_000 * Engine.FUEL_PER_US : 0));
+            report.setFuel(report.getFuel() + (cutsEveryCall ? 1_000_000 * Engine.FUEL_PER_US : 0));
           }
           return new Engine.Step(report.build(), step.begunFuel(), step.ran());
         });
