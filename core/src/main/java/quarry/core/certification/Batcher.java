@@ -160,7 +160,7 @@ public final class Batcher implements Prover {
       certifier.certify(jobQueue.job(), List.of(pendingClaim), false);
     }
     if (pendingClaim != null && isOvertaken) {
-      pendingClaim.seeThrough(env.clock());
+      certifier.seeThrough(jobQueue.job(), pendingClaim);
     } else if (pendingClaim != null) {
       pendingClaim.withdraw();
     }
@@ -367,9 +367,10 @@ public final class Batcher implements Prover {
 
   /** Its votes came before the news of an outbreak, or a checker says that they did. */
   private boolean lacksOnlyScreenedVotes(Certified fact, OwnEvidence evidence) {
+    int outbreaks = selfTest.outbreaksIn(jobQueue.job());
     return SignedNotes.areRequiredIn(jobQueue.job())
-        && selfTest.hasOutbreak(jobQueue.job())
-        && !fact.fact().getScreened()
-        && evidence.facts().stream().allMatch(it -> it.fact().getScreened());
+        && SignedNotes.screeningsOf(fact.fact()) < outbreaks
+        && SignedNotes.areScreened(
+            evidence.facts().stream().map(Certified::fact).toList(), outbreaks);
   }
 }

@@ -3,6 +3,7 @@ package quarry.core.checks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -36,11 +37,13 @@ import quarry.wire.Vote;
 
 /** Turns this peer's own answers into certified facts, a batch at a time. */
 public final class Certifier {
-  /** Where this peer stands with the specimen of a job's outbreak. */
-  enum Screening {
-    NEEDLESS,
-    DUE,
-    PASSED
+  /** Where this peer stands with the specimens of a job's outbreaks. */
+  interface Screening {
+    int outbreaksIn(Job job);
+
+    boolean admit(Job job);
+
+    void tellOfOutbreaks(Job job, PeerId peer);
   }
 
   /** In one batch. */
@@ -62,7 +65,7 @@ public final class Certifier {
   final VoteThreshold scrutiny;
   final Payloads payloads;
   final CheckerDraws decks;
-  final GridSize gridSize;
+  final GridReach reach;
   final NondeterminismReports discords;
   final ItemTimes itemTimes;
   final VerdictTimes verdictTimes = new VerdictTimes();
@@ -70,9 +73,10 @@ public final class Certifier {
   final LieProofs lies;
   final Scheduler scheduler;
   final LoadedJobs library;
+  private final OvertakenRuns overtakenRuns;
   private final Map<Long, VoteCollector> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
-  private Function<Job, Screening> screening = _ -> Screening.NEEDLESS;
+  private Optional<Screening> screening = Optional.empty();
   private int disputes;
   private int inCrews;
 
@@ -97,7 +101,8 @@ public final class Certifier {
             env,
             standing.members(),
             basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
-    gridSize = new GridSize(env.clock(), standing.members());
+    reach = new GridReach(env, standing.members());
+    overtakenRuns = new OvertakenRuns(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, standing.members());
     env.monitor().watchInvariants(this::checkInvariants, inquiries::size);
@@ -108,25 +113,38 @@ public final class Certifier {
     onProof = listener;
   }
 
-  void screenBy(Function<Job, Screening> screening) {
-    this.screening = screening;
+  void screenBy(Screening screening) {
+    this.screening = Optional.of(screening);
+  }
+
+  /** The peer's votes count for nothing until it knows of them. */
+  void tellOfOutbreaks(Job job, PeerId peer) {
+    screening.ifPresent(it -> it.tellOfOutbreaks(job, peer));
+  }
+
+  private int outbreaksIn(Job job) {
+    return screening.map(it -> it.outbreaksIn(job)).orElse(0);
+  }
+
+  private boolean isScreeningDue(Job job) {
+    return outbreaksIn(job) > 0 && !screening.orElseThrow().admit(job);
   }
 
   /** Whether this peer's votes would certify nothing in the job, until it has passed a specimen. */
   public boolean awaitsScreening(Job job) {
-    return SignedNotes.areRequiredIn(job) && screening.apply(job) == Screening.DUE;
+    return SignedNotes.areRequiredIn(job) && isScreeningDue(job);
   }
 
   /** What this peer signs beside its answer to a verified item. */
   Hash notesOn(Job job, CheckItem item) {
-    return SignedNotes.of(item)
-        .digest(
-            screening.apply(job) == Screening.PASSED
-                && item.getFactsList().stream().allMatch(Fact::getScreened));
+    int outbreaks = outbreaksIn(job);
+    boolean isScreened =
+        !isScreeningDue(job) && SignedNotes.areScreened(item.getFactsList(), outbreaks);
+    return SignedNotes.of(item).digest(isScreened ? outbreaks : 0);
   }
 
   public void tick() {
-    gridSize.tick();
+    reach.count();
   }
 
   /** Says who checks each job. */
@@ -144,6 +162,11 @@ public final class Certifier {
         questions,
         awaited ? VoteCollector.Purpose.AWAITED : VoteCollector.Purpose.ROUTINE,
         env.self());
+  }
+
+  /** Its answer is no longer needed, but may be the only sign of a bug, so the job's end waits. */
+  public void seeThrough(Job job, PendingClaim overtaken) {
+    overtakenRuns.add(job, overtaken);
   }
 
   /** Whether to start no more first runs until checks come back. */
@@ -192,6 +215,8 @@ public final class Certifier {
       WorkMessages.send(env, from.peer(), message.toBuilder().setWithdraw(true));
     } else if (inquiry != null) {
       inquiry.receive(from, message);
+    } else if (reach.replied(from.peer(), message.getInquiry())) {
+      List.copyOf(inquiries.values()).forEach(VoteCollector::advance);
     }
   }
 
@@ -212,7 +237,7 @@ public final class Certifier {
     Members members = standing.members();
     List<Conviction> convictions = lies.convictions();
     return 2 * convictions.size() > members.size()
-        && !gridSize.hasHalved()
+        && !reach.hasHalved()
         && job.reliesOn(env.self(), env.trust())
         && 2
                 * convictions.stream()
@@ -237,16 +262,15 @@ public final class Certifier {
       Hash mask,
       Vote vote,
       boolean isSpecimen,
-      Runnable over) {
+      Consumer<Unheard> over) {
     Identity accused = Facts.signerOf(vote);
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
-      PendingClaim pendingClaim =
-          new PendingClaim(job, item, found, Items.payloads(item), (_, _) -> over.run());
+      PendingClaim pendingClaim = PendingClaim.ofDispute(job, item, found, over);
       pendingClaim.isSpecimen = isSpecimen;
       pendingClaim.record(accused, mask, vote);
       start(job, List.of(pendingClaim), VoteCollector.Purpose.DISPUTE, accused);
     } else {
-      over.run();
+      over.accept(Unheard.OTHERS);
     }
   }
 
@@ -266,6 +290,25 @@ public final class Certifier {
     dissents.add(job, votes, item, over -> dispute(job, item, found, mask, vote, true, over));
   }
 
+  /** Whether one of the votes differs from what this peer has found. If so, it calls a panel. */
+  boolean contradicts(Job job, CheckItem item, Fact found, LieProof votes) {
+    Hash answer = Facts.answer(found);
+    Vote vote = votes.getLie();
+    Hash mask = Hash.from(votes.getLieMask());
+    if (mask.equals(Facts.mask(answer, Facts.signerOf(vote).peer()))) {
+      if (votes.getPanelCount() == 0) {
+        return false;
+      }
+      vote = votes.getPanel(0);
+      mask = Facts.mask(Hash.from(votes.getAnswer()), Facts.signerOf(vote).peer());
+    }
+    var claim = Facts.Claim.of(found, Facts.hash(votes.getBasis()), env.self().peer());
+    Vote own = Facts.sign(List.of(claim), List.of(notesOn(job, item)), env.signer()).getFirst();
+    differed(job, item, found, own, mask, vote);
+    dispute(job, item, found, mask, vote, true, _ -> {});
+    return true;
+  }
+
   /**
    * A backup often overtakes a task whose voters differ. That dissent may be the only sign of a bug
    * that has won elsewhere in the job, so a panel still judges it, and can fail no job.
@@ -275,8 +318,7 @@ public final class Certifier {
         .filter(ballot -> job.reliesOn(ballot.voter(), env.trust()))
         .findFirst()
         .ifPresent(other ->
-            dispute(
-                job, withdrawn.item, withdrawn.own, other.mask(), other.vote(), true, () -> {}));
+            dispute(job, withdrawn.item, withdrawn.own, other.mask(), other.vote(), true, _ -> {}));
   }
 
   void convict(Job job, PendingClaim pendingClaim, Hash answer, List<Vote> votes) {

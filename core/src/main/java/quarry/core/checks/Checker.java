@@ -212,6 +212,9 @@ public final class Checker {
     Malformed.unless(
         count > 0 && count <= Certifier.MAX_ITEMS, "a check has no items, or too many");
     Job job = loadedJobs.admit(request.getSubmission());
+    if (job != null) {
+      certifier.tellOfOutbreaks(job, from.peer());
+    }
     long bytes = Weight.of(request);
     if (job == null
         || !job.reliesOn(from, env.trust())
@@ -703,8 +706,7 @@ public final class Checker {
                   || env.random().nextLong(1 + evaluation.cpuMicros) < CHEAP_MICROS)) {
             hasCalledPanel = true;
             Optional.ofNullable(key.auditor()).ifPresent(Auditor::dissented);
-            certifier.dispute(
-                job, timed(evaluation), fact, mask, vote, false, () -> key.over(true));
+            certifier.dispute(job, timed(evaluation), fact, mask, vote, false, _ -> key.over(true));
           }
         }
       }

@@ -3,6 +3,9 @@ package quarry.core.checks;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -26,25 +29,51 @@ public final class DissentingVotes {
   /** Of an item that goes to the keepers too. */
   public static final int MAX_ITEM_BYTES = 32 << 10;
 
-  private static final int REMEMBERED = 4;
+  /** A keeper takes no more notices from one member in one job. */
+  public static final int MAX_PER_MEMBER = 2;
+
+  private static final int REMEMBERED = 8;
+
+  /** A notice is repeated, as a split or a change of keepers may lose it, but ever more seldom. */
+  private static final int AGE_PER_NOTICE = 4;
 
   /** How far this peer has got with a panel. */
   private sealed interface Stage {}
 
-  /** {@code callPanel} is given what to run when the panel has ended. */
-  private record Dormant(Consumer<Runnable> callPanel) implements Stage {}
+  private record Dormant(long untilMs) implements Stage {}
 
   private record Sitting() implements Stage {}
 
   private record Fruitless() implements Stage {}
 
-  private record Dissent(Job job, LieProof votes, Stage stage) {}
+  /** Calls a panel, and tells of its end. */
+  interface Panel {
+    void call(Consumer<Unheard> over);
+  }
+
+  private static final class Dissent {
+    final Job job;
+    final LieProof votes;
+    final CheckItem item;
+    final Panel panel;
+    final long sinceMs;
+    Stage stage;
+
+    Dissent(Job job, LieProof votes, CheckItem item, Panel panel, long nowMs) {
+      this.job = job;
+      this.votes = votes;
+      this.item = item;
+      this.panel = panel;
+      sinceMs = nowMs;
+      stage = new Dormant(nowMs);
+    }
+  }
 
   private final Env env;
   private final Members members;
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
   private final Predicate<Hash> isAsked;
-  private Predicate<Job> hasOutbreak = _ -> false;
+  private ToIntFunction<Job> outbreaks = _ -> 0;
 
   /** {@code isAsked} says whether this peer is collecting votes on a basis. */
   DissentingVotes(Env env, Members members, Predicate<Hash> isAsked) {
@@ -53,31 +82,48 @@ public final class DissentingVotes {
     this.isAsked = isAsked;
   }
 
-  /** An outbreak brings thousands of disputes, and none of them can show any more. */
-  void silenceBy(Predicate<Job> hasOutbreak) {
-    this.hasOutbreak = hasOutbreak;
+  void silenceBy(ToIntFunction<Job> outbreaks) {
+    this.outbreaks = outbreaks;
+  }
+
+  /** An outbreak brings thousands of disputes, and only those of screened voters can show more. */
+  private boolean mayShowMore(Dissent dissent) {
+    int known = outbreaks.applyAsInt(dissent.job);
+    return Stream.of(dissent.votes.getLie(), dissent.votes.getPanel(0))
+        .allMatch(vote -> Specimens.mayShowMore(dissent.job, known, dissent.item, vote));
   }
 
   /** {@code votes} has this peer's as its panel of one, and the other's as the lie. */
-  void add(Job job, LieProof votes, CheckItem item, Consumer<Runnable> callPanel) {
+  void add(Job job, LieProof votes, CheckItem item, Panel panel) {
     Hash basis = Facts.hash(votes.getBasis());
-    Dissent dissent = new Dissent(job, votes, new Dormant(callPanel));
-    if (!hasOutbreak.test(job) && isOpen(dissent) && byBasis.putIfAbsent(basis, dissent) == null) {
-      SpecimenMessage.Builder notice = noticeOf(basis, dissent);
-      if (item.getSerializedSize() <= MAX_ITEM_BYTES) {
-        notice.getDisputeBuilder().setItem(item);
-      }
-      for (Member keeper : NondeterminismReports.likelyKeepers(members, job)) {
+    Dissent dissent = new Dissent(job, votes, item, panel, env.clock().nowMs());
+    if (mayShowMore(dissent) && isOpen(dissent) && byBasis.putIfAbsent(basis, dissent) == null) {
+      tellKeepers(basis);
+    }
+  }
+
+  private void tellKeepers(Hash basis) {
+    Dissent dissent = byBasis.get(basis);
+    if (dissent == null) {
+      return;
+    }
+    long ageMs = env.clock().nowMs() - dissent.sinceMs;
+    if (ageMs >= Timings.SPECIMEN_MS || !isOpen(dissent)) {
+      byBasis.remove(basis);
+      return;
+    } else if (!(dissent.stage instanceof Fruitless) && mayShowMore(dissent)) {
+      SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
+      for (Member keeper : NondeterminismReports.likelyKeepers(members, dissent.job)) {
         WorkMessages.send(env, keeper.peer(), notice);
       }
-      env.clock().after(Timings.SPECIMEN_MS, () -> byBasis.remove(basis));
     }
+    env.clock()
+        .after(Math.max(Timings.LONGEST_REST_MS, ageMs / AGE_PER_NOTICE), () -> tellKeepers(basis));
   }
 
   /** Someone has been shunned, which may have made an item needless to keep. */
   void dropSettled() {
-    byBasis.replaceAll(
-        (_, it) -> isOpen(it) ? it : new Dissent(it.job(), it.votes(), new Sitting()));
+    byBasis.values().removeIf(it -> !isOpen(it));
   }
 
   /**
@@ -89,42 +135,49 @@ public final class DissentingVotes {
     Dissent dissent = byBasis.get(basis);
     if (dissent == null) {
       return;
-    } else if (dissent.stage() instanceof Fruitless) {
+    } else if (dissent.stage instanceof Fruitless) {
       if (!isAsked.test(basis)) {
         var answer = request.toBuilder().setDropped(Hash.from(request.getPursue()).bytes());
         WorkMessages.send(env, asker.peer(), answer);
       }
     } else if (isOpen(dissent)) {
-      if (dissent.stage() instanceof Dormant(Consumer<Runnable> callPanel)
+      if (dissent.stage instanceof Dormant(long untilMs)
+          && untilMs <= env.clock().nowMs()
           && !isAsked.test(basis)) {
         if (otherOf(dissent).person().equals(asker.person())) {
           return;
         }
-        byBasis.put(basis, new Dissent(dissent.job(), dissent.votes(), new Sitting()));
-        callPanel.accept(() ->
-            byBasis.computeIfPresent(
-                basis,
-                (_, it) -> isOpen(it) ? new Dissent(it.job(), it.votes(), new Fruitless()) : it));
+        dissent.stage = new Sitting();
+        dissent.panel.call(unheard -> dissent.stage = afterPanel(dissent, unheard));
       }
-      WorkMessages.send(env, asker.peer(), noticeOf(basis, dissent));
+      WorkMessages.send(env, asker.peer(), noticeOf(dissent.job, dissent.votes, null));
     }
+  }
+
+  /** Those who have refused may only be busy, so their absence counts once it has lasted. */
+  private Stage afterPanel(Dissent dissent, Unheard unheard) {
+    long nowMs = env.clock().nowMs();
+    long ageMs = nowMs - dissent.sinceMs;
+    return unheard == Unheard.NOBODY || (unheard == Unheard.REFUSERS && ageMs > Timings.ABSENT_MS)
+        ? new Fruitless()
+        : new Dormant(nowMs + Math.min(ageMs / AGE_PER_NOTICE, Timings.LONGEST_REST_MS));
   }
 
   private boolean isOpen(Dissent dissent) {
     return List.of(env.self(), otherOf(dissent)).stream()
-        .allMatch(it -> dissent.job().reliesOn(it, env.trust()));
+        .allMatch(it -> dissent.job.reliesOn(it, env.trust()));
   }
 
   private static Identity otherOf(Dissent dissent) {
-    return Facts.signerOf(dissent.votes().getLie());
+    return Facts.signerOf(dissent.votes.getLie());
   }
 
-  private static SpecimenMessage.Builder noticeOf(Hash basis, Dissent dissent) {
-    var notice = SpecimenMessage.newBuilder().setBasis(basis.bytes());
-    notice
-        .getDisputeBuilder()
-        .setJobId(dissent.job().id().bytes())
-        .setVotes(dissent.votes().toByteString());
+  static SpecimenMessage.Builder noticeOf(Job job, LieProof votes, @Nullable CheckItem item) {
+    var notice = SpecimenMessage.newBuilder().setBasis(Facts.hash(votes.getBasis()).bytes());
+    notice.getDisputeBuilder().setJobId(job.id().bytes()).setVotes(votes.toByteString());
+    if (item != null && item.getSerializedSize() <= MAX_ITEM_BYTES) {
+      notice.getDisputeBuilder().setItem(item);
+    }
     return notice;
   }
 }

@@ -62,9 +62,17 @@ final class LargeItems {
 
   /** The specimen as it fits in a bulletin. If the item does not, it stays here. */
   Specimen fitted(Specimen whole) {
-    if (whole.getSerializedSize() <= MAX_SPECIMEN_BYTES) {
-      return whole;
-    }
+    return whole.getSerializedSize() <= MAX_SPECIMEN_BYTES ? whole : withoutItem(whole);
+  }
+
+  /** The same for a message that goes to many, and for a keeper's disk. */
+  Specimen shortened(Specimen whole) {
+    return whole.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES
+        ? whole
+        : withoutItem(whole);
+  }
+
+  private Specimen withoutItem(Specimen whole) {
     CheckItem item = whole.getItem();
     keep(Facts.hash(whole.getProof().getBasis()), item);
     return whole.toBuilder()

@@ -9,14 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
-import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
@@ -68,6 +69,9 @@ public final class PendingClaim {
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
 
+  /** Whom its panel had not heard, if it ended with no verdict. */
+  Unheard unheard = Unheard.NOBODY;
+
   private Listener listener;
   private final int collusion;
   private final Set<Hash> answers = new LinkedHashSet<>();
@@ -87,6 +91,12 @@ public final class PendingClaim {
             : own.item().toBuilder().setUnder(under.bytes()).build();
     return new PendingClaim(
         job, Facts.dated(item, job, wallMs), own.fact(), own.payloads(), listener);
+  }
+
+  static PendingClaim ofDispute(Job job, CheckItem item, Fact found, Consumer<Unheard> over) {
+    PendingClaim claim = new PendingClaim(job, item, found, Items.payloads(item), (_, _) -> {});
+    claim.listener = (_, _) -> over.accept(claim.unheard);
+    return claim;
   }
 
   /** {@code own} is what this peer has itself found for the item. */
@@ -113,8 +123,8 @@ public final class PendingClaim {
   }
 
   /** The answer is no longer needed, but is still compared with a checker's, for a while. */
-  public void seeThrough(Clock clock) {
-    listener = (_, _) -> {};
+  void seeThrough(Clock clock, Listener instead) {
+    listener = instead;
     clock.after(
         Timings.STRANDED_MS + SEEN_THROUGH_RUNS * item.getCpuMicros() / 1000, this::withdraw);
   }
@@ -168,8 +178,14 @@ public final class PendingClaim {
     }
   }
 
-  boolean hasVoteOf(PeerId peer) {
-    return ballots.values().stream().anyMatch(ballot -> ballot.voter().peer().equals(peer));
+  /** Forgets all votes but the first for this peer's answer, and the first against it. */
+  void dismissPanel() {
+    List<Ballot> parties =
+        Stream.concat(
+                ballots.values().stream().filter(it -> it.isFor(ownAnswer)).limit(1),
+                against(ownAnswer).stream().limit(1))
+            .toList();
+    ballots.values().retainAll(parties);
   }
 
   Ballot ballotOf(Identity voter) {

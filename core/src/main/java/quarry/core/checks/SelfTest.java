@@ -1,5 +1,6 @@
 package quarry.core.checks;
 
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,11 +10,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.checks.Specimens.Case;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.KnownVoters;
+import quarry.core.facts.Provenance;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -38,7 +42,7 @@ import quarry.wire.Vote;
  * a peer must pass the job's specimen before its votes count, so that no fact rests on machines
  * with the bug alone, wherever those are by then. journal/bugs-in-large-jobs.md has the odds.
  */
-public final class SelfTest {
+public final class SelfTest implements Certifier.Screening {
   /** A peer that has no part in a job fetches no more for its specimen than the news may take. */
   private static final long MAX_FETCHED_BYTES = Bulletins.MAX_NEWS_BYTES;
 
@@ -96,6 +100,7 @@ public final class SelfTest {
   private final KnownVoters knownVoters;
   private final Specimens specimens;
   private final LargeItems largeItems;
+  private final SpecimenCouriers couriers;
   private final Runnable onOutbreak;
   private long nextPassMs = Long.MIN_VALUE;
 
@@ -117,23 +122,35 @@ public final class SelfTest {
 
   /** {@code onOutbreak} runs when some job's facts may have lost their worth. */
   public SelfTest(
-      Bulletins bulletins, Certifier certifier, KnownVoters knownVoters, Runnable onOutbreak) {
-    this.knownVoters = knownVoters;
+      Bulletins bulletins, Certifier certifier, Provenance provenance, Runnable onOutbreak) {
+    knownVoters = provenance.knownVoters();
     this.certifier = certifier;
     this.onOutbreak = onOutbreak;
     env = certifier.env;
     paidMs = env.clock().nowMs();
     largeItems = new LargeItems(env);
-    specimens = new Specimens(env, bulletins, certifier.lies, this::heard);
-    certifier.dissents.silenceBy(this::hasOutbreak);
-    certifier.screenBy(this::screening);
+    specimens = new Specimens(env, bulletins, certifier.lies, certifier.library::has, this::heard);
+    couriers = new SpecimenCouriers(env, certifier.standing.members(), specimens, largeItems);
+    certifier.dissents.silenceBy(this::outbreaksIn);
+    certifier.screenBy(this);
+    provenance.screenBy(this::outbreaksIn, couriers::tellVoters);
   }
 
-  private Certifier.Screening screening(Job job) {
-    if (!hasOutbreak(job)) {
-      return Certifier.Screening.NEEDLESS;
-    }
-    return admit(job) ? Certifier.Screening.PASSED : Certifier.Screening.DUE;
+  /** For a keeper of the job, which must close it. */
+  public JobSpecimens keep(Job job, Runnable onChange) {
+    JobSpecimens seat = new JobSpecimens(job, specimens, largeItems, onChange);
+    specimens.keep(job, seat);
+    return seat;
+  }
+
+  /** Takes one from a keeper's disk, or from another keeper. Throws on a forgery. */
+  public void take(ByteString specimen) {
+    specimens.take(specimen);
+  }
+
+  @Override
+  public void tellOfOutbreaks(Job job, PeerId peer) {
+    couriers.tellOfOutbreaks(job, () -> List.of(peer));
   }
 
   /** Spreads a lie that this peer has proven. */
@@ -142,12 +159,15 @@ public final class SelfTest {
       outvoted.add(Facts.hash(specimen.getProof().getBasis()));
     }
     specimens.publish(largeItems.fitted(specimen));
+    couriers.tellKeepersOfLie(specimen);
   }
 
   /** Takes the kinds that are not for keepers. */
   public void receive(Identity from, SpecimenMessage message) {
     switch (message.getKindCase()) {
       case ROLL_CALL -> answerRollCall(from, message);
+      case SPECIMEN -> specimens.take(message.getSpecimen());
+      case WANT_SPECIMEN -> couriers.serve(from, Hash.from(message.getBasis()));
       case PURSUE -> certifier.dissents.pursue(from, message);
       default -> largeItems.receive(from, message);
     }
@@ -162,23 +182,29 @@ public final class SelfTest {
       var passed =
           SpecimenMessage.Passed.newBuilder()
               .setJobId(Hash.from(message.getRollCall().getJobId()).bytes());
-      named(name).ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
+      specimens
+          .named(name)
+          .ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
       WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(passed));
-    } else if (!message.getRollCall().getItemHolder().isEmpty()) {
-      PeerId holder = PeerId.from(message.getRollCall().getItemHolder());
-      named(name)
-          .filter(Case::isLarge)
-          .ifPresent(given -> {
-            if (done != null && done.result() == Result.UNFETCHED) {
-              tryIfAffordable(given);
-            }
-            largeItems.askAlso(given, holder);
-          });
+    } else {
+      specimens
+          .named(name)
+          .ifPresentOrElse(
+              given -> takeUp(given, done, message.getRollCall().getItemHolder()),
+              () -> couriers.askFor(name, from.peer()));
     }
   }
 
-  private Optional<Case> named(Hash name) {
-    return specimens.all().stream().filter(it -> it.name().equals(name)).findFirst();
+  private void takeUp(Case given, @Nullable Tried done, ByteString itemHolder) {
+    boolean hasNewHolder = given.isLarge() && !itemHolder.isEmpty();
+    if (done == null
+        ? certifier.library.has(given.job())
+        : hasNewHolder && done.result() == Result.UNFETCHED) {
+      tryIfAffordable(given);
+    }
+    if (hasNewHolder) {
+      largeItems.askAlso(given, PeerId.from(itemHolder));
+    }
   }
 
   /** This peer may be gone by the roll call, and the job would wait for it and be done again. */
@@ -205,21 +231,27 @@ public final class SelfTest {
         && latestIn(given.job()).filter(it -> it.name().equals(given.name())).isPresent();
   }
 
-  public boolean hasOutbreak(Job job) {
-    return specimens.outbreakIn(job) != null;
+  @Override
+  public int outbreaksIn(Job job) {
+    return specimens.countOutbreaks(job);
   }
 
   /**
    * Whether this peer's facts in the job count now. If not, it sees to the trial that they need.
    */
+  @Override
   public boolean admit(Job job) {
-    Case outbreak = specimens.outbreakIn(job);
-    if (outbreak == null) {
-      // A machine with the convict's bug may come back to the job after days.
-      latestIn(job).filter(it -> !tried.containsKey(it.name())).ifPresent(this::tryIfAffordable);
+    if (!specimens.outbreaksIn(job).stream().allMatch(outbreak -> hasPassed(job, outbreak))) {
+      return false;
     }
-    Tried before = outbreak == null ? null : tried.get(outbreak.name());
-    if (outbreak == null || (before != null && before.result() == Result.PASSED)) {
+    // A machine with the convict's bug may come back to the job after days.
+    latestIn(job).filter(it -> !tried.containsKey(it.name())).ifPresent(this::tryIfAffordable);
+    return true;
+  }
+
+  private boolean hasPassed(Job job, Case outbreak) {
+    Tried before = tried.get(outbreak.name());
+    if (before != null && before.result() == Result.PASSED) {
       return true;
     }
     // A machine may have been mended, and its shunning lifted.
@@ -235,56 +267,64 @@ public final class SelfTest {
   }
 
   /**
-   * The job's latest lie, unless it has had none lately, or is known to have an outbreak.
+   * The job's latest lie, unless it has had none lately, or its outbreaks account for it.
    *
    * @param longestStepMs of the job's steps, as far as they are known. A liar can make up a longer
    *     item
    */
   public Optional<Suspicion> suspicionIn(Job job, long longestStepMs) {
+    return latestIn(job).map(it -> suspicionOf(it, job, longestStepMs));
+  }
+
+  /** The same of each of the job's convicts, the latest first. */
+  public List<Suspicion> suspicionsIn(Job job, JobSpecimens kept, long longestStepMs) {
+    return kept.cases()
+        .filter(specimens::mayShowMore)
+        .sorted(Comparator.comparingLong(Case::rank).reversed())
+        .map(it -> suspicionOf(it, job, longestStepMs))
+        .toList();
+  }
+
+  private Suspicion suspicionOf(Case lie, Job job, long longestStepMs) {
     long mostMs = Math.max(certifier.itemTimes.longestMs(job), longestStepMs);
-    return latestIn(job)
-        .map(it ->
-            new Suspicion(
-                it.name(),
-                it.convict(),
-                it.foundMs(),
-                2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(it, mostMs),
-                2 * mostMs));
+    long testMs = 2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(lie, mostMs);
+    return new Suspicion(lie.name(), lie.convict(), lie.foundMs(), testMs, 2 * mostMs);
   }
 
   /**
-   * Runs an item on which two members differ, and calls a panel on the one who differs from this
-   * peer.
+   * Runs an item that is in doubt, and calls a panel on a voter who differs from this peer.
    *
-   * @param votes verified to be on the item, with a panel of one
+   * @param votes verified to be on the item, with a panel of one or none
+   * @param ran hears whether this peer has found what all of them have
    */
-  public void arbitrate(Job job, LieProof votes, CheckItem item, long longestStepMs) {
-    if (certifier.scheduler.slots().count() == 0 || !env.workers().canRun(job)) {
-      return;
-    }
-    Vote first = votes.getPanel(0);
-    Hash answer = Hash.from(votes.getAnswer());
+  public void arbitrate(
+      Job job, LieProof votes, CheckItem item, long longestStepMs, Consumer<Boolean> ran) {
     SpecimenRun.Listener listener =
-        (fact, _) -> {
-          if (fact != null && Facts.answer(fact).equals(answer)) {
-            Hash mask = Hash.from(votes.getLieMask());
-            certifier.dispute(job, item, fact, mask, votes.getLie(), true, () -> {});
-          } else if (fact != null) {
-            Hash mask = Facts.mask(answer, Facts.signerOf(first).peer());
-            certifier.dispute(job, item, fact, mask, first, true, () -> {});
-          }
-        };
-    long maxMs = Timings.STEP_SLACK_MS + 4 * longestStepMs;
-    new SpecimenRun(certifier, job, votes, item, maxMs, maxMs, listener).start(first);
+        (fact, _) -> ran.accept(fact != null && !certifier.contradicts(job, item, fact, votes));
+    long maxMs = longestItemMs(longestStepMs);
+    new SpecimenRun(certifier, job, votes, item, maxMs, maxMs, listener)
+        .start(votes.getPanelCount() > 0 ? votes.getPanel(0) : votes.getLie());
+  }
+
+  /** What an honest item takes at most, even on a slow machine. */
+  static long longestItemMs(long longestStepMs) {
+    return Timings.STEP_SLACK_MS + 4 * longestStepMs;
+  }
+
+  public boolean canRun(Job job) {
+    return certifier.scheduler.slots().count() > 0 && env.workers().canRun(job);
   }
 
   /** Spreads the item if a lie was proven on it, and its finder was cut off before it could. */
   public void supplySpecimen(Job job, CheckItem item) {
-    if (latestIn(job).isPresent() || hasOutbreak(job)) {
-      return;
-    }
+    List<Case> known = specimens.of(job);
     var specimen = Specimen.newBuilder().setSubmission(job.submission()).setItem(item);
-    proofsOn(job, item).findFirst().ifPresent(proof -> publish(specimen.setProof(proof).build()));
+    proofsOn(job, item)
+        .filter(proof -> Specimens.mayShowMore(job, outbreaksIn(job), item, proof.getLie()))
+        .filter(
+            proof -> known.stream().noneMatch(it -> it.isAgainst(Facts.signerOf(proof.getLie()))))
+        .findFirst()
+        .ifPresent(proof -> publish(specimen.setProof(proof).build()));
   }
 
   private Stream<LieProof> proofsOn(Job job, CheckItem item) {
@@ -301,15 +341,14 @@ public final class SelfTest {
    */
   public void raise(Job job, List<Vote> alarms) {
     latestIn(job)
+        .filter(_ -> outbreaksIn(job) == 0)
         .ifPresent(it -> specimens.publish(it.specimen().toBuilder().addAllAlarms(alarms).build()));
   }
 
   private Optional<Case> latestIn(Job job) {
-    return hasOutbreak(job)
-        ? Optional.empty()
-        : specimens.all().stream()
-            .filter(it -> it.job().scope().equals(job.scope()))
-            .max(Comparator.comparingLong(Case::rank));
+    return specimens.of(job).stream()
+        .filter(specimens::mayShowMore)
+        .max(Comparator.comparingLong(Case::rank));
   }
 
   private void heard() {
@@ -427,7 +466,7 @@ public final class SelfTest {
     env.monitor().event("checks_specimens_failed", "a task of job " + given.job().id());
     boolean agrees = given.isLie(Facts.answer(fact));
     if (agrees) {
-      specimens.publishOutbreak(given, Facts.answer(fact));
+      declareOutbreak(given, Facts.answer(fact));
     }
 
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
@@ -438,10 +477,25 @@ public final class SelfTest {
         mask,
         rival,
         true,
-        () -> {
+        _ -> {
           reportOpposedProof(given, item);
           judged(given, rival, agrees, tookMs);
         });
+  }
+
+  /** An earlier outbreak whose specimen this machine has passed was of another bug, or of none. */
+  private void declareOutbreak(Case given, Hash answer) {
+    Job job = given.job();
+    boolean hasSlippedThrough =
+        SignedNotes.areRequiredIn(job)
+            && outbreaksIn(job) == 1
+            && specimens.outbreaksIn(job).stream()
+                .map(it -> tried.get(it.name()))
+                .allMatch(it -> it != null && it.result() == Result.PASSED);
+    if (outbreaksIn(job) == 0 || hasSlippedThrough) {
+      specimens.publishOutbreak(given, answer, hasSlippedThrough);
+      couriers.tellKeepersOfOutbreaks(job);
+    }
   }
 
   /** If another panel has proven the opposite, passing the specimen may mean having the bug. */
@@ -488,7 +542,7 @@ public final class SelfTest {
 
   private void record(Case given, Result result, long tookMs) {
     tried.put(given.name(), new Tried(result, env.clock().nowMs(), tookMs));
-    if ((result == Result.PASSED || result == Result.DIFFERED) && !hasOutbreak(given.job())) {
+    if ((result == Result.PASSED || result == Result.DIFFERED) && specimens.mayShowMore(given)) {
       tellKeepersOfPass(given);
     }
     busy.remove(given.job().scope());

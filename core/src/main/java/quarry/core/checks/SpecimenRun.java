@@ -70,7 +70,7 @@ final class SpecimenRun implements Evaluation.Within {
     evaluation = new Evaluation(job, item, env.trust().signatures(), room, this);
     // No vote covers the bound, so whoever passed the item on may have lowered it.
     evaluation.liftFuelBound();
-    for (Vote vote : proof.getPanelList()) {
+    for (Vote vote : proof.getPanelCount() > 0 ? proof.getPanelList() : List.of(proof.getLie())) {
       certifier.payloads.heldBy(job, Items.payloads(item), Facts.signerOf(vote).peer());
     }
   }

@@ -2,14 +2,20 @@ package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
@@ -23,11 +29,15 @@ import quarry.model.Malformed;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
+import quarry.wire.Vote;
 
 /**
  * Spreads the items on which liars were caught. Machines with one bug all fail on an item where one
  * has, so a second member's vote for the same false answer proves an outbreak: the job's
  * certificates may be false. Only the item spreads, never the job's code or data.
+ *
+ * <p>Lies and jobs take each other's places on the board. So a job's keepers hold its {@link
+ * JobSpecimens}, and other peers are handed those that they need.
  */
 final class Specimens {
   private static final String TOPIC = "specimens";
@@ -36,6 +46,15 @@ final class Specimens {
   private static final int SMALL_BYTES = 32 << 10;
   private static final int SMALL_PLACES = 128;
   private static final int LARGE_PLACES = 4;
+
+  /** Second outbreaks are rare, and have one place for each so many of those. */
+  private static final int PLACES_PER_SECOND_OUTBREAK = 4;
+
+  /** Of the lies, and of the outbreaks, that this peer needs and the board lacks. */
+  private static final int MAX_ASIDE = 8;
+
+  /** The notes of the second vote in a second outbreak. */
+  private static final Hash SECOND_OUTBREAK = Hasher.of("second outbreak 1").hash();
 
   /** Of the lies that are told in a job within so long, only the first spreads. */
   private static final long PERIOD_MS = 10_000;
@@ -50,7 +69,14 @@ final class Specimens {
    * @param staleMs from then on a peer runs it only when it hosts a task of the job
    */
   record Case(
-      Job job, Specimen specimen, Hash basis, long rank, long foundMs, long staleMs, long untilMs) {
+      Job job,
+      Specimen specimen,
+      Conviction conviction,
+      Hash basis,
+      long rank,
+      long foundMs,
+      long staleMs,
+      long untilMs) {
     CheckItem item() {
       return specimen.getItem();
     }
@@ -66,6 +92,15 @@ final class Specimens {
 
     boolean isOutbreak() {
       return specimen.hasSecondVote() || specimen.getAlarmsCount() > 0;
+    }
+
+    /** Which of its job's outbreaks it is, or 0 if it is none. */
+    int outbreak() {
+      return !isOutbreak() ? 0 : specimen.getSecondOutbreak() ? 2 : 1;
+    }
+
+    Case with(Specimen changed) {
+      return new Case(job, changed, conviction, basis, rank, foundMs, staleMs, untilMs);
     }
 
     /** Whether {@link #item} has only the item's time, and the rest must be fetched. */
@@ -91,12 +126,24 @@ final class Specimens {
   private final Env env;
   private final Bulletins bulletins;
   private final LieProofs lies;
+  private final Predicate<Job> isWorkedOn;
   private final Runnable onNews;
+
+  /** Every fact is held against the outbreaks, and most peers never see one. */
+  private boolean hasSeenOutbreak;
 
   /** By place, as on the board, so that all peers know of the same outbreaks. */
   private final Map<Hash, Case> cases = new LinkedHashMap<>();
 
-  Specimens(Env env, Bulletins bulletins, LieProofs lies, Runnable onNews) {
+  private final Lru<Hash, Case> liesAside = new Lru<>(MAX_ASIDE);
+  private final Lru<Hash, Case> outbreaksAside = new Lru<>(MAX_ASIDE);
+
+  /** By scope, which a resumed job shares with its ancestor. */
+  private final Map<Hash, List<JobSpecimens>> kept = new LinkedHashMap<>();
+
+  Specimens(
+      Env env, Bulletins bulletins, LieProofs lies, Predicate<Job> isWorkedOn, Runnable onNews) {
+    this.isWorkedOn = isWorkedOn;
     this.env = env;
     this.bulletins = bulletins;
     this.lies = lies;
@@ -112,55 +159,170 @@ final class Specimens {
   }
 
   /** This peer has found the convict's answer too. */
-  void publishOutbreak(Case given, Hash answer) {
+  void publishOutbreak(Case given, Hash answer, boolean isSecond) {
     Hash taskId = Hash.from(given.proof().getTaskId());
-    var claim = new Facts.Claim(taskId, given.basis(), Facts.mask(answer, env.self().peer()));
-    if (outbreakIn(given.job()) == null) {
-      publish(
-          given.specimen().toBuilder()
-              .setItemHolder(given.isLarge() ? env.self().peer().bytes() : ByteString.EMPTY)
-              .setFalseAnswer(answer.bytes())
-              .setSecondVote(Facts.sign(List.of(claim), env.signer()).getFirst())
-              .build());
-    }
+    var claims =
+        List.of(new Facts.Claim(taskId, given.basis(), Facts.mask(answer, env.self().peer())));
+    List<Vote> votes =
+        isSecond
+            ? Facts.sign(claims, List.of(SECOND_OUTBREAK), env.signer())
+            : Facts.sign(claims, env.signer());
+    Specimen outbreak =
+        given.specimen().toBuilder()
+            .setItemHolder(given.isLarge() ? env.self().peer().bytes() : ByteString.EMPTY)
+            .setFalseAnswer(answer.bytes())
+            .setSecondVote(votes.getFirst())
+            .setSecondOutbreak(isSecond)
+            .build();
+    publish(outbreak);
   }
 
-  Collection<Case> all() {
+  /**
+   * Whether a false vote on the item could be of a bug that the known outbreaks have let through.
+   */
+  static boolean mayShowMore(Job job, int outbreaks, @Nullable CheckItem item, Vote vote) {
+    return outbreaks == 0
+        || (outbreaks < SignedNotes.MAX_OUTBREAKS
+            && SignedNotes.areRequiredIn(job)
+            && (item == null || SignedNotes.of(item).areIn(vote, outbreaks)));
+  }
+
+  boolean mayShowMore(Case lie) {
+    CheckItem item = lie.isLarge() ? null : lie.item();
+    return !lie.isOutbreak()
+        && mayShowMore(lie.job(), countOutbreaks(lie.job()), item, lie.proof().getLie());
+  }
+
+  /** But for those that only a keeper's seat holds. */
+  List<Case> all() {
     cases.values().removeIf(it -> it.untilMs() <= env.clock().wallMs());
-    return cases.values();
+    liesAside.values().removeIf(it -> !isInForce(it));
+    outbreaksAside.values().removeIf(it -> !isInForce(it));
+    return Stream.of(cases, outbreaksAside, liesAside).flatMap(it -> it.values().stream()).toList();
   }
 
-  /** A resumed job shares its ancestor's facts, and so its outbreak. */
-  @Nullable Case outbreakIn(Job job) {
-    return cases.isEmpty()
-        ? null
-        : all().stream()
-            .filter(it -> it.isOutbreak() && it.job().scope().equals(job.scope()))
-            .findFirst()
-            .orElse(null);
+  /** A resumed job shares its ancestor's facts, and so its specimens. The board's come first. */
+  List<Case> of(Job job) {
+    if (cases.isEmpty() && liesAside.isEmpty() && outbreaksAside.isEmpty()) {
+      return keptOf(job).toList();
+    }
+    return Stream.concat(
+            all().stream().filter(it -> it.job().scope().equals(job.scope())), keptOf(job))
+        .toList();
+  }
+
+  private Stream<Case> keptOf(Job job) {
+    return kept.getOrDefault(job.scope(), List.of()).stream().flatMap(JobSpecimens::cases);
+  }
+
+  Optional<Case> named(Hash name) {
+    return Stream.concat(
+            all().stream(),
+            kept.values().stream().flatMap(List::stream).flatMap(JobSpecimens::cases))
+        .filter(it -> it.name().equals(name))
+        .findFirst();
+  }
+
+  /** One specimen of each of the job's outbreaks. */
+  List<Case> outbreaksIn(Job job) {
+    if (!hasSeenOutbreak) {
+      return List.of();
+    }
+    Map<Integer, Case> first = new TreeMap<>();
+    of(job).stream().filter(Case::isOutbreak).forEach(it -> first.putIfAbsent(it.outbreak(), it));
+    return List.copyOf(first.values());
+  }
+
+  int countOutbreaks(Job job) {
+    List<Case> outbreaks = outbreaksIn(job);
+    return outbreaks.isEmpty() ? 0 : outbreaks.getLast().outbreak();
+  }
+
+  boolean isOnBoard(Case given) {
+    return cases.values().stream().anyMatch(it -> it.rank() == given.rank() && it.equals(given));
+  }
+
+  boolean isInForce(Case given) {
+    return given.untilMs() > env.clock().wallMs() && lies.isInForce(given.conviction());
+  }
+
+  void keep(Job job, JobSpecimens seat) {
+    of(job).forEach(seat::add);
+    kept.computeIfAbsent(job.scope(), _ -> new ArrayList<>(1)).add(seat);
+  }
+
+  void drop(Job job, JobSpecimens seat) {
+    kept.computeIfPresent(
+        job.scope(), (_, seats) -> seats.remove(seat) && seats.isEmpty() ? null : seats);
+  }
+
+  /** Takes one that has not come by the board. Throws {@link Malformed} on a forgery. */
+  void take(ByteString encoded) {
+    Malformed.unless(encoded.size() <= Bulletins.MAX_NEWS_BYTES, "a specimen is padded");
+    Case next = verify(parse(encoded));
+    if (isInForce(next)) {
+      setAside(next);
+      tellSeats(next);
+    }
   }
 
   private Bulletins.Verdict read(ByteString news) {
     Case next = verify(parse(news));
-    int places = news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES;
-    Hash place =
-        Hasher.of(next.isOutbreak() ? "outbreak 1" : "specimen 2")
-            .add(places)
-            .add(Math.floorMod(next.job().scope().b(), places))
-            .hash();
+    Hash place = placeOf(next, news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES);
     all();
     Case known = cases.get(place);
     if (next.untilMs() <= env.clock().wallMs()) {
       // The operator may have lifted its proof.
       cases.values().removeIf(it -> it.specimen().equals(next.specimen()));
-    } else if (known == null || known.rank() < next.rank()) {
-      if (next.isOutbreak() && outbreakIn(next.job()) == null) {
-        env.monitor().event("checks_outbreaks", "job " + next.job().id());
+    } else {
+      boolean wins = known == null || known.rank() < next.rank();
+      if (wins) {
+        noteNews(next);
+        cases.put(place, next);
       }
-      cases.put(place, next);
-      env.clock().after(0, onNews);
+      Case loser = wins ? known : next;
+      if (loser != null && loser.isOutbreak() && isWorkedOn.test(loser.job())) {
+        setAside(loser);
+      }
+      tellSeats(next);
     }
     return new Bulletins.Verdict(place, next.rank(), next.untilMs());
+  }
+
+  private static Hash placeOf(Case given, int usualPlaces) {
+    int places = given.outbreak() > 1 ? usualPlaces / PLACES_PER_SECOND_OUTBREAK : usualPlaces;
+    return Hasher.of(given.isOutbreak() ? "outbreak 1" : "specimen 2")
+        .add(places)
+        .add(Math.floorMod(given.job().scope().b(), places))
+        .hash();
+  }
+
+  private void setAside(Case next) {
+    Hash key =
+        next.isOutbreak()
+            ? Hasher.of("outbreak 1").add(next.job().scope()).add(next.outbreak()).hash()
+            : next.name();
+    boolean isKnown =
+        all().stream()
+            .filter(it -> it.job().scope().equals(next.job().scope()))
+            .anyMatch(
+                it -> next.isOutbreak() ? it.outbreak() == next.outbreak() : it.name().equals(key));
+    if (!isKnown) {
+      noteNews(next);
+      (next.isOutbreak() ? outbreaksAside : liesAside).put(key, next);
+    }
+  }
+
+  private void noteNews(Case next) {
+    if (next.outbreak() > countOutbreaks(next.job())) {
+      env.monitor().event("checks_outbreaks", "job " + next.job().id());
+    }
+    env.clock().after(0, onNews);
+  }
+
+  private void tellSeats(Case next) {
+    hasSeenOutbreak |= next.isOutbreak();
+    kept.getOrDefault(next.job().scope(), List.of()).forEach(seat -> seat.hear(next));
   }
 
   private Case verify(Specimen specimen) {
@@ -187,7 +349,12 @@ final class Specimens {
     // Ties go by the item, or each further machine that is caught on it would spread it again.
     long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);
     long foundMs = Math.min(conviction.foundMs(), wallMs);
-    Case verified = new Case(job, specimen, basis, rank, foundMs, staleMs, untilMs);
+    Case verified = new Case(job, specimen, conviction, basis, rank, foundMs, staleMs, untilMs);
+    Malformed.unless(
+        !specimen.getSecondOutbreak()
+            || (SignedNotes.areRequiredIn(job)
+                && specimen.getSecondVote().getPath().startsWith(SECOND_OUTBREAK.bytes())),
+        "nobody has signed for a second outbreak");
     if (specimen.hasSecondVote()) {
       verifySecondVote(verified, conviction);
     } else if (verified.isOutbreak()) {

@@ -1,6 +1,7 @@
 package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import quarry.core.cores.JobQueue;
-import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
@@ -20,6 +20,8 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.CheckMessage;
@@ -109,6 +111,11 @@ final class VoteCollector {
   private CheckerDraw checkerDraw;
   private State state = State.Untimed.STARTING;
   private List<Identity> parties = List.of();
+  private long contestedMs = Long.MAX_VALUE;
+
+  /** When its panel was found to be cut off. It waits from then, and a new one takes its place. */
+  private long adjournedMs = Long.MAX_VALUE;
+
   private int engagements;
   private int refusals;
 
@@ -119,7 +126,7 @@ final class VoteCollector {
       Certifier certifier, JobQueue account, List<PendingClaim> questions, Purpose purpose) {
     this.certifier = certifier;
     this.account = account;
-    this.questions = questions;
+    this.questions = new ArrayList<>(questions);
     this.purpose = purpose;
     env = certifier.env;
     job = account.job();
@@ -134,18 +141,15 @@ final class VoteCollector {
     witnessed =
         purpose != Purpose.DISPUTE
             && questions.stream()
-                .noneMatch(pendingClaim -> pendingClaim.own.getOutcome().hasFailure())
+                .noneMatch(it -> it.own.getOutcome().hasFailure() || it.isContested())
             && certifier.scrutiny.settlesForWitness(job);
   }
 
   /** This peer signs first, and only then learns who will check it. */
   void start(List<Identity> parties) {
     this.parties = parties;
-    for (Identity party : parties) {
-      voterRounds.heard(party.person());
-      voterRounds.contacted(party.peer());
-      voterRounds.replied(party.peer());
-    }
+    parties.forEach(party -> voterRounds.heard(party.person()));
+    contestedMs = questions.stream().anyMatch(PendingClaim::isContested) ? sinceMs : contestedMs;
     PeerId self = env.self().peer();
     List<Facts.Claim> claims =
         questions.stream()
@@ -229,7 +233,8 @@ final class VoteCollector {
   /** This peer's clock is behind its checkers', or the batch has waited for days. */
   private void askAgainWithTheirDate() {
     List<PendingClaim> open = open();
-    open.forEach(pendingClaim -> pendingClaim.redate(job, Collections.max(laterClocks.values())));
+    // Of f + 1 dates, the earliest is no later than an honest one.
+    open.forEach(pendingClaim -> pendingClaim.redate(job, Collections.min(laterClocks.values())));
     certifier.start(job, open, purpose, env.self());
     close();
   }
@@ -314,7 +319,8 @@ final class VoteCollector {
     pendingClaim.record(from, mask, entry.getVote());
     pendingClaim.addAnswer(answer, fact);
     if (!answer.equals(pendingClaim.ownAnswer)) {
-      voterRounds.dissented(peer -> engaged.containsKey(peer) || pendingClaim.hasVoteOf(peer));
+      contestedMs = Math.min(contestedMs, env.clock().nowMs());
+      endCanvass();
       Vote own = pendingClaim.ballotOf(env.self()).vote();
       certifier.differed(job, pendingClaim.item, pendingClaim.own, own, mask, entry.getVote());
     }
@@ -324,6 +330,12 @@ final class VoteCollector {
   }
 
   void advance() {
+    if (closeIfOver()) {
+      return;
+    } else if (isAdjourned()) {
+      awaitTheGrid();
+      return;
+    }
     int missing = decide(false);
     if (closeIfOver()) {
       return;
@@ -347,11 +359,6 @@ final class VoteCollector {
       }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
     }
-    if (purpose == Purpose.DISPUTE || open().stream().anyMatch(PendingClaim::isContested)) {
-      // A few liars may be most of a crew, so a panel comes from the whole grid.
-      checkerDraw = certifier.decks.of(job.runtime());
-      checkerSearch.drawFrom(checkerDraw);
-    }
     missing -= engageSoonest(missing);
     if (missing <= 0 || nowMs >= checkerSearch.dueMs()) {
       endCanvass();
@@ -374,35 +381,80 @@ final class VoteCollector {
     }
   }
 
+  /** A silence may be the first sign of a split. */
+  private boolean isAdjourned() {
+    if (adjournedMs == Long.MAX_VALUE && contestedMs != Long.MAX_VALUE) {
+      voterRounds
+          .lastSilence(GridReach.SILENCE_MS)
+          .ifPresent(askedMs -> certifier.reach.hasReachedHalfSince(askedMs, job));
+      if (certifier.reach.wasCutOffSince(contestedMs)) {
+        adjournedMs = env.clock().nowMs();
+        env.monitor().event("checks_panels_adjourned", "job " + job.id());
+        endCanvass();
+        // The batch's other items need no panel.
+        List<PendingClaim> others = open().stream().filter(it -> !it.isContested()).toList();
+        if (questions.removeAll(others)) {
+          certifier.start(job, others, purpose, env.self());
+        }
+        withdrawRequests();
+      }
+    }
+    return adjournedMs != Long.MAX_VALUE;
+  }
+
+  /** The votes so far are of those who were cut off too, so they neither convict nor certify. */
+  private void awaitTheGrid() {
+    if (isMoot()) {
+      open().forEach(pendingClaim -> pendingClaim.settle(null));
+    }
+    if (closeIfOver()) {
+      return;
+    } else if (!certifier.reach.hasReachedHalfSince(adjournedMs, job)) {
+      wakeLater(env.clock().nowMs());
+      return;
+    }
+    for (PendingClaim pendingClaim : open()) {
+      pendingClaim.dismissPanel();
+      Identity other = pendingClaim.against(pendingClaim.ownAnswer).getFirst().voter();
+      certifier.start(job, List.of(pendingClaim), purpose, other);
+    }
+    if (!closeIfOver()) {
+      close();
+    }
+  }
+
+  /** The accused is convicted already, or this peer is, and a lift must not let that recur. */
+  private boolean isMoot() {
+    return purpose == Purpose.DISPUTE && !parties.stream().allMatch(voteCount::counts);
+  }
+
   /** Settles the questions whose votes allow it, and says how many more the others need. */
   private int decide(boolean nobodyLeft) {
     int missing = 0;
     for (PendingClaim pendingClaim : questions) {
-      // The accused is convicted already, or this peer is, and a lift must not let that recur.
-      boolean isMoot = purpose == Purpose.DISPUTE && !parties.stream().allMatch(voteCount::counts);
       if (!pendingClaim.isOpen()) {
         continue;
       }
       switch (verdictOn(pendingClaim, nobodyLeft)) {
         case VoteCount.Carried(Hash answer, List<Vote> votes) -> {
-          if (mayConvict(votes.size(), pendingClaim.against(answer).size(), nobodyLeft)) {
+          if (pendingClaim.against(answer).isEmpty() || isFairlyDrawn()) {
             certifier.convict(job, pendingClaim, answer, votes);
+            pendingClaim.unheard = nobodyLeft ? unheard(pendingClaim) : Unheard.NOBODY;
             certifier.carried(job, pendingClaim, answer, votes);
-          } else if (nobodyLeft || isMoot) {
-            certifier.carried(job, pendingClaim, answer, votes);
-          } else {
-            missing = Math.max(missing, 1);
           }
         }
         case VoteCount.Lacking(int votes)
-            when !isMoot && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
+            when !isMoot() && !(nobodyLeft && purpose == Purpose.DISPUTE) ->
             missing = Math.max(missing, votes);
         case VoteCount.Split(List<Discord.Side> sides) when !pendingClaim.isSpecimen -> {
-          certifier.discords.report(job, pendingClaim.item, sides);
-          pendingClaim.settle(null);
+          if (isFairlyDrawn()) {
+            certifier.discords.report(job, pendingClaim.item, sides);
+            pendingClaim.settle(null);
+          }
         }
         default -> {
           env.monitor().event("checks_unproven", "task " + pendingClaim.taskId);
+          pendingClaim.unheard = unheard(pendingClaim);
           pendingClaim.settle(null);
         }
       }
@@ -410,17 +462,30 @@ final class VoteCollector {
     return missing;
   }
 
-  /**
-   * Machines with one bug may be cut off together, and then a panel is no random draw. So it needs
-   * one more reply for each peer that is silent, or else twice the votes. See
-   * journal/small-sides.md.
-   */
-  private boolean mayConvict(int votes, int outvoted, boolean nobodyLeft) {
-    int panel = Conviction.panelSize(job.collusion(), env.trust());
-    return outvoted == 0
-        || votes >= Math.min(Facts.MAX_VOTES, 2 * panel)
-        || (!certifier.gridSize.hasHalved()
-            && voterRounds.replyMargin() >= (nobodyLeft ? 1 : panel + outvoted));
+  /** A draw that has passed over silent peers counts once a poll shows that they are few. */
+  private boolean isFairlyDrawn() {
+    return voterRounds.lastSilence(0).stream()
+        .allMatch(askedMs -> certifier.reach.hasReachedHalfSince(askedMs, job));
+  }
+
+  private Unheard unheard(PendingClaim pendingClaim) {
+    if (purpose != Purpose.DISPUTE
+        || isMoot()
+        || pendingClaim.unproven() > job.collusion()
+        || !hasUnheardOver(job.collusion(), _ -> true)) {
+      return Unheard.NOBODY;
+    }
+    return voterRounds.isFirstRound()
+            || hasUnheardOver(job.collusion(), it -> voterRounds.isSilent(it.peer()))
+        ? Unheard.OTHERS
+        : Unheard.REFUSERS;
+  }
+
+  private boolean hasUnheardOver(int count, Predicate<Member> among) {
+    Predicate<Member> unheard =
+        it -> !voterRounds.hasHeard(it.person()) && voteCount.counts(it.identity());
+    Members members = certifier.standing.members();
+    return members.sampleWith(job.runtime(), count + 1, unheard.and(among)).size() > count;
   }
 
   /**
@@ -433,15 +498,8 @@ final class VoteCollector {
             && (verdict instanceof VoteCount.Split
                 || (verdict instanceof VoteCount.Unproven
                     && pendingClaim.unproven() <= job.collusion()))
-            && !voterRounds.ranOutFor(Timings.ABSENT_MS + 4 * micros / 1000)
-            && !certifier
-                .standing
-                .members()
-                .sampleWith(
-                    job.runtime(),
-                    1,
-                    it -> !voterRounds.hasHeard(it.person()) && voteCount.counts(it.identity()))
-                .isEmpty();
+            && !voterRounds.isSpentFor(Timings.ABSENT_MS + 4 * micros / 1000)
+            && hasUnheardOver(0, _ -> true);
     return isHasty ? voteCount.of(pendingClaim, false) : verdict;
   }
 
@@ -449,6 +507,15 @@ final class VoteCollector {
     Predicate<Identity> wanted = it -> voterRounds.mayAsk(it.person()) && voteCount.counts(it);
     if (witnessed) {
       return checkerSearch.startWithWitness(wanted);
+    } else if (open().stream().anyMatch(PendingClaim::isContested)) {
+      // A few liars may be most of a crew, of a pool, of the idle, or of those who are just back.
+      checkerDraw = new CheckerDraw(env, certifier.standing.members(), job.runtime());
+      checkerSearch.drawFrom(checkerDraw);
+      if (voterRounds.isResting()) {
+        return false;
+      } else if (!mayBeMadeUp()) {
+        return checkerSearch.start(missing, wanted, null);
+      }
     }
     long openMicros = micros(open());
     // A short check runs beside the slots.
@@ -464,6 +531,12 @@ final class VoteCollector {
     boolean takesBids =
         openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && checkerDraw.isOfCrew());
     return checkerSearch.start(missing, wanted, takesBids ? ask : null);
+  }
+
+  /** A liar can put a long item to everyone, and all their panels would take the job's cores. */
+  private boolean mayBeMadeUp() {
+    return purpose == Purpose.DISPUTE
+        && micros / 1000 > SelfTest.longestItemMs(certifier.itemTimes.longestMs(job));
   }
 
   private void endCanvass() {
@@ -503,6 +576,7 @@ final class VoteCollector {
   private void engage(CheckerSearch.Bid bid, List<PendingClaim> open) {
     PeerId checker = bid.card().member().peer();
     voterRounds.contacted(checker);
+    certifier.tellOfOutbreaks(job, checker);
     long waitMs = bid.waitMs();
     var request =
         CheckMessage.Request.newBuilder()
@@ -575,6 +649,11 @@ final class VoteCollector {
   private void close() {
     become(State.Untimed.CLOSED);
     endCanvass();
+    withdrawRequests();
+    certifier.closed(this);
+  }
+
+  private void withdrawRequests() {
     engaged.forEach((peer, engagement) -> {
       WorkMessages.send(env, peer, CheckMessage.newBuilder().setInquiry(id).setWithdraw(true));
       long nowMs = env.clock().nowMs();
@@ -585,8 +664,7 @@ final class VoteCollector {
         checkerDraw.bench(peer, Timings.POOL_MS);
       }
     });
-
-    certifier.closed(this);
+    engaged.clear();
   }
 
   private List<PendingClaim> open() {

@@ -1,6 +1,7 @@
 package quarry.core.checks;
 
 import java.util.List;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Trust;
@@ -37,16 +38,14 @@ final class VoteCount {
   private final Trust trust;
   private final Eligibility eligibility;
   private final int votesNeeded;
-  private final int panel;
-  private final int split;
+  private final VoteThreshold voteThreshold;
 
   VoteCount(Job job, Trust trust, Eligibility eligibility, VoteThreshold voteThreshold) {
     this.job = job;
     this.trust = trust;
     this.eligibility = eligibility;
     votesNeeded = voteThreshold.votesFor(job);
-    panel = voteThreshold.panelFor(job, eligibility.members().size());
-    split = voteThreshold.splitFor(job, eligibility.members().size());
+    this.voteThreshold = voteThreshold;
   }
 
   int votesNeeded() {
@@ -60,15 +59,24 @@ final class VoteCount {
   Verdict of(PendingClaim pendingClaim, boolean nobodyLeft) {
     Hash leader = pendingClaim.leader(this::counts);
     List<Vote> votes = pendingClaim.support(leader, this::counts);
+    if (votes.size() >= votesNeeded && !pendingClaim.isContested()) {
+      return new Carried(leader, votes);
+    }
     // Each further dissenter calls for one more vote, so that liars who agree seldom make a panel.
     // The shunned count too, since each side of a job with two answers convicts the other.
     int more =
         Math.max(0, pendingClaim.against(leader).size() - 1) + Math.max(0, job.collusion() - 1);
-    int needed = pendingClaim.isContested() ? Math.min(Facts.MAX_VOTES, panel + more) : votesNeeded;
+    List<Discord.Side> sides = pendingClaim.sides(job.electorate()::admits);
+    // While there are people to ask, dissenters who agree call for two more each.
+    int least =
+        nobodyLeft
+            ? Conviction.panelSize(job.collusion(), trust)
+            : voteThreshold.panelFor(job, eligibility.members().size())
+                + Math.max(0, size(sides, 1) - 1);
+    int needed = pendingClaim.isContested() ? Math.min(Facts.MAX_VOTES, least + more) : votesNeeded;
     if (votes.size() >= needed) {
       return new Carried(leader, votes);
     }
-    List<Discord.Side> sides = pendingClaim.sides(job.electorate()::admits);
     if (isTwoSided(sides, nobodyLeft)) {
       return new Split(sides.subList(0, 2));
     } else if (isScattered(sides, nobodyLeft)) {
@@ -90,7 +98,7 @@ final class VoteCount {
   private boolean isTwoSided(List<Discord.Side> sides, boolean nobodyLeft) {
     int outvoted = sides.stream().skip(1).mapToInt(Discord.Side::getVotesCount).sum();
     return size(sides, 1) >= NondeterminismReports.leastSide(job)
-        && (outvoted >= split || nobodyLeft);
+        && (outvoted >= voteThreshold.splitFor(job, eligibility.members().size()) || nobodyLeft);
   }
 
   /** Liars who disagree look like a job that never repeats, until two honest peers are heard. */

@@ -8,15 +8,15 @@ import quarry.core.kernel.Env;
 
 /** How many owners must vote for a batch. It may add checks, and never goes below f + 1. */
 public final class VoteThreshold {
-  /** A panel gets one more member for each so many peers in the grid. */
-  private static final int PEERS_PER_EXTRA_PANELLIST = 32;
+  /**
+   * A panel has a member for each so many peers in the grid, if that is more than a proof needs.
+   */
+  private static final int PEERS_PER_PANELLIST = 3;
 
   private static final int MAX_EXTRA_PANELLISTS = 2;
 
-  /** And the side that loses needs one more for each so many, before it fails a job. */
-  private static final int PEERS_PER_EXTRA_DISSENTER = 256;
-
-  private static final int MAX_EXTRA_DISSENTERS = 3;
+  /** So many who are outvoted fail a job, however large the grid is. */
+  private static final int MAX_DISSENTERS = 12;
 
   /** The share of steps that are certified although only a hint is needed. */
   private static final double HINT_AUDIT_RATE = 0.003;
@@ -57,17 +57,17 @@ public final class VoteThreshold {
    * a proof needs, since liars who agree and make a panel convict an honest peer.
    */
   int panelFor(Job job, int gridSize) {
-    int extra = Math.min(MAX_EXTRA_PANELLISTS, gridSize / PEERS_PER_EXTRA_PANELLIST);
-    return Conviction.panelSize(job.collusion(), env.trust()) + extra;
+    int least = Conviction.panelSize(job.collusion(), env.trust());
+    return Math.clamp(gridSize / PEERS_PER_PANELLIST, least, least + MAX_EXTRA_PANELLISTS);
   }
 
   /**
-   * How many must be outvoted to show that a task has two answers. In a large grid, the machines
-   * with one bug cause thousands of disputes, and one of those would draw a panel's worth of them.
+   * How many must be outvoted to show that a task has two answers. Machines with one bug cause many
+   * disputes, and one of those may draw them all, so in a small grid it is over a third.
    */
   int splitFor(Job job, int gridSize) {
-    return panelFor(job, gridSize)
-        + Math.min(MAX_EXTRA_DISSENTERS, gridSize / PEERS_PER_EXTRA_DISSENTER);
+    return Math.max(
+        panelFor(job, gridSize), Math.min(MAX_DISSENTERS, gridSize / PEERS_PER_PANELLIST + 1));
   }
 
   /**

@@ -3,8 +3,9 @@ package quarry.core.checks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.kernel.Clock;
@@ -27,10 +28,11 @@ final class VoterRounds {
   /** People who were engaged, refused or stayed silent in this round. */
   private final Set<Person> tried = new HashSet<>();
 
-  /** Whether each peer that was sent anything has said anything since, if only to refuse. */
-  private final Map<PeerId, Boolean> hasReplied = new HashMap<>();
+  /** When each peer was first sent something to which it has said nothing, not even a refusal. */
+  private final Map<PeerId, Long> unansweredMs = new HashMap<>();
 
-  private boolean isContested;
+  private long lastSilenceMs = Long.MIN_VALUE;
+  private long heardMs = Long.MIN_VALUE;
   private long ranOutMs = Long.MAX_VALUE;
   private long nextRoundMs = Long.MAX_VALUE;
   private long pausedUntilMs = Long.MIN_VALUE;
@@ -42,6 +44,12 @@ final class VoterRounds {
 
   void heard(Person person) {
     heard.add(person);
+    heardMs = clock.nowMs();
+  }
+
+  /** Whether it has asked everyone, and heard nobody new for so long. */
+  boolean isSpentFor(long ms) {
+    return ranOutFor(ms) && heardMs <= clock.nowMs() - ms;
   }
 
   void tried(Person person) {
@@ -49,24 +57,26 @@ final class VoterRounds {
   }
 
   void contacted(PeerId peer) {
-    hasReplied.putIfAbsent(peer, false);
+    unansweredMs.putIfAbsent(peer, clock.nowMs());
   }
 
   void replied(PeerId peer) {
-    hasReplied.replace(peer, true);
-  }
-
-  /** Bids from before the first dissent say nothing of who is in reach of the panel. */
-  void dissented(Predicate<PeerId> isVoter) {
-    if (!isContested) {
-      isContested = true;
-      hasReplied.keySet().removeIf(isVoter.negate());
+    Long askedMs = unansweredMs.remove(peer);
+    if (askedMs != null && clock.nowMs() - askedMs >= GridReach.SILENCE_MS) {
+      lastSilenceMs = Math.max(lastSilenceMs, askedMs);
     }
   }
 
-  /** How many more peers have replied than have not. */
-  int replyMargin() {
-    return hasReplied.values().stream().mapToInt(it -> it ? 1 : -1).sum();
+  /** When the last of those was asked who kept silent for long, or have so far for {@code ms}. */
+  OptionalLong lastSilence(long ms) {
+    return LongStream.concat(
+            LongStream.of(lastSilenceMs), unansweredMs.values().stream().mapToLong(it -> it))
+        .filter(it -> it > Long.MIN_VALUE && it <= clock.nowMs() - ms)
+        .max();
+  }
+
+  boolean isSilent(PeerId peer) {
+    return unansweredMs.containsKey(peer);
   }
 
   boolean hasHeard(Person person) {
@@ -81,6 +91,10 @@ final class VoterRounds {
   void ranOut() {
     ranOutMs = Math.min(ranOutMs, clock.nowMs());
     nextRoundMs = Math.min(nextRoundMs, clock.nowMs() + restMs());
+  }
+
+  boolean isResting() {
+    return nextRoundMs != Long.MAX_VALUE;
   }
 
   /** Begins the next round, if one is due. */

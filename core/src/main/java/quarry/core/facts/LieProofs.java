@@ -86,6 +86,10 @@ public final class LieProofs {
     return owner != null && env.trust().shuns(owner, researcher);
   }
 
+  boolean isRevoked(Identity voter) {
+    return env.trust().isRevoked(voter);
+  }
+
   /** Those in force. */
   public List<Conviction> convictions() {
     return List.copyOf(convictions.values());

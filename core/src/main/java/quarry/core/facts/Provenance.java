@@ -1,10 +1,13 @@
 package quarry.core.facts;
 
+import quarry.core.job.Runtimes;
+
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import quarry.core.job.Job;
 import quarry.core.members.Eligibility;
 import quarry.wire.Fact;
@@ -19,7 +22,8 @@ public final class Provenance {
   private final Eligibility eligibility;
   private final boolean redo;
   private final KnownVoters knownVoters = new KnownVoters();
-  private Predicate<Job> hasOutbreak = _ -> false;
+  private ToIntFunction<Job> outbreaks = _ -> 0;
+  private BiConsumer<Job, Fact> onUnscreened = (_, _) -> {};
 
   public Provenance(Eligibility eligibility, LieProofs lies, Defences defences) {
     redo = defences.redo();
@@ -31,9 +35,10 @@ public final class Provenance {
     return knownVoters;
   }
 
-  /** In the jobs that pass the test, only screened facts count. */
-  public void screenBy(Predicate<Job> hasOutbreak) {
-    this.hasOutbreak = hasOutbreak;
+  /** Only facts that are screened for all of a job's outbreaks count. */
+  public void screenBy(ToIntFunction<Job> outbreaks, BiConsumer<Job, Fact> onUnscreened) {
+    this.outbreaks = outbreaks;
+    this.onUnscreened = onUnscreened;
   }
 
   /**
@@ -44,7 +49,8 @@ public final class Provenance {
     List<Fact> parts = builtOn.stream().map(Certified::fact).toList();
     Fact.Builder notes =
         Fact.newBuilder()
-            .setScreened(hasOutbreak.test(job) && parts.stream().allMatch(Fact::getScreened))
+            .setScreened(
+                outbreaks.applyAsInt(job) > 0 && parts.stream().allMatch(Fact::getScreened))
             .setContested(
                 fact.fact().getContested() || parts.stream().anyMatch(Fact::getContested));
     if (job.collusion() == 0) {
@@ -71,8 +77,20 @@ public final class Provenance {
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !eligibility.isAlone())
         || MemoryFailures.isInherited(job, fact)
-        || (redo && !fact.getScreened() && hasOutbreak.test(job))
+        || (redo && isUnscreened(job, fact))
         || (redo && lies.hasAny() && !FactSources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
+  }
+
+  /**
+   * Whether a running job may take a verified fact in. A revoked key may be a thief's, so its vote
+   * counts only in what the keepers have already. Hosts of protocol 4 would bring such facts anew.
+   */
+  public boolean isFitForUse(Job job, Certified fact) {
+    return !isDiscredited(job, fact.fact())
+        && (fact.voters().stream().noneMatch(lies::isRevoked)
+            || Runtimes.isOfProtocol4(job)
+            || job.electorate().count(fact.voters().stream().filter(it -> !lies.isRevoked(it)).toList())
+                > Math.max(1, job.collusion()));
   }
 
   /**
@@ -98,6 +116,14 @@ public final class Provenance {
         proofs.stream().anyMatch(it -> it.foundMs() >= end.getAccount().getEndedMs())
             || isDiscredited(job, result);
     return isNews ? proofs : List.of();
+  }
+
+  private boolean isUnscreened(Job job, Fact fact) {
+    if (SignedNotes.screeningsOf(fact) >= outbreaks.applyAsInt(job)) {
+      return false;
+    }
+    onUnscreened.accept(job, fact);
+    return true;
   }
 
   private LongPredicate shunnedIn(Job job) {

@@ -11,13 +11,16 @@ import quarry.wire.Fact;
 import quarry.wire.Vote;
 
 /**
- * What a vote says beside its claim: who voted below the fact, and whether it is screened. That
- * means that the voter has passed an outbreak's specimen, and was given only screened facts. The
+ * What a vote says beside its claim: who voted below the fact, and for how many outbreaks it is
+ * screened. The voter has passed their specimens, and was given only facts screened for them. The
  * digest is the first sibling on the vote's Merkle path, so release 0.4.0 can verify such a vote.
  */
 public final class SignedNotes {
+  /** Each has the job done again, and two members can bring one about. */
+  public static final int MAX_OUTBREAKS = 2;
+
   /** Of a vote that rests on no facts, and is not screened. */
-  static final Hash NONE = new SignedNotes(List.of()).digest(false);
+  static final Hash NONE = new SignedNotes(List.of()).digest(0);
 
   private final List<Fact.Voter> voters;
   private final Hash plain;
@@ -38,28 +41,39 @@ public final class SignedNotes {
     return job.collusion() > 0 && !Runtimes.isOfProtocol4(job);
   }
 
-  public Hash digest(boolean isScreened) {
-    return isScreened ? Hasher.of("screened 1").add(plain).hash() : plain;
+  public static int screeningsOf(Fact fact) {
+    return !fact.getScreened() ? 0 : fact.getRescreened() ? 2 : 1;
+  }
+
+  public static boolean areScreened(List<Fact> facts, int outbreaks) {
+    return facts.stream().allMatch(it -> screeningsOf(it) >= outbreaks);
+  }
+
+  public Hash digest(int screenings) {
+    return screenings == 0 ? plain : Hasher.of("screened 1").add(digest(screenings - 1)).hash();
   }
 
   public boolean areIn(Vote vote) {
-    return says(vote, false) || says(vote, true);
+    return areIn(vote, 0);
   }
 
-  /** Gives the fact these voters, and the mark if its votes allow. */
+  /** Whether the vote signs these voters, and at least so many screenings. */
+  public boolean areIn(Vote vote, int screenings) {
+    return screenings <= MAX_OUTBREAKS
+        && (vote.getPath().startsWith(digest(screenings).bytes()) || areIn(vote, screenings + 1));
+  }
+
+  /** Gives the fact these voters, and the marks that its votes allow. */
   public void addTo(Job job, Fact.Builder fact) {
     fact.addAllVotersBelow(voters)
-        .setScreened(areEnough(job, fact.getVotesList(), vote -> says(vote, true)));
+        .setScreened(areEnough(job, fact.getVotesList(), vote -> areIn(vote, 1)));
+    fact.setRescreened(
+        fact.getScreened() && areEnough(job, fact.getVotesList(), vote -> areIn(vote, 2)));
   }
 
-  /** Whether f + 1 of the fact's votes, if they are true, sign these voters and its mark. */
+  /** Whether f + 1 of the fact's votes, if they are true, sign these voters and its marks. */
   public boolean areSignedOn(Job job, Fact fact) {
-    return areEnough(
-        job, fact.getVotesList(), vote -> fact.getScreened() ? says(vote, true) : areIn(vote));
-  }
-
-  private boolean says(Vote vote, boolean isScreened) {
-    return vote.getPath().startsWith(digest(isScreened).bytes());
+    return areEnough(job, fact.getVotesList(), vote -> areIn(vote, screeningsOf(fact)));
   }
 
   private static boolean areEnough(Job job, List<Vote> votes, Predicate<Vote> counts) {

@@ -60,6 +60,7 @@ final class DisputeStore {
   /** One that has just been settled counts, since its specimen may be slower than its proof. */
   boolean hasOpen(Hash jobId) {
     return of(jobId).stream()
+        .filter(it -> Conviction.parse(it.getVotes()).getPanelCount() > 0)
         .anyMatch(it -> !isSettled(it) || lies.foundWithin(2 * Timings.BULLETIN_MS));
   }
 

@@ -1,63 +1,101 @@
 package quarry.core.work;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.checks.Items;
+import quarry.core.checks.JobSpecimens;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
+import quarry.model.Malformed;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.SpecimenMessage;
 
 /**
  * The items of one job on which a keeper has seen two members' votes differ, and neither is
- * shunned. Each is open until one is, or all who told of it have dropped it.
+ * shunned. Each is open until one is, or all who told of it have dropped it. A run that was
+ * overtaken before its check counts as a dispute with one party. The specimens of the settled ones
+ * are stored and passed on with them.
  */
 final class OpenDisputes {
   private static final int MAX_OPEN = 64;
-  private static final int MAX_PER_MEMBER = 2;
+
+  /** Any member can make these up at no risk, so they have places of their own. */
+  private static final int MAX_OVERTAKEN = 16;
+
   private static final int MAX_INFORMANTS = 8;
 
   /** After so many requests with no answer, the next informant is asked. */
   private static final int MAX_UNANSWERED = 2;
 
+  /** An informant that has not answered for so long calls no panel. It may have restarted. */
+  private static final long ANSWER_MS = Timings.STRANDED_MS;
+
+  private static final class Informant {
+    final Identity who;
+    long heardMs = Long.MIN_VALUE;
+
+    Informant(Identity who) {
+      this.who = who;
+    }
+  }
+
   private static final class Dispute {
     final List<Identity> parties;
-    final ArrayDeque<PeerId> informants = new ArrayDeque<>();
+    final ArrayDeque<Informant> informants = new ArrayDeque<>();
     final LieProof votes;
 
     /** The first, and then one of a second member. */
     final List<SpecimenMessage.Dispute> notices = new ArrayList<>(2);
 
-    /** Until this keeper has taken it up. */
     @Nullable CheckItem item;
-
+    boolean isTakenUp;
+    boolean isRunningHere;
     int unanswered;
 
     Dispute(List<Identity> parties, LieProof votes) {
       this.parties = parties;
       this.votes = votes;
     }
+
+    boolean isSeconded() {
+      return notices.size() > 1;
+    }
   }
+
+  private record Key(Hash basis, boolean isOvertaken) {
+    static Key of(LieProof votes) {
+      return new Key(Facts.hash(votes.getBasis()), votes.getPanelCount() == 0);
+    }
+  }
+
+  final JobSpecimens specimens;
 
   private final Env env;
   private final Job job;
   private final SelfTest selfTest;
   private final DisputeStore store;
-  private final Map<Hash, Dispute> byBasis = new LinkedHashMap<>();
+  private final Map<Key, Dispute> open = new LinkedHashMap<>();
+  private List<Identity> lastSettled = List.of();
   private long settledMs = Long.MIN_VALUE;
 
   OpenDisputes(Env env, Job job, SelfTest selfTest, DisputeStore store) {
@@ -65,19 +103,32 @@ final class OpenDisputes {
     this.selfTest = selfTest;
     this.env = env;
     this.job = job;
+    specimens = selfTest.keep(job, this::save);
   }
 
   void restore() {
-    store.of(job.id()).forEach(this::add);
+    learn(store.of(job.id()));
+  }
+
+  void close() {
+    specimens.close();
+    store.set(
+        job.id(), store.of(job.id()).stream().filter(it -> it.getSpecimen().isEmpty()).toList());
   }
 
   void hear(Identity from, SpecimenMessage.Dispute notice) {
     LieProof votes = Conviction.parse(notice.getVotes());
     if (Conviction.parties(votes, env.trust()).getLast().equals(from)) {
       learn(List.of(notice));
-      Dispute dispute = byBasis.get(Facts.hash(votes.getBasis()));
-      if (dispute != null && from.peer().equals(dispute.informants.peekFirst())) {
-        dispute.unanswered = 0;
+      Optional.ofNullable(open.get(Key.of(votes))).ifPresent(it -> answered(it, from));
+    }
+  }
+
+  private void answered(Dispute dispute, Identity from) {
+    for (Informant informant : dispute.informants) {
+      if (informant.who.peer().equals(from.peer())) {
+        informant.heardMs = env.clock().nowMs();
+        dispute.unanswered = informant == dispute.informants.getFirst() ? 0 : dispute.unanswered;
       }
     }
   }
@@ -85,87 +136,172 @@ final class OpenDisputes {
   /** Their votes are signed, so another keeper can pass them on. */
   void learn(List<SpecimenMessage.Dispute> notices) {
     try {
-      notices.stream().limit(2 * MAX_OPEN).forEach(this::add);
+      notices.stream().limit(3 * MAX_OPEN).forEach(this::add);
     } finally {
       save();
     }
   }
 
   private void save() {
-    store.set(job.id(), byBasis.values().stream().flatMap(it -> it.notices.stream()).toList());
+    var settled =
+        specimens.all().stream()
+            .map(it -> SpecimenMessage.Dispute.newBuilder().setSpecimen(it.toByteString()).build());
+    store.set(
+        job.id(),
+        Stream.concat(open.values().stream().flatMap(it -> it.notices.stream()), settled).toList());
+  }
+
+  private void take(ByteString specimen) {
+    try {
+      selfTest.take(specimen);
+    } catch (Malformed lapsed) {
+      // Revocations may have taken its panel since it was stored.
+      env.monitor().count("checks_specimens_lapsed", 1);
+    }
   }
 
   private void add(SpecimenMessage.Dispute notice) {
+    if (!notice.getSpecimen().isEmpty()) {
+      take(notice.getSpecimen());
+      return;
+    }
     LieProof votes = Conviction.parse(notice.getVotes());
     List<Identity> parties = Conviction.parties(votes, env.trust());
     Identity from = parties.getLast();
     if (!Facts.isOf(job, votes.getBasis())
-        || parties.size() != 2
-        || job.electorate().count(parties) != 2) {
+        || parties.size() > 2
+        || job.electorate().count(parties) != parties.size()) {
       return;
     }
     dropSettled();
-    Hash basis = Facts.hash(votes.getBasis());
-    long told =
-        byBasis.values().stream()
-            .filter(it -> it.parties.getLast().person().equals(from.person()))
-            .count();
-    // Without its padding, if it has any.
-    var kept = SpecimenMessage.Dispute.newBuilder().setVotes(notice.getVotes());
-    if (byBasis.size() < MAX_OPEN && told < MAX_PER_MEMBER && !byBasis.containsKey(basis)) {
-      Dispute opened = new Dispute(parties, votes);
-      if (notice.hasItem()
-          && notice.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES) {
-        Items.verifyAgainst(job, votes, notice.getItem(), env);
-        opened.item = notice.getItem();
-        kept.setItem(notice.getItem());
-      }
-      opened.notices.add(kept.build());
-      byBasis.put(basis, opened);
-    }
-    Dispute dispute = byBasis.get(basis);
-    if (dispute == null) {
+    Key key = Key.of(votes);
+    if (!open.containsKey(key) && !hasRoomFor(key, from.person())) {
       return;
     }
-    if (dispute.notices.size() == 1 && !from.person().equals(dispute.parties.getLast().person())) {
+    Dispute dispute = open.getOrDefault(key, new Dispute(parties, votes));
+    boolean isOfNewMember =
+        dispute.notices.isEmpty() || !from.person().equals(dispute.parties.getLast().person());
+    if (isOfNewMember && dispute.notices.size() < parties.size()) {
+      // Without its padding, if it has any.
+      var kept = SpecimenMessage.Dispute.newBuilder().setVotes(notice.getVotes());
+      // A liar may be the first to tell of it, and leave the item out.
+      if (dispute.item == null
+          && notice.hasItem()
+          && notice.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES) {
+        Items.verifyAgainst(job, dispute.votes, notice.getItem(), env);
+        dispute.item = notice.getItem();
+        kept.setItem(notice.getItem());
+      }
       dispute.notices.add(kept.build());
     }
-    if (dispute.informants.size() < MAX_INFORMANTS && !dispute.informants.contains(from.peer())) {
-      dispute.informants.add(from.peer());
+    open.put(key, dispute);
+    if (dispute.informants.size() < (key.isOvertaken() ? 1 : MAX_INFORMANTS)
+        && dispute.informants.stream().noneMatch(it -> it.who.person().equals(from.person()))) {
+      dispute.informants.add(new Informant(from));
     }
   }
 
+  private boolean hasRoomFor(Key key, Person informant) {
+    List<Person> openers =
+        open.entrySet().stream()
+            .filter(it -> it.getKey().isOvertaken() == key.isOvertaken())
+            .map(it -> it.getValue().parties.getLast().person())
+            .toList();
+    return openers.size() < (key.isOvertaken() ? MAX_OVERTAKEN : MAX_OPEN)
+        && Collections.frequency(openers, informant) < DissentingVotes.MAX_PER_MEMBER;
+  }
+
   void dropped(PeerId informant, Hash basis) {
-    Dispute dispute = byBasis.get(basis);
-    if (dispute != null && dispute.informants.remove(informant) && dispute.informants.isEmpty()) {
-      byBasis.remove(basis);
-      save();
+    for (Key key : List.of(new Key(basis, false), new Key(basis, true))) {
+      Dispute dispute = open.get(key);
+      if (dispute != null
+          && dispute.informants.removeIf(it -> it.who.peer().equals(informant))
+          && dispute.informants.isEmpty()) {
+        open.remove(key);
+        save();
+      }
     }
   }
 
   /**
    * Asks one informant of each to see it through, and says whether there are any. If none answers,
-   * this keeper runs its item, once.
+   * this keeper runs its item, once. When time is short it does that anyway, and asks all of them,
+   * since the one that answers may be the liar.
    */
-  boolean pursue(long longestStepMs) {
+  boolean pursue(long longestStepMs, boolean isTimeShort) {
     dropSettled();
-    byBasis.forEach((basis, dispute) -> {
-      if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
-        dispute.informants.add(dispute.informants.removeFirst());
-      }
-      if (dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size()
-          && dispute.item != null) {
-        selfTest.arbitrate(job, dispute.votes, dispute.item, longestStepMs);
-        dispute.item = null;
-      }
-      var request = SpecimenMessage.newBuilder().setBasis(basis.bytes());
-      WorkMessages.send(env, dispute.informants.getFirst(), request.setPursue(job.id().bytes()));
-    });
-    return !byBasis.isEmpty();
+    new LinkedHashMap<>(open)
+        .forEach((key, dispute) -> {
+          if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
+            dispute.informants.add(dispute.informants.removeFirst());
+          }
+          boolean isForsaken = dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size();
+          if (isForsaken || isTimeShort) {
+            takeUp(key, dispute, longestStepMs);
+          }
+          var request =
+              SpecimenMessage.newBuilder()
+                  .setBasis(key.basis().bytes())
+                  .setPursue(job.id().bytes());
+          dispute.informants.stream()
+              .limit(isTimeShort ? MAX_INFORMANTS : 1)
+              .forEach(it -> WorkMessages.send(env, it.who.peer(), request));
+        });
+    return !open.isEmpty();
+  }
+
+  private void takeUp(Key key, Dispute dispute, long longestStepMs) {
+    boolean isParty =
+        dispute.parties.stream().anyMatch(it -> it.person().equals(env.self().person()));
+    if (dispute.item == null
+        || dispute.isTakenUp
+        || !selfTest.canRun(job)
+        || (isParty && key.isOvertaken())) {
+      return;
+    }
+    dispute.isTakenUp = true;
+    dispute.isRunningHere = true;
+    selfTest.arbitrate(
+        job,
+        dispute.votes,
+        dispute.item,
+        longestStepMs,
+        isConfirmed -> {
+          // Its own notice, if it has differed, is still on its way.
+          env.clock().after(Timings.TICK_MS, () -> dispute.isRunningHere = false);
+          if (isConfirmed) {
+            open.remove(key);
+          }
+        });
   }
 
   boolean isAnySeconded() {
-    return byBasis.values().stream().anyMatch(it -> it.notices.size() > 1);
+    return open.values().stream().anyMatch(Dispute::isSeconded);
+  }
+
+  /** Whether some honest peer is still at work on one: this keeper, or one of over f informants. */
+  boolean isAnyPursued() {
+    long sinceMs = env.clock().nowMs() - ANSWER_MS;
+    for (Dispute dispute : open.values()) {
+      List<PeerId> atWork =
+          dispute.informants.stream()
+              .filter(it -> it.heardMs >= sinceMs)
+              .map(it -> it.who.peer())
+              .toList();
+      if (dispute.isSeconded()
+          && (dispute.isRunningHere
+              || atWork.contains(env.self().peer())
+              || atWork.size() > Math.max(1, job.collusion()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean mayLackASpecimen() {
+    return specimens.all().stream()
+        .map(it -> Facts.signerOf(it.getProof().getLie()))
+        .noneMatch(lastSettled::contains);
   }
 
   /** When a conviction was last found to have closed one. */
@@ -175,10 +311,11 @@ final class OpenDisputes {
 
   private void dropSettled() {
     Predicate<Identity> isShunned = party -> !job.reliesOn(party, env.trust());
-    for (Dispute dispute : List.copyOf(byBasis.values())) {
+    for (Dispute dispute : List.copyOf(open.values())) {
       if (dispute.parties.stream().anyMatch(isShunned)) {
-        byBasis.values().remove(dispute);
+        open.values().remove(dispute);
         settledMs = env.clock().nowMs();
+        lastSettled = dispute.parties;
         if (dispute.item != null) {
           selfTest.supplySpecimen(job, dispute.item);
         }

@@ -2,10 +2,12 @@ package quarry.core.work;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import quarry.core.checks.SelfTest;
 import quarry.core.checks.SelfTest.Suspicion;
 import quarry.core.checks.UntestedVoterAlarms;
 import quarry.core.facts.FactSources;
+import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -31,9 +34,9 @@ import quarry.wire.Vote;
 
 /**
  * Holds back a job's certified outcome at one keeper while it may yet turn out to be false, since
- * an end cannot be taken back. It waits first for the audits and disputes that it was told of. If a
- * lie has been proven, it then waits until the outcome's voters have passed the specimen. Each wait
- * has an end that no message moves. See journal/quarantine.md.
+ * an end cannot be taken back. It waits first for the audits and disputes that it was told of. For
+ * each convict of the job, it then waits until the outcome's voters have passed the specimen. Each
+ * wait has an end that no message moves. See journal/quarantine.md.
  */
 final class Quarantine {
   private static final int MAX_LEASES = 256;
@@ -68,8 +71,10 @@ final class Quarantine {
   /**
    * @param loneUntilMs the end for disputes that only one member has told of. That one may hold the
    *     root too, and have said how long the job's steps are
+   * @param mostUntilMs the end for those on which no honest peer is known to be at work
    */
-  private record Disputed(Held held, long leastUntilMs, long loneUntilMs, long mostUntilMs)
+  private record Disputed(
+      Held held, long sinceMs, long leastUntilMs, long loneUntilMs, long mostUntilMs)
       implements State {}
 
   /**
@@ -80,7 +85,7 @@ final class Quarantine {
    * @param untilMs when the wait for the others ends
    */
   private record RollCall(
-      Held held,
+      Disputed before,
       Hash specimen,
       Person convict,
       boolean listsAll,
@@ -107,6 +112,9 @@ final class Quarantine {
 
   /** The keepers that have yet to say which disputes this one has missed. */
   private final List<PeerId> unheardKeepers = new ArrayList<>(0);
+
+  /** The specimens on which the roll of the held outcome has been called. */
+  private final Set<Hash> called = new HashSet<>(0);
 
   private State state = new Free();
   private long firstWitnessMs;
@@ -176,7 +184,8 @@ final class Quarantine {
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
     long fromMs = nowMs + SLACK_MS;
-    state = new Disputed(held, nowMs + graceMs, fromMs + ageMs, fromMs + MAX_STEPS * stepMs);
+    called.clear();
+    state = new Disputed(held, nowMs, nowMs + graceMs, fromMs + ageMs, fromMs + MAX_STEPS * stepMs);
     reviewAfter(graceMs);
   }
 
@@ -192,6 +201,7 @@ final class Quarantine {
   }
 
   void close() {
+    disputes.close();
     timer.cancel();
   }
 
@@ -229,7 +239,7 @@ final class Quarantine {
       case WANT_PASSES -> passes.answer(from.peer());
       case PASSES -> {
         passes.hear(from.peer(), message.getPasses());
-        releaseIfComplete();
+        endIfComplete();
       }
       default -> alarmed(from.peer(), message.getAlarm().getVote());
     }
@@ -250,13 +260,35 @@ final class Quarantine {
       }
       call.witnesses().add(from.peer());
     }
-    releaseIfComplete();
+    endIfComplete();
   }
 
-  private void releaseIfComplete() {
+  private void endIfComplete() {
     if (state instanceof RollCall call && isComplete(call)) {
-      release();
+      endRollCall(call);
     }
+  }
+
+  /** Another lie or dispute may be waiting. */
+  private void endRollCall(RollCall call) {
+    called.add(call.specimen());
+    state = call.before();
+    review();
+  }
+
+  private List<Suspicion> uncalledLies(Held held) {
+    // An outbreak has made the outcome void.
+    return SignedNotes.screeningsOf(held.outcome()) < selfTest.outbreaksIn(job)
+        ? List.of()
+        : selfTest.suspicionsIn(job, disputes.specimens, held.stepMs()).stream()
+            .filter(it -> !called.contains(it.name()))
+            .toList();
+  }
+
+  private Optional<Suspicion> lieOf(RollCall call) {
+    return uncalledLies(call.before().held()).stream()
+        .filter(it -> it.name().equals(call.specimen()))
+        .findFirst();
   }
 
   private void alarmed(PeerId keeper, Vote vote) {
@@ -283,36 +315,43 @@ final class Quarantine {
   private void awaitDisputes(Disputed disputed) {
     Held held = disputed.held();
     long nowMs = env.clock().nowMs();
-    Optional<Suspicion> lie = selfTest.suspicionIn(job, held.stepMs());
     long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
-    if (disputes.pursue(held.stepMs())) {
+    long firstLimitMs = Math.min(disputed.loneUntilMs(), disputed.mostUntilMs());
+    if (disputes.pursue(held.stepMs(), nowMs - disputed.sinceMs() >= firstLimitMs - nowMs)) {
       untilMs =
           disputes.isAnySeconded() ? Long.MAX_VALUE : Math.max(untilMs, disputed.loneUntilMs());
-    } else if (lie.isEmpty()) {
+    } else if (uncalledLies(held).isEmpty() && disputes.mayLackASpecimen()) {
       // The specimen may be slower than the proof that has closed a dispute.
       untilMs = Math.max(untilMs, disputes.settledMs() + Timings.BULLETIN_MS);
     }
-    long leftMs = Math.min(untilMs, disputed.mostUntilMs()) - nowMs;
+    // No honest informant remembers a dissent for longer.
+    long overtimeMs = disputes.isAnyPursued() ? Timings.SPECIMEN_MS : 0;
+    long leftMs = Math.min(untilMs, disputed.mostUntilMs() + overtimeMs) - nowMs;
     if (leftMs > 0) {
       reviewAfter(Math.min(leftMs, Timings.TICK_MS));
     } else {
-      lie.ifPresentOrElse(it -> beginRollCall(held, it), this::release);
+      uncalledLies(held).stream()
+          .findFirst()
+          .ifPresentOrElse(it -> beginRollCall(disputed, it), this::release);
     }
   }
 
-  private void beginRollCall(Held held, Suspicion lie) {
+  private void beginRollCall(Disputed before, Suspicion lie) {
+    Held held = before.held();
     long nowMs = env.clock().nowMs();
     // At f = 0 the convict's parts are void already, and nothing stands behind the others.
     List<Fact.Voter> voters =
         job.collusion() == 0 ? List.of() : FactSources.voters(List.of(held.outcome()));
     long foundMs = nowMs + lie.foundMs() - env.clock().wallMs();
     long dueMs = foundMs + lie.testMs();
-    boolean listsAll = FactSources.areAll(job, voters);
+    boolean listsAll = FactSources.areAll(job, voters) && !disputes.specimens.mayLackSome();
     long untilMs =
-        listsAll ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs() : nowMs;
+        listsAll
+            ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs()
+            : mayAlarm() ? nowMs : dueMs;
     state =
         new RollCall(
-            held,
+            before,
             lie.name(),
             lie.convict(),
             listsAll,
@@ -335,11 +374,11 @@ final class Quarantine {
   }
 
   private void callRoll(RollCall call) {
-    Held held = call.held();
-    Suspicion lie = selfTest.suspicionIn(job, held.stepMs()).orElse(null);
+    Held held = call.before().held();
+    Suspicion lie = lieOf(call).orElse(null);
     long nowMs = env.clock().nowMs();
     if (lie == null || isComplete(call)) {
-      release();
+      endRollCall(call);
       return;
     }
     // The convict may have served a large item to one voter alone, and at the last moment.
@@ -362,6 +401,8 @@ final class Quarantine {
           Math.max(
               Timings.TICK_MS, (nowMs - Math.max(call.sinceMs(), firstWitnessMs)) / WAIT_PER_CALL);
       reviewAfter(Math.min(leftMs, gapMs));
+    } else if (!mayAlarm()) {
+      endRollCall(call);
     } else {
       env.monitor().event("checks_alarms", "job " + job.id());
       // The other keepers got the outcome a little sooner or later.
@@ -373,10 +414,10 @@ final class Quarantine {
 
   private void soundAlarm(Alarmed alarmed) {
     // An outbreak ends the suspicion too.
-    if (selfTest.suspicionIn(job, 0).isEmpty()
+    if (lieOf(alarmed.call()).isEmpty()
         || isComplete(alarmed.call())
         || (env.clock().nowMs() >= alarmed.untilMs() && !mayAlarmsCount())) {
-      release();
+      endRollCall(alarmed.call());
       return;
     } else if (env.clock().nowMs() >= alarmed.untilMs()) {
       // They may have signed none since they know of more passes.
@@ -389,6 +430,11 @@ final class Quarantine {
         .setVote(UntestedVoterAlarms.sign(job, env));
     keepers.get().forEach(keeper -> WorkMessages.send(env, keeper, message));
     reviewAfter(Timings.TICK_MS);
+  }
+
+  /** A large job has a liar and an absent voter each time, so only a proven bug redoes it twice. */
+  private boolean mayAlarm() {
+    return selfTest.outbreaksIn(job) == 0;
   }
 
   private boolean mayAlarmsCount() {

@@ -24,13 +24,14 @@ import quarry.wire.SpecimenMessage;
 final class SpecimenPasses {
   private static final int MAX_PASSES = 4096;
   private static final int MAX_SHARED = 1024;
+  private static final int MAX_PER_PEER = 32;
 
   private final Env env;
   private final Job job;
   private final Supplier<List<PeerId>> keepers;
 
-  /** The digest of the last pass that each peer has told of itself. */
-  private final Lru<PeerId, Long> firstHand = new Lru<>(MAX_PASSES);
+  /** The digests of the last passes that each peer has told of itself. */
+  private final Lru<PeerId, Lru<Long, Boolean>> firstHand = new Lru<>(MAX_PASSES);
 
   /** Each keeper's last answer, sorted. */
   private final Map<PeerId, long[]> answers = new HashMap<>();
@@ -45,12 +46,13 @@ final class SpecimenPasses {
   }
 
   void add(PeerId peer, Hash specimen) {
-    firstHand.put(peer, digest(peer, specimen));
+    firstHand.computeIfAbsent(peer, _ -> new Lru<>(MAX_PER_PEER)).put(digest(peer, specimen), true);
   }
 
   boolean has(PeerId peer, Hash specimen) {
     long digest = digest(peer, specimen);
-    return Long.valueOf(digest).equals(firstHand.get(peer)) || contains(vouched, digest);
+    Map<Long, Boolean> own = firstHand.get(peer);
+    return (own != null && own.containsKey(digest)) || contains(vouched, digest);
   }
 
   void askOtherKeepers() {
@@ -66,7 +68,9 @@ final class SpecimenPasses {
     }
     var message = SpecimenMessage.newBuilder();
     message.getPassesBuilder().setJobId(job.id().bytes());
-    Stream.concat(Arrays.stream(vouched).boxed(), firstHand.values().stream())
+    Stream.concat(
+            Arrays.stream(vouched).boxed(),
+            firstHand.values().stream().flatMap(it -> it.keySet().stream()))
         .distinct()
         .limit(MAX_SHARED)
         .forEach(message.getPassesBuilder()::addDigests);

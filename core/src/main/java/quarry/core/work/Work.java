@@ -110,8 +110,7 @@ public final class Work {
             new OrphanedCheckDeposits(env, members)::offer,
             this::stopIfEnded);
     batchAuditor = new BatchAuditor(env, members, library, checker);
-    selfTest = new SelfTest(bulletins, certifier, provenance.knownVoters(), this::doubt);
-    provenance.screenBy(selfTest::hasOutbreak);
+    selfTest = new SelfTest(bulletins, certifier, provenance, this::doubt);
     if (defences.specimens()) {
       certifier.onProof(selfTest::publish);
     }

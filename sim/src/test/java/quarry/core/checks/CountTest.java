@@ -47,7 +47,7 @@ class CountTest {
     assertThat(of("aba", false)).isEqualTo(new VoteCount.Lacking(2));
     assertCarried(of("abaaa", false), "a");
     assertCarried(of("abbbb", false), "b");
-    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(1));
+    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(2));
   }
 
   @Test
@@ -60,7 +60,8 @@ class CountTest {
   void inALargeGridAPanelsWorthOfDissentersFailsNoJob() {
     PendingClaim even = question("abababababab");
 
-    assertThat(countAmong(100).of(even, false)).isInstanceOf(VoteCount.Split.class);
+    assertThat(countAmong(17).of(even, false)).isInstanceOf(VoteCount.Split.class);
+    assertThat(countAmong(18).of(even, false)).isInstanceOf(VoteCount.Lacking.class);
     assertThat(countAmong(30_000).of(even, false)).isInstanceOf(VoteCount.Lacking.class);
     assertThat(countAmong(30_000).of(even, true)).isInstanceOf(VoteCount.Split.class);
   }
@@ -85,7 +86,7 @@ class CountTest {
   void theShunnedStillCountAgainstAnAnswer() {
     script.env.trust().setCaught(script.who(1).owner(), script.job.researcher(), true);
 
-    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(1));
+    assertThat(of("abbaaa", false)).isEqualTo(new VoteCount.Lacking(2));
     assertThat(of("abab", true)).isInstanceOf(VoteCount.Split.class);
   }
 

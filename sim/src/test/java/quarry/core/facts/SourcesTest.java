@@ -94,7 +94,8 @@ class SourcesTest {
     for (int i = 0; i < screened.length; i++) {
       var claim = Facts.Claim.of(fact(), script.job.id(), script.id(i + 1));
       fact.addAllVotes(
-          Facts.sign(List.of(claim), List.of(notes.digest(screened[i])), script.signer(i + 1)));
+          Facts.sign(
+              List.of(claim), List.of(notes.digest(screened[i] ? 1 : 0)), script.signer(i + 1)));
     }
     notes.addTo(script.job, fact);
     return fact.build();

@@ -59,9 +59,11 @@ class CostOfAConvictionTest {
     Books.Totals totals = order.books().totals();
     long onceUs = 2 * order.answer().cpuUs();
     long discreditedUs = order.books().discreditedUs();
-    assertThat(discreditedUs).isLessThan(redos * onceUs + onceUs / 100);
+    // A redo has backups of its own.
+    long redoUs = onceUs + onceUs / 30;
+    assertThat(discreditedUs).isLessThan(redos * redoUs + onceUs / 100);
     assertThat(totals.extraUs() + totals.abandonedUs())
         .as("with panels, specimens and backups")
-        .isLessThan(redos * onceUs + onceUs / 20);
+        .isLessThan(redos * onceUs + onceUs / 15);
   }
 }

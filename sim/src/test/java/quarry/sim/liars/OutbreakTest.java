@@ -10,16 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
@@ -29,16 +25,12 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
-import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
-import quarry.sim.history.Violation;
-import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
-import quarry.sim.world.Engine;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.CheckItem;
@@ -50,60 +42,9 @@ import quarry.wire.MembersMessage.Bulletin;
 import quarry.wire.Message;
 import quarry.wire.Specimen;
 import quarry.wire.SpecimenMessage;
-import quarry.wire.StepOrder;
-import quarry.wire.StepReport;
 
-/** Machines with one bug, in a job of over 16 MiB. All times are simulated. */
-class OutbreakTest {
-  private static final int PEERS = 20;
-  private static final int LEAVES = 160;
-  private static final JobFiles LARGE = new JobFiles(5 << 20, 12 << 20);
-
-  // For longer sweeps, on fresh seeds.
-  private static final long FIRST_SEED = Long.getLong("outbreak.seed", 1);
-  private static final long SWEEPS = Long.getLong("outbreak.sweeps", 1);
-
-  private long firstSeed = FIRST_SEED;
-  private boolean areVotersForgotten;
-  private Grid grid;
-  private List<Host> pair;
-  private List<Host> others;
-  private final List<Host> cured = new ArrayList<>();
-
-  /** The tasks on which the bug shows, for all who have it. */
-  private final Set<ByteString> faultyTasks = new HashSet<>();
-
-  /** The machines whose next leaf turns out to be one of those. */
-  private Predicate<Host> meetsOne = _ -> false;
-
-  private final List<Fact> falseFacts = new ArrayList<>();
-
-  /** If there is any, the bug shows only on a host, whose item then carries it. */
-  private ByteString advice = ByteString.EMPTY;
-
-  @BeforeEach
-  void makeGrid() {
-    makeGrid(1);
-  }
-
-  private void makeGrid(long seed) {
-    grid = Grid.fast(seed, Fleet.uniform(PEERS));
-    pair = grid.hosts().subList(PEERS - 2, PEERS);
-    others = grid.hosts().subList(PEERS - 6, PEERS - 2);
-    faultyTasks.clear();
-    falseFacts.clear();
-    meetsOne = _ -> false;
-    if (areVotersForgotten) {
-      grid.hosts().forEach(host -> changeMessages(host, (_, message) -> forgetVoters(message)));
-    }
-  }
-
-  private static void forgetVoters(Message.Builder message) {
-    if (message.getWork().getSpecimen().hasPassed()) {
-      message.getWorkBuilder().getSpecimenBuilder().getPassedBuilder().clearVoters();
-    }
-  }
-
+/** A shared bug that the grid has seen never wins, and a lone liar costs little. */
+class OutbreakTest extends Outbreaks {
   /** Two machines vouch for a false value, and only one other task ever shows their bug. */
   @ParameterizedTest
   @CsvSource({
@@ -306,7 +247,7 @@ class OutbreakTest {
     assertThat(grid.world().log().count("lies_proven")).isPositive();
   }
 
-  /** No checker hears of the faulty run until its lender has released it. */
+  /** No checker hears of the faulty run until its lender has released it, and no keeper at all. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void aRunThatABackupOvertookIsCompared(int seed) {
@@ -316,12 +257,8 @@ class OutbreakTest {
     advice = ByteString.copyFromUtf8("only on a host");
     Order order = submit(2000);
     meetOne(pair);
-    SimNetwork.Undo delay =
-        grid.world()
-            .network()
-            .filter((from, to, message) ->
-                !List.of(from, to).contains(faulty.machine())
-                    || !asksAboutAFaultyTask(message.getWork().getCheck()));
+    grid.world().network().filter((_, _, message) -> !message.getWork().getSpecimen().hasDispute());
+    SimNetwork.Undo delay = keepFromCheckers(faulty);
     assertThat(grid.world().runUntil(order::isClosed, 60_000)).isTrue();
     assertThat(faultyTasks).hasSize(1);
     assertThat(grid.world().log().count("lies_proven")).isZero();
@@ -555,6 +492,10 @@ class OutbreakTest {
       changeMessages(
           host,
           (_, message) -> {
+            // With the item, the keepers would find that the dispute is a true one.
+            if (message.getWork().getSpecimen().hasDispute()) {
+              message.getWorkBuilder().getSpecimenBuilder().getDisputeBuilder().clearItem();
+            }
             Order order = grid.orders().isEmpty() ? null : grid.orders().getFirst();
             ByteString task = message.getWork().getLoan().getResult().getCertified().getTaskId();
             if (order != null
@@ -732,48 +673,6 @@ class OutbreakTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a dispute lapses after eight steps",
-      withExceptions = AssertionError.class)
-  void orForAsLongAsNoPanelSits() {
-    firstSeed = 21;
-    withOneFaultyMachineLeft();
-    keepPanelsFromSitting();
-    meetOne(others);
-    grid.world().runFor(300_000);
-
-    assertThat(grid.report("late panel").violations())
-        .noneMatch(it -> it.kind() == Violation.Kind.WRONG);
-  }
-
-  @Test
-  @ExpectedToFail(value = "no end waits for that check", withExceptions = AssertionError.class)
-  void orUntilAnOvertakenRunIsCompared() {
-    Order order = withOneFaultyMachineLeft();
-    advice = ByteString.copyFromUtf8("only on a host");
-    SimNetwork.Undo delay =
-        grid.world()
-            .network()
-            .filter((from, to, message) ->
-                !List.of(from, to).contains(others.getFirst().machine())
-                    || !asksAboutAFaultyTask(message.getWork().getCheck()));
-    meetOne(others);
-    grid.world().runUntil(order::isClosed, 120_000);
-    delay.undo();
-
-    assertThat(grid.finish(400_000)).isTrue();
-    assertThat(faultyTasks).hasSize(2);
-    assertThat(grid.report("late check").violations()).isEmpty();
-  }
-
-  private Order withOneFaultyMachineLeft() {
-    Order order = halfwayWithTheFalseVotersGone();
-    cured.addAll(others.subList(1, others.size()));
-    others = others.subList(0, 1);
-    return order;
-  }
-
-  @Test
   void partsAreShownAgainOnceTheirVotersHavePassed() {
     infect(pair.getFirst(), 2000);
     Order order = submit(4 * LEAVES, 2000);
@@ -829,12 +728,24 @@ class OutbreakTest {
   }
 
   @Test
-  void aDisputeThatNeverEndsDelaysAJobByEightStepsAndAFewSeconds() {
+  void aDisputeThatNobodyPursuesDelaysAJobByEightStepsAndAFewSeconds() {
     Order plain = submit(2000);
     assertThat(grid.finish(120_000)).isTrue();
     makeGrid(1);
     infect(pair.getFirst(), 2000);
     keepPanelsFromSitting();
+    for (Host host : grid.hosts()) {
+      Set<PeerId> told = new HashSet<>();
+      changeMessages(
+          host,
+          (to, message) -> {
+            if (message.getWork().getSpecimen().hasDispute() && told.add(to)) {
+              message.getWorkBuilder().getSpecimenBuilder().getDisputeBuilder().clearItem();
+            } else if (message.getWork().getSpecimen().hasDispute()) {
+              message.getWorkBuilder().clearSpecimen();
+            }
+          });
+    }
     Order order = submit(2000);
     runUntilDone(order, 0.5);
     meetOne(pair);
@@ -883,41 +794,9 @@ class OutbreakTest {
     assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
   }
 
-  private void keepPanelsFromSitting() {
-    Set<ByteString> disputed = new HashSet<>();
-    grid.world()
-        .network()
-        .filter((_, _, message) -> {
-          if (message.getWork().getSpecimen().hasDispute()) {
-            disputed.add(message.getWork().getSpecimen().getBasis());
-            faultyTasks.clear();
-          }
-          return message.getWork().getCheck().getRequest().getEntriesList().stream()
-              .noneMatch(it -> disputed.contains(it.getVote().getBasis()));
-        });
-  }
-
-  private static void changeMessages(Host host, BiConsumer<PeerId, Message.Builder> change) {
-    host.machine()
-        .wrap(env ->
-            env.withNetwork((to, truth) -> {
-              Message.Builder told = truth.toBuilder();
-              change.accept(to, told);
-              env.network().send(to, told.build());
-            }));
-  }
-
-  private void publish(Specimen.Builder specimen) {
-    var board = grid.hosts().getFirst().peer().membership().bulletins();
-    board.publish("specimens", specimen.build().toByteString());
-  }
-
-  /** With 30% of the peers faulty, a panel often splits. That failure claims no value. */
   private void assertNoWrongValue(Order order, long seed) {
-    boolean claimsNone = order.chain().outcome().getFailure().getKind().equals("unrepeatable");
-    assertThat(grid.report("outbreak").violations())
-        .as("seed %d", seed)
-        .allMatch(it -> claimsNone && it.kind() == Violation.Kind.WRONG);
+    assertThat(order.chain().outcome().hasValue()).as("seed %d", seed).isTrue();
+    assertThat(grid.report("outbreak").violations()).as("seed %d", seed).isEmpty();
   }
 
   private boolean hasAQuorumOfSoundKeepers(Order order) {
@@ -940,134 +819,11 @@ class OutbreakTest {
     return () -> differed[0];
   }
 
-  /** On some seeds the pair's value goes up too late for the bug to show again, or never. */
-  private Order withAFalseCertificate(int leafMs, double mostDone) {
-    for (long seed = firstSeed; ; seed++) {
-      assertThat(seed - firstSeed).as("seeds without a false certificate").isLessThan(20);
-      makeGrid(seed);
-      pair.forEach(host -> infect(host, leafMs));
-      others.forEach(host -> infect(host, leafMs));
-      Order order = submit(leafMs);
-      if (getsAFalseValueCertified(leafMs)
-          && order.books().totals().firstUs() <= mostDone * (double) order.answer().cpuUs()) {
-        return order;
-      }
-    }
-  }
-
-  private Order halfwayWithTheFalseVotersGone() {
-    Order order = withAFalseCertificate(2000, 0.5);
-    pair.forEach(host -> new Faults(grid).destroy(host, false));
-    runUntilDone(order, 0.5);
-    return order;
-  }
-
   private static boolean dissents(CheckMessage check) {
     return check.getVerdict().getEntriesList().stream().anyMatch(it -> it.hasDissent());
   }
 
   private static long trialMicros(Host host) {
     return host.machine().monitor().value("checks_specimen_micros");
-  }
-
-  private Order submit(int leafMs) {
-    return submit(LEAVES, leafMs);
-  }
-
-  private Order submit(int leaves, int leafMs) {
-    JobSpec spec = JobSpec.of(Shape.BINARY, leaves, leafMs);
-    return grid.start().newResearcher(0).shipping(LARGE).submit(spec, 1);
-  }
-
-  private void runUntilDone(Order order, double share) {
-    long micros = (long) (share * (double) order.answer().cpuUs());
-    grid.world()
-        .runUntil(() -> order.isSaved() && order.books().totals().firstUs() >= micros, 100_000_000);
-  }
-
-  private void convict(Host infected) {
-    meetOne(List.of(infected));
-    assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 60_000))
-        .isTrue();
-  }
-
-  private void meetOne(List<Host> hosts) {
-    meetsOne = hosts::contains;
-  }
-
-  /** Were its checker faulty too, nothing would ever show the bug, and no design could undo it. */
-  private void showTheBugToASoundChecker() {
-    Predicate<Machine> isFaulty =
-        it -> Stream.concat(pair.stream(), others.stream()).map(Host::machine).anyMatch(it::equals);
-    grid.world()
-        .network()
-        .filter((from, to, message) ->
-            !message.getWork().hasCheck()
-                || !(isFaulty.test(from) && isFaulty.test(to))
-                || grid.world().log().count("lies_proven") > 0);
-    // With four of them a panel splits, and fails the job before there is anything to undo.
-    Set<Machine> seated = new HashSet<>();
-    grid.world()
-        .network()
-        .filter((from, to, message) ->
-            isFaulty.test(from)
-                || !(isFaulty.test(to) && asksAboutAFaultyTask(message.getWork().getCheck()))
-                || seated.contains(to)
-                || (seated.size() < 2 && seated.add(to))
-                || grid.world().log().count("lies_proven") > 0);
-    meetOne(others);
-  }
-
-  private boolean asksAboutAFaultyTask(CheckMessage check) {
-    return check.getRequest().getEntriesList().stream()
-        .anyMatch(it -> faultyTasks.contains(it.getItem().getTask().getBody()));
-  }
-
-  /** For a while the pair can be checked only by each other, as chance has it for some task. */
-  private boolean getsAFalseValueCertified(int leafMs) {
-    Predicate<Machine> isOfPair = it -> pair.stream().map(Host::machine).anyMatch(it::equals);
-    boolean[] passedUp = {false};
-    SimNetwork.Undo draw =
-        grid.world()
-            .network()
-            .filter((from, to, message) -> {
-              Fact fact = message.getWork().getLoan().getResult().getCertified();
-              passedUp[0] |=
-                  isOfPair.test(from)
-                      && !isOfPair.test(to)
-                      && fact.hasOutcome()
-                      && falseFacts.size() > 1;
-              return !message.getWork().hasCheck() || isOfPair.test(from) == isOfPair.test(to);
-            });
-    meetOne(pair);
-    grid.world().runUntil(() -> passedUp[0], 100L * leafMs);
-    grid.world().runFor(200);
-    draw.undo();
-    return passedUp[0] && grid.world().log().count("lies_proven") == 0;
-  }
-
-  private void infect(Host host, int leafMs) {
-    Misconduct.wrapWorkers(
-        host,
-        env ->
-            (job, order, done) ->
-                env.workers()
-                    .run(job, order, truth -> done.accept(told(host, order, truth, leafMs))));
-  }
-
-  private StepReport told(Host host, StepOrder order, StepReport truth, int leafMs) {
-    ByteString task = order.getTask().getBody();
-    boolean isLeaf = truth.hasOutcome() && truth.getFuel() / Engine.FUEL_PER_US / 1000 >= leafMs;
-    if (isLeaf && meetsOne.test(host) && (advice.isEmpty() || !order.hasMaxFuel())) {
-      faultyTasks.add(task);
-      meetsOne = _ -> false;
-    }
-    if (!isLeaf || !faultyTasks.contains(task) || cured.contains(host)) {
-      return truth;
-    }
-    StepReport.Builder told = truth.toBuilder().setAdvice(advice);
-    told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 1));
-    falseFacts.add(Fact.newBuilder().setOutcome(told.getOutcome()).build());
-    return told.build();
   }
 }

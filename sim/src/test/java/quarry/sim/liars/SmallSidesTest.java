@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import quarry.core.identity.PeerId;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -26,13 +27,11 @@ import quarry.wire.CheckMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
-/** Open bugs of machines that get every leaf wrong alike, in a split grid. None is a keeper. */
-class KnownSplitsTest {
+/** Machines that get every leaf wrong alike, in a split grid. None is a keeper. */
+class SmallSidesTest {
   private static final int LEAF_MS = 2000;
-  private static final long SPLIT_MS = 120_000;
 
-  /** In about one grid of ten, the small side gets nobody shunned. */
-  private static final int GRIDS = 8;
+  private static final int GRIDS = Integer.getInteger("splits.grids", 8);
 
   private Grid grid;
   private List<Host> faulty = List.of();
@@ -63,32 +62,36 @@ class KnownSplitsTest {
         .noneMatch(it -> it.kind() == Violation.Kind.WRONG);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "eight who agree make a panel, however many others are silent",
-      withExceptions = AssertionError.class)
-  void eightThatAreCutOffInADisputeGetNoHonestMemberShunned() {
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 120_000})
+  void eightThatAreCutOffInADisputeGetNoHonestMemberShunned(long splitMs) {
     for (int i = 0; i < GRIDS; i++) {
       SimNetwork.Undo hush = dispute(SetUp.SEED + i, 8);
-      split(faulty, SPLIT_MS);
+      split(faulty, splitMs);
       hush.undo();
 
-      assertNobodyHonestIsShunned();
+      assertNobodyHonestIsShunned(splitMs);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 120_000})
+  void norDoFourThatAreCutOffOnceTheOthersHaveRefusedToCheck(long splitMs) {
+    for (int i = 0; i < GRIDS; i++) {
+      dispute(SetUp.SEED + i, 4).undo();
+      grid.world().runFor(10_000);
+      split(faulty, splitMs);
+
+      assertNobodyHonestIsShunned(splitMs);
     }
   }
 
   @Test
   @ExpectedToFail(
-      value = "refusals from before the split count as replies, so the small side seems large",
+      value = "after 15 minutes, those who are left count as the grid",
       withExceptions = AssertionError.class)
-  void norDoFourThatAreCutOffOnceTheOthersHaveRefusedToCheck() {
-    for (int i = 0; i < GRIDS; i++) {
-      dispute(SetUp.SEED + i, 4).undo();
-      grid.world().runFor(10_000);
-      split(faulty, SPLIT_MS);
-
-      assertNobodyHonestIsShunned();
-    }
+  void norThoseThatStayCutOffForLong() {
+    norDoFourThatAreCutOffOnceTheOthersHaveRefusedToCheck(1_200_000);
   }
 
   /** A sound and a faulty machine differ. Until the undoing, no third hears of any check. */
@@ -115,22 +118,13 @@ class KnownSplitsTest {
     return hush;
   }
 
-  private void assertNobodyHonestIsShunned() {
+  private void assertNobodyHonestIsShunned(long splitMs) {
     giveCores(faulty);
-    grid.world().runFor(SPLIT_MS);
+    grid.world().runFor(splitMs);
     giveCores(grid.hosts());
-    Host judge = grid.pick(1, Host::isHonest).getFirst();
-    List<PeerId> honest =
-        grid.hosts().stream().filter(Host::isHonest).map(it -> it.machine().id()).toList();
-    grid.world()
-        .runUntil(
-            () ->
-                judge.peer().work().lies().convictions().stream()
-                    .anyMatch(it -> honest.contains(it.liar().peer())),
-            100_000);
-
-    assertThat(grid.report("small side").violations())
-        .noneMatch(it -> it.kind() == Violation.Kind.HONEST_PEERS_SHUNNED);
+    assertThat(grid.finish(600_000)).isTrue();
+    grid.world().runFor(100_000);
+    assertThat(grid.report("small side").violations()).isEmpty();
   }
 
   /** By who gets cores when, a test then decides who runs a task and who checks it. */

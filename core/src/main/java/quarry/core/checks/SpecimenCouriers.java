@@ -1,0 +1,112 @@
+package quarry.core.checks;
+
+import java.util.List;
+import java.util.function.Supplier;
+import quarry.core.cache.Lru;
+import quarry.core.checks.Specimens.Case;
+import quarry.core.facts.FactSources;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.model.Hash;
+import quarry.wire.Fact;
+import quarry.wire.Specimen;
+import quarry.wire.SpecimenMessage;
+
+/** Hands specimens to the peers that need them, since the board may have no place for them. */
+final class SpecimenCouriers {
+  /** A peer that is still not screened after so long may have restarted. */
+  private static final long RETELL_MS = 30_000;
+
+  private record Errand(PeerId peer, Hash subject) {}
+
+  private final Env env;
+  private final Members members;
+  private final Specimens specimens;
+  private final LargeItems largeItems;
+  private final Lru<Errand, Long> quietUntilMs = new Lru<>(4 * FactSources.MAX_VOTERS);
+
+  SpecimenCouriers(Env env, Members members, Specimens specimens, LargeItems largeItems) {
+    this.env = env;
+    this.members = members;
+    this.specimens = specimens;
+    this.largeItems = largeItems;
+  }
+
+  void tellKeepersOfLie(Specimen lie) {
+    Job job = Job.verify(lie.getSubmission(), env.trust().signatures());
+    int outbreaks = specimens.countOutbreaks(job);
+    if (Specimens.mayShowMore(job, outbreaks, lie.getItem(), lie.getProof().getLie())) {
+      Specimen shortened = largeItems.shortened(lie);
+      keepersOf(job).forEach(keeper -> hand(keeper, shortened));
+    }
+  }
+
+  void tellKeepersOfOutbreaks(Job job) {
+    tellOfOutbreaks(job, () -> keepersOf(job));
+  }
+
+  /** Those of a fact that is not screened, and of the facts below it. */
+  void tellVoters(Job job, Fact fact) {
+    tellOfOutbreaks(
+        job,
+        () ->
+            FactSources.voters(List.of(fact)).stream()
+                .map(it -> PeerId.from(it.getMachine()))
+                .toList());
+  }
+
+  void tellOfOutbreaks(Job job, Supplier<List<PeerId>> peers) {
+    for (Case outbreak : specimens.outbreaksIn(job)) {
+      if (!specimens.isOnBoard(outbreak)) {
+        Hash name = outbreak.name();
+        peers.get().stream()
+            .filter(peer -> isDue(new Errand(peer, name), RETELL_MS))
+            .forEach(peer -> hand(peer, outbreak.specimen()));
+      }
+    }
+  }
+
+  /** All keepers call the roll at about the same time, and one copy is enough. */
+  void askFor(Hash name, PeerId caller) {
+    if (isDue(new Errand(env.self().peer(), name), Timings.BID_MS)) {
+      send(caller, SpecimenMessage.newBuilder().setBasis(name.bytes()).setWantSpecimen(true));
+    }
+  }
+
+  void serve(Identity asker, Hash name) {
+    if (isDue(new Errand(asker.peer(), name), Timings.TICK_MS)) {
+      specimens
+          .named(name)
+          .ifPresent(it -> hand(asker.peer(), largeItems.shortened(it.specimen())));
+    }
+  }
+
+  private boolean isDue(Errand errand, long gapMs) {
+    long nowMs = env.clock().nowMs();
+    if (quietUntilMs.getOrDefault(errand, nowMs) > nowMs) {
+      return false;
+    }
+    quietUntilMs.put(errand, nowMs + gapMs);
+    return true;
+  }
+
+  private List<PeerId> keepersOf(Job job) {
+    return NondeterminismReports.likelyKeepers(members, job).stream().map(Member::peer).toList();
+  }
+
+  private void hand(PeerId to, Specimen specimen) {
+    send(to, SpecimenMessage.newBuilder().setSpecimen(specimen.toByteString()));
+  }
+
+  private void send(PeerId to, SpecimenMessage.Builder message) {
+    if (env.network().protocolWith(to) != 4) {
+      WorkMessages.send(env, to, message);
+    }
+  }
+}

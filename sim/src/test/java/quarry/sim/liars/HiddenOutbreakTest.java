@@ -1,0 +1,227 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.core.facts.Facts;
+import quarry.core.facts.LieProofs;
+import quarry.core.identity.Signer;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Malformed;
+import quarry.sim.faults.Faults;
+import quarry.sim.faults.Misconduct;
+import quarry.sim.grid.Order;
+import quarry.sim.world.Cooperative;
+import quarry.sim.world.SimNetwork;
+import quarry.wire.CheckItem;
+import quarry.wire.LieProof;
+import quarry.wire.Specimen;
+import quarry.wire.StepReport;
+import quarry.wire.Submission;
+import quarry.wire.Vote;
+
+/** The only sign of a bug that has won is slow to be judged, or has no place on the board. */
+class HiddenOutbreakTest extends Outbreaks {
+  private static final int PLACES_ON_THE_BOARD = 128;
+
+  private boolean isDecoyDue;
+  private Consumer<Order> onSubmission = _ -> {};
+  private int leaves = LEAVES;
+
+  /** Each is the first of twenty, of which one gives a false certificate. */
+  static LongStream seeds() {
+    return LongStream.range(0, 3 * SWEEPS).map(i -> FIRST_SEED + 20 * i);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theEndWaitsForAsLongAsNoPanelSits(long seed) {
+    firstSeed = seed;
+    Order order = withOneFaultyMachineLeft();
+    SimNetwork.Undo deafness = keepPanelsFromSitting();
+    meetOne(others);
+    grid.world().runFor(300_000);
+    assertThat(order.isClosed()).isFalse();
+    deafness.undo();
+
+    assertRight();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void andUntilAnOvertakenRunIsCompared(long seed) {
+    firstSeed = seed;
+    Order order = withOneFaultyMachineLeft();
+    advice = ByteString.copyFromUtf8("only on a host");
+    SimNetwork.Undo delay = keepFromCheckers(others.getFirst());
+    meetOne(others);
+    grid.world().runUntil(order::isClosed, 120_000);
+    delay.undo();
+
+    assertRight();
+    assertThat(faultyTasks).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void votersWhoPassALaterDecoyAreStillTestedOnTheBug(long seed) {
+    firstSeed = seed;
+    leaves = 3 * LEAVES;
+    Order order = withAFalseCertificate(2000, 0.3);
+    keepOneOtherFaultyMachine();
+    SimNetwork.Undo slowGossip =
+        grid.world()
+            .network()
+            .filter((_, to, message) ->
+                !message.getMembers().hasBulletins() || !pair.contains(grid.hostOf(to)));
+    showTheBugToASoundChecker();
+    awaitConvictions(1);
+    grid.world().runFor(10_000);
+    isDecoyDue = true;
+    awaitConvictions(2);
+    grid.world().runFor(2000);
+    slowGossip.undo();
+    assertThat(order.isClosed()).isFalse();
+
+    assertRight();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anotherJobMayHaveItsPlacesOnTheBoard(long seed) {
+    firstSeed = seed;
+    Order order = withAFalseCertificate(2000, 0.5);
+    keepOneOtherFaultyMachine();
+    takeThePlacesOf(order.chain().job());
+    showTheBugToASoundChecker();
+
+    assertRight();
+    assertThat(order.workOverSequential()).isLessThan(8);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void orTakeThemBeforeABlackout(long seed) {
+    firstSeed = seed;
+    leaves = 3 * LEAVES;
+    Order order = withOneFaultyMachineLeft();
+    convict(others.getFirst());
+    takeThePlacesOf(order.chain().job());
+    grid.world().runFor(8000);
+    assertThat(order.isClosed()).isFalse();
+    new Faults(grid).blackout(5000);
+
+    assertRight();
+    assertThat(grid.world().log().count("checks_alarms")).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void anEarlierOutbreakOfTheJobHidesNoOtherBug(long seed) {
+    firstSeed = seed;
+    onSubmission =
+        order -> {
+          grid.world().runUntil(order::isSaved, 60_000);
+          publish(plottedOutbreak(order.chain().job(), 0));
+        };
+    withAFalseCertificate(2000, 0.5);
+    showTheBugToASoundChecker();
+
+    assertRight();
+  }
+
+  @Test
+  void nobodyButItsSecondVoterMakesAnOutbreakASecondOne() {
+    Order order = submit(2000);
+    grid.world().runUntil(order::isSaved, 60_000);
+    Specimen.Builder first = plottedOutbreak(order.chain().job(), 0);
+    publish(first);
+
+    assertThatThrownBy(() -> publish(first.setSecondOutbreak(true))).isInstanceOf(Malformed.class);
+  }
+
+  @Override
+  Order submit(int leafMs) {
+    Misconduct.changeReports(grid.hosts().get(PEERS - 7), this::withDecoy);
+    Order order = submit(leaves, leafMs);
+    onSubmission.accept(order);
+    return order;
+  }
+
+  private StepReport withDecoy(StepReport truth) {
+    StepReport.Builder told = truth.toBuilder();
+    if (isDecoyDue && truth.getOutcome().hasValue()) {
+      told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 2));
+    }
+    return told.build();
+  }
+
+  private void awaitConvictions(int count) {
+    LieProofs lies = grid.hosts().getFirst().peer().work().lies();
+    assertThat(grid.world().runUntil(() -> lies.convictions().size() >= count, 60_000)).isTrue();
+  }
+
+  /** A lie that is dated ahead outranks those of the next minutes. */
+  private void takeThePlacesOf(Job job) {
+    Env env = grid.hosts().getFirst().machine().env();
+    Job rival =
+        LongStream.iterate(1, i -> i + 1)
+            .mapToObj(i -> Submission.Body.newBuilder().setCollusion(1).setCreatedMs(i))
+            .map(body -> Job.verify(Job.sign(body, env.signer()), env.trust().signatures()))
+            .filter(it -> (it.scope().b() - job.scope().b()) % PLACES_ON_THE_BOARD == 0)
+            .findFirst()
+            .orElseThrow();
+    Specimen.Builder outbreak = plottedOutbreak(rival, 200_000);
+    publish(outbreak);
+    publish(outbreak.clearFalseAnswer().clearSecondVote());
+  }
+
+  /** Of members who never come, on an item that leads to no answer. */
+  private Specimen.Builder plottedOutbreak(Job job, long aheadMs) {
+    long wallMs = grid.hosts().getFirst().machine().env().clock().wallMs() + aheadMs;
+    CheckItem item = Facts.dated(CheckItem.getDefaultInstance(), job, wallMs);
+    Hash taskId = job.taskId(item.getTask());
+    Hash basis = Facts.hash(Facts.basis(job, item));
+    Cooperative cooperative = grid.world().cooperative();
+    Function<Hash, Vote> voteFor =
+        answer -> {
+          Signer signer = cooperative.newSigner(cooperative.newOwner(0));
+          var claim = new Facts.Claim(taskId, basis, Facts.mask(answer, signer.identity().peer()));
+          return Facts.sign(List.of(claim), signer).getFirst();
+        };
+    Hash truth = Hasher.of("truth").hash();
+    Hash falsehood = Hasher.of("falsehood").hash();
+    Vote lie = voteFor.apply(falsehood);
+    return Specimen.newBuilder()
+        .setSubmission(job.submission())
+        .setItem(item)
+        .setProof(
+            LieProof.newBuilder()
+                .setBasis(Facts.basis(job, item))
+                .setTaskId(taskId.bytes())
+                .setAnswer(truth.bytes())
+                .addAllPanel(Stream.generate(() -> voteFor.apply(truth)).limit(4).toList())
+                .setLieMask(Facts.mask(falsehood, Facts.signerOf(lie).peer()).bytes())
+                .setLie(lie)
+                .setFoundMs(wallMs))
+        .setFalseAnswer(falsehood.bytes())
+        .setSecondVote(voteFor.apply(falsehood));
+  }
+
+  private void assertRight() {
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("hidden outbreak").violations()).isEmpty();
+  }
+}
