@@ -150,7 +150,10 @@ public final class Batcher implements Prover {
   public void withdraw(Node node) {
     OwnEvidence queued = queue.remove(node);
     queuedWeight -= queued == null ? 0 : queued.weight();
-    crumbs.remove(node);
+    // A node whose spawn has been certified still waits for its children.
+    if (node.isDropped() || node.outcome() != null) {
+      crumbs.remove(node);
+    }
     lastLinks.remove(node);
     unscreened.remove(node);
     PendingClaim pendingClaim = asked.remove(node);
@@ -159,10 +162,8 @@ public final class Batcher implements Prover {
       pendingClaim = claimOf(node, queued, (_, _) -> {});
       certifier.certify(jobQueue.job(), List.of(pendingClaim), false);
     }
-    if (pendingClaim != null && isOvertaken) {
-      certifier.seeThrough(jobQueue.job(), pendingClaim);
-    } else if (pendingClaim != null) {
-      pendingClaim.withdraw();
+    if (pendingClaim != null) {
+      certifier.withdraw(jobQueue.job(), pendingClaim, isOvertaken);
     }
   }
 
@@ -177,6 +178,7 @@ public final class Batcher implements Prover {
 
   /** What has waited a whole tick goes now, so that little is lost in a crash. */
   public void tick() {
+    crumbs.keySet().removeIf(parent -> !parent.isOpen());
     due |= stale;
     stale = !queue.isEmpty();
   }

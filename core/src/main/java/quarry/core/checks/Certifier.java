@@ -73,7 +73,7 @@ public final class Certifier {
   final LieProofs lies;
   final Scheduler scheduler;
   final LoadedJobs library;
-  private final OvertakenRuns overtakenRuns;
+  final UncomparedRuns uncomparedRuns;
   private final Map<Long, VoteCollector> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private Optional<Screening> screening = Optional.empty();
@@ -102,7 +102,7 @@ public final class Certifier {
             standing.members(),
             basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     reach = new GridReach(env, standing.members());
-    overtakenRuns = new OvertakenRuns(env, standing.members());
+    uncomparedRuns = new UncomparedRuns(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, standing.members());
     env.monitor().watchInvariants(this::checkInvariants, inquiries::size);
@@ -164,9 +164,14 @@ public final class Certifier {
         env.self());
   }
 
-  /** Its answer is no longer needed, but may be the only sign of a bug, so the job's end waits. */
-  public void seeThrough(Job job, PendingClaim overtaken) {
-    overtakenRuns.add(job, overtaken);
+  /** The answer is no longer needed. It is still checked if it may be the only sign of a bug. */
+  public void withdraw(Job job, PendingClaim claim, boolean isOvertaken) {
+    if (isOvertaken || uncomparedRuns.has(claim)) {
+      uncomparedRuns.tellKeepers(job, claim);
+      claim.seeThrough(env.clock());
+    } else {
+      claim.withdraw();
+    }
   }
 
   /** Whether to start no more first runs until checks come back. */
@@ -267,11 +272,23 @@ public final class Certifier {
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
       PendingClaim pendingClaim = PendingClaim.ofDispute(job, item, found, over);
       pendingClaim.isSpecimen = isSpecimen;
+      pendingClaim.provenAgainst = votesProvenAgainst(pendingClaim);
       pendingClaim.record(accused, mask, vote);
       start(job, List.of(pendingClaim), VoteCollector.Purpose.DISPUTE, accused);
     } else {
       over.accept(Unheard.OTHERS);
     }
+  }
+
+  private int votesProvenAgainst(PendingClaim claim) {
+    return lies.convictions().stream()
+        .filter(conviction -> conviction.taskId().equals(claim.taskId))
+        .map(conviction -> Conviction.parse(conviction.proof()))
+        .filter(proof -> Facts.hash(proof.getBasis()).equals(claim.basis))
+        .filter(proof -> !proof.getAnswer().equals(claim.ownAnswer.bytes()))
+        .mapToInt(LieProof::getPanelCount)
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -63,6 +63,9 @@ final class CheckerDraw {
   /** Peers that have lately let a check wait, and until when they are left out of the pool. */
   private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
 
+  /** Peers that have been outbid since their last check. */
+  private final Lru<PeerId, Boolean> outbid = new Lru<>(2 * POOL_SIZE);
+
   private long replacedMs;
   private Crew crew = Crew.WHOLE_GRID;
 
@@ -155,6 +158,20 @@ final class CheckerDraw {
   /** Returns a card that was not used. */
   void putBack(Card card) {
     cards.addFirst(new Card(card.member(), card.passes() + 1));
+  }
+
+  /**
+   * Its peer had no core after all. Were the draw spent, one that never says so would check more
+   * than others. But it comes back only once for each check, or a peer could pick among batches.
+   */
+  void outbid(Card card) {
+    if (outbid.put(card.member().peer(), true) == null) {
+      putBack(card);
+    }
+  }
+
+  void checked(PeerId peer) {
+    outbid.remove(peer);
   }
 
   /** The peer has refused, or has kept a check waiting. */

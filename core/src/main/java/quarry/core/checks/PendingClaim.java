@@ -69,6 +69,9 @@ public final class PendingClaim {
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
 
+  /** The votes of an earlier panel against this peer's answer, which a new one must outweigh. */
+  int provenAgainst;
+
   /** Whom its panel had not heard, if it ended with no verdict. */
   Unheard unheard = Unheard.NOBODY;
 
@@ -80,6 +83,7 @@ public final class PendingClaim {
   private final Set<Person> unproven = new HashSet<>();
   private String trouble = "";
   private Runnable withdrawn = () -> {};
+  private Runnable settled = () -> {};
   private boolean open = true;
 
   /** Only own evidence can be put to a vote. {@code under} is the task that this peer holds. */
@@ -123,8 +127,8 @@ public final class PendingClaim {
   }
 
   /** The answer is no longer needed, but is still compared with a checker's, for a while. */
-  void seeThrough(Clock clock, Listener instead) {
-    listener = instead;
+  void seeThrough(Clock clock) {
+    listener = (_, _) -> {};
     clock.after(
         Timings.STRANDED_MS + SEEN_THROUGH_RUNS * item.getCpuMicros() / 1000, this::withdraw);
   }
@@ -160,6 +164,10 @@ public final class PendingClaim {
           earlier.run();
           action.run();
         };
+  }
+
+  void whenSettled(Runnable action) {
+    settled = action;
   }
 
   boolean isOpen() {
@@ -234,6 +242,7 @@ public final class PendingClaim {
 
   void settle(@Nullable Certified certified) {
     open = false;
+    settled.run();
     listener.settled(certified, cost);
   }
 }

@@ -3,6 +3,7 @@ package quarry.core.checks;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,6 +68,7 @@ final class VoteCollector {
   private static final int REFUSALS_PER_PAUSE = 3;
 
   private static final class Engagement {
+    final CheckerDraw.Card card;
     final List<PendingClaim> questions;
     final long sinceMs;
     final long lastMs;
@@ -75,13 +77,24 @@ final class VoteCollector {
     long heardMs;
     boolean excused;
 
-    Engagement(List<PendingClaim> questions, long nowMs, long patienceMs, boolean isFirstRound) {
+    Engagement(
+        CheckerDraw.Card card,
+        List<PendingClaim> questions,
+        long nowMs,
+        long patienceMs,
+        boolean isFirstRound) {
+      this.card = card;
       this.isFirstRound = isFirstRound;
       this.questions = questions;
       dueMs = nowMs + patienceMs;
       sinceMs = nowMs;
       heardMs = nowMs;
       lastMs = nowMs + FULL_GRID_PATIENCE * Math.max(patienceMs, Timings.CHECK_SLACK_MS);
+    }
+
+    /** When it must next say that it is still at work. */
+    long heardByMs() {
+      return heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
     }
   }
 
@@ -210,9 +223,10 @@ final class VoteCollector {
     }
   }
 
-  /** Its draw is spent, or it could pick among batches that it has seen. */
   private void outbid(Identity from) {
-    if (engaged.remove(from.peer()) != null) {
+    Engagement engagement = engaged.remove(from.peer());
+    if (engagement != null) {
+      checkerDraw.outbid(engagement.card);
       engagements--;
     }
   }
@@ -273,6 +287,7 @@ final class VoteCollector {
     } else if (isTiny()) {
       certifier.verdictTimes.add(env.clock().nowMs() - engagement.sinceMs);
     }
+    checkerDraw.checked(from.peer());
     boolean isWhole = true;
     Progress.Builder first = sent.getFirst().cost;
     first.setBytesMoved(first.getBytesMoved() + Math.clamp(verdict.getBytesFetched(), 0, 1L << 32));
@@ -353,11 +368,17 @@ final class VoteCollector {
       // A second witness would sign at once, and let the job end before the first one's audit.
       if (engagement.dueMs <= nowMs
           && (certifier.isGridFull() || (witnessed && engagement.excused))) {
-        long heardByMs = engagement.heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
         engagement.dueMs =
-            Math.min(Math.min(heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
+            Math.min(
+                Math.min(engagement.heardByMs(), engagement.lastMs),
+                nowMs + Timings.CHECK_SLACK_MS);
       }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
+    }
+    if (isLate(nowMs)) {
+      open().stream()
+          .max(Comparator.comparingLong(it -> it.item.getCpuMicros()))
+          .ifPresent(longest -> certifier.uncomparedRuns.tellKeepers(job, longest));
     }
     missing -= engageSoonest(missing);
     if (missing <= 0 || nowMs >= checkerSearch.dueMs()) {
@@ -379,6 +400,14 @@ final class VoteCollector {
     if (!closeIfOver()) {
       wakeLater(nowMs);
     }
+  }
+
+  /** Whether a backup may win first. Its lender may be gone by then, and never say so. */
+  private boolean isLate(long nowMs) {
+    return purpose != Purpose.DISPUTE
+        && job.collusion() > 0
+        && engaged.values().stream()
+            .anyMatch(it -> it.dueMs <= nowMs && (it.heardByMs() <= nowMs || isStranded()));
   }
 
   /** A silence may be the first sign of a split. */
@@ -462,10 +491,10 @@ final class VoteCollector {
     return missing;
   }
 
-  /** A draw that has passed over silent peers counts once a poll shows that they are few. */
+  /** A draw counts once a poll shows that it was not from the small side of a split. */
   private boolean isFairlyDrawn() {
-    return voterRounds.lastSilence(0).stream()
-        .allMatch(askedMs -> certifier.reach.hasReachedHalfSince(askedMs, job));
+    long askedMs = voterRounds.lastSilence(0).orElse(contestedMs);
+    return certifier.reach.hasReachedHalfSince(Math.max(contestedMs, askedMs), job);
   }
 
   private Unheard unheard(PendingClaim pendingClaim) {
@@ -604,7 +633,9 @@ final class VoteCollector {
         engagements == 0 && isTiny() ? certifier.verdictTimes.slackMs() : Timings.CHECK_SLACK_MS;
     long patienceMs = (slackMs + 2 * expectedMs) * (1 + engagements++ / voteCount.votesNeeded());
     engaged.put(
-        checker, new Engagement(open, env.clock().nowMs(), patienceMs, voterRounds.isFirstRound()));
+        checker,
+        new Engagement(
+            bid.card(), open, env.clock().nowMs(), patienceMs, voterRounds.isFirstRound()));
     CheckMessage.Builder message = CheckMessage.newBuilder().setInquiry(id);
     WorkMessages.send(
         env, checker, witnessed ? message.setShow(request) : message.setRequest(request));

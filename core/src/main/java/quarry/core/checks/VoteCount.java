@@ -73,6 +73,7 @@ final class VoteCount {
             ? Conviction.panelSize(job.collusion(), trust)
             : voteThreshold.panelFor(job, eligibility.members().size())
                 + Math.max(0, size(sides, 1) - 1);
+    more += !nobodyLeft && leader.equals(pendingClaim.ownAnswer) ? pendingClaim.provenAgainst : 0;
     int needed = pendingClaim.isContested() ? Math.min(Facts.MAX_VOTES, least + more) : votesNeeded;
     if (votes.size() >= needed) {
       return new Carried(leader, votes);

@@ -1,7 +1,5 @@
 package quarry.core.facts;
 
-import quarry.core.job.Runtimes;
-
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.core.members.Eligibility;
 import quarry.wire.Fact;
 import quarry.wire.Motion;
@@ -89,7 +88,8 @@ public final class Provenance {
     return !isDiscredited(job, fact.fact())
         && (fact.voters().stream().noneMatch(lies::isRevoked)
             || Runtimes.isOfProtocol4(job)
-            || job.electorate().count(fact.voters().stream().filter(it -> !lies.isRevoked(it)).toList())
+            || job.electorate()
+                    .count(fact.voters().stream().filter(it -> !lies.isRevoked(it)).toList())
                 > Math.max(1, job.collusion()));
   }
 

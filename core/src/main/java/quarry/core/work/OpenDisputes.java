@@ -32,15 +32,15 @@ import quarry.wire.SpecimenMessage;
 
 /**
  * The items of one job on which a keeper has seen two members' votes differ, and neither is
- * shunned. Each is open until one is, or all who told of it have dropped it. A run that was
- * overtaken before its check counts as a dispute with one party. The specimens of the settled ones
- * are stored and passed on with them.
+ * shunned. Each is open until one is, or all who told of it have dropped it. A run whose check is
+ * late or overtaken counts as a dispute with one party. The specimens of the settled ones are
+ * stored and passed on with them.
  */
 final class OpenDisputes {
   private static final int MAX_OPEN = 64;
 
   /** Any member can make these up at no risk, so they have places of their own. */
-  private static final int MAX_OVERTAKEN = 16;
+  private static final int MAX_UNCOMPARED = 16;
 
   private static final int MAX_INFORMANTS = 8;
 
@@ -82,7 +82,7 @@ final class OpenDisputes {
     }
   }
 
-  private record Key(Hash basis, boolean isOvertaken) {
+  private record Key(Hash basis, boolean isUncompared) {
     static Key of(LieProof votes) {
       return new Key(Facts.hash(votes.getBasis()), votes.getPanelCount() == 0);
     }
@@ -195,7 +195,7 @@ final class OpenDisputes {
       dispute.notices.add(kept.build());
     }
     open.put(key, dispute);
-    if (dispute.informants.size() < (key.isOvertaken() ? 1 : MAX_INFORMANTS)
+    if (dispute.informants.size() < (key.isUncompared() ? 1 : MAX_INFORMANTS)
         && dispute.informants.stream().noneMatch(it -> it.who.person().equals(from.person()))) {
       dispute.informants.add(new Informant(from));
     }
@@ -204,10 +204,10 @@ final class OpenDisputes {
   private boolean hasRoomFor(Key key, Person informant) {
     List<Person> openers =
         open.entrySet().stream()
-            .filter(it -> it.getKey().isOvertaken() == key.isOvertaken())
+            .filter(it -> it.getKey().isUncompared() == key.isUncompared())
             .map(it -> it.getValue().parties.getLast().person())
             .toList();
-    return openers.size() < (key.isOvertaken() ? MAX_OVERTAKEN : MAX_OPEN)
+    return openers.size() < (key.isUncompared() ? MAX_UNCOMPARED : MAX_OPEN)
         && Collections.frequency(openers, informant) < DissentingVotes.MAX_PER_MEMBER;
   }
 
@@ -256,7 +256,7 @@ final class OpenDisputes {
     if (dispute.item == null
         || dispute.isTakenUp
         || !selfTest.canRun(job)
-        || (isParty && key.isOvertaken())) {
+        || (isParty && key.isUncompared())) {
       return;
     }
     dispute.isTakenUp = true;
@@ -265,7 +265,8 @@ final class OpenDisputes {
         job,
         dispute.votes,
         dispute.item,
-        longestStepMs,
+        // Two members have run it to its end, whatever the root's holder says of the job's steps.
+        Math.max(longestStepMs, dispute.isSeconded() ? Timings.LONGEST_STEP_MS : 0),
         isConfirmed -> {
           // Its own notice, if it has differed, is still on its way.
           env.clock().after(Timings.TICK_MS, () -> dispute.isRunningHere = false);

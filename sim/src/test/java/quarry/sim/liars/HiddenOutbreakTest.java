@@ -70,8 +70,8 @@ class HiddenOutbreakTest extends Outbreaks {
     grid.world().runUntil(order::isClosed, 120_000);
     delay.undo();
 
+    assertThat(faultyTasks).as("the bug has shown again").hasSize(2);
     assertRight();
-    assertThat(faultyTasks).hasSize(2);
   }
 
   @ParameterizedTest

@@ -222,7 +222,7 @@ class OutbreakTest extends Outbreaks {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aDissentIsJudgedThoughItsTaskIsNoLongerNeeded(int seed) {
     makeGrid(seed);
-    pair.forEach(host -> infect(host, 2000));
+    infect(pair.getFirst(), 2000);
     Order order = submit(2000);
     runUntilDone(order, 0.5);
     boolean[] isPanelDeaf = {false};
@@ -512,7 +512,7 @@ class OutbreakTest extends Outbreaks {
     grid.world()
         .network()
         .filter((from, _, message) ->
-            !message.getWork().getSpecimen().hasDispute()
+            !tellsOfADissent(message)
                 || (informants.add(from) && informants.getFirst().equals(from)));
     Order order = submit(2000);
     runUntilDone(order, 0.5);
@@ -713,16 +713,16 @@ class OutbreakTest extends Outbreaks {
     SimNetwork.Undo deafness =
         grid.world()
             .network()
-            .filter((from, to, message) -> {
-              if (message.getWork().getSpecimen().hasDispute()) {
+            .filter((_, _, message) -> {
+              if (tellsOfADissent(message)) {
                 disputed.add(message.getWork().getSpecimen().getBasis());
               }
-              boolean areFaulty = others.containsAll(List.of(grid.hostOf(from), grid.hostOf(to)));
-              return !asksAboutAFaultyTask(message.getWork().getCheck())
-                  || (disputed.isEmpty() && !areFaulty);
+              return !asksAboutAFaultyTask(message.getWork().getCheck()) || disputed.isEmpty();
             });
+    cured.addAll(others.subList(1, others.size()));
     meetOne(others.subList(0, 1));
     assertThat(grid.world().runUntil(() -> !disputed.isEmpty(), 300_000)).isTrue();
+    cured.clear();
     grid.world().runFor(1000);
     return deafness;
   }

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import quarry.core.facts.Conviction;
 import quarry.core.identity.PeerId;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
@@ -93,6 +94,11 @@ abstract class Outbreaks {
     others = others.subList(0, 1);
   }
 
+  static boolean tellsOfADissent(Message message) {
+    return Conviction.parse(message.getWork().getSpecimen().getDispute().getVotes()).getPanelCount()
+        > 0;
+  }
+
   SimNetwork.Undo keepFromCheckers(Host faulty) {
     return grid.world()
         .network()
@@ -106,7 +112,7 @@ abstract class Outbreaks {
     return grid.world()
         .network()
         .filter((_, _, message) -> {
-          if (message.getWork().getSpecimen().hasDispute()) {
+          if (tellsOfADissent(message)) {
             disputed.add(message.getWork().getSpecimen().getBasis());
             faultyTasks.clear();
           }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -66,7 +65,6 @@ class DrawsTest {
    * The one above turns down most long batches that it wins, since it cannot start them at once.
    */
   @Test
-  @ExpectedToFail(value = "it checks a quarter more", withExceptions = AssertionError.class)
   void norDoesOneThatAlsoTakesEveryBatchItWins() {
     int peers = 12;
     long[] verdicts = new long[2];

@@ -17,27 +17,28 @@ import quarry.wire.LieProof;
 import quarry.wire.SpecimenMessage;
 
 /**
- * This peer's finished runs that another has overtaken before any checker compared them. The job's
- * keepers are told of a few at a time, and hold its end until those are compared.
+ * This peer's finished runs whose checks are late, or that another run has overtaken. One may be
+ * the only sign of a bug, and a backup may end the job without it. So the keepers are told of a few
+ * at a time, and hold the end until those are compared.
  */
-final class OvertakenRuns {
+final class UncomparedRuns {
   private final Env env;
   private final Members members;
 
   /** With the IDs of their jobs. */
   private final Map<PendingClaim, Hash> told = new HashMap<>(0);
 
-  OvertakenRuns(Env env, Members members) {
+  UncomparedRuns(Env env, Members members) {
     this.env = env;
     this.members = members;
   }
 
-  void add(Job job, PendingClaim run) {
-    // A dissent has told the keepers already.
+  void tellKeepers(Job job, PendingClaim run) {
+    // A dissent has told them already.
     if (!run.isOpen()
         || run.isContested()
+        || told.containsKey(run)
         || Collections.frequency(told.values(), job.id()) >= DissentingVotes.MAX_PER_MEMBER) {
-      run.seeThrough(env.clock(), (_, _) -> {});
       return;
     }
     List<PeerId> keepers =
@@ -46,15 +47,17 @@ final class OvertakenRuns {
     keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
     told.put(run, job.id());
     run.whenWithdrawn(() -> told.remove(run));
-    run.seeThrough(
-        env.clock(),
-        (_, _) -> {
-          told.remove(run);
-          if (!run.isContested()) {
-            notice.setDropped(job.id().bytes());
-            keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
-          }
-        });
+    run.whenSettled(() -> {
+      told.remove(run);
+      if (!run.isContested()) {
+        notice.setDropped(job.id().bytes());
+        keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
+      }
+    });
+  }
+
+  boolean has(PendingClaim run) {
+    return told.containsKey(run);
   }
 
   /** As of a dispute in which nobody has contradicted this peer's vote yet. */
