@@ -33,6 +33,7 @@ final class JobListIndex {
   static final int MAX_LISTING_BYTES = 4 << 10;
   private static final long SWEEP_EVERY_MS = 3_600_000;
   private static final int MAX_WAITING_PER_WRITE = 16;
+  private static final int GROUPS = 32;
 
   private record Write(int rank, List<Runnable> waiting) {}
 
@@ -44,8 +45,8 @@ final class JobListIndex {
   /** The date of the newest job that a list has lost for lack of room. */
   private final Map<OwnerId, Long> trimmedMs = new HashMap<>();
 
-  /** The latest date in each list, so that a submission seldom has the list read. */
-  private final Map<OwnerId, Long> latestMs = new HashMap<>();
+  /** The latest date in each group of lists, so that a submission seldom has its list read. */
+  private final long[] latestMs = new long[GROUPS];
 
   private final Map<Hash, Write> writing = new HashMap<>();
   private int rows;
@@ -114,7 +115,7 @@ final class JobListIndex {
     }
     Write write = new Write(rankOf(listing), new ArrayList<>(List.of(stored)));
     writing.put(id, write);
-    latestMs.merge(owner, createdMs(listing), Math::max);
+    noteDate(owner, listing);
     StoredListing row =
         StoredListing.newBuilder().setListing(listing).setStoredMs(ages.dateMs()).build();
     disk.write(
@@ -131,7 +132,7 @@ final class JobListIndex {
     ListParts.requireSplits(part.getSplits());
     if (part.hasSinceMs()) {
       sweep();
-      if (latestMs.getOrDefault(owner, Long.MIN_VALUE) < part.getSinceMs()) {
+      if (latestMs[groupOf(owner)] < part.getSinceMs()) {
         return KeepersMessage.ListTell.newBuilder();
       }
     }
@@ -181,7 +182,7 @@ final class JobListIndex {
       } else {
         OwnerId owner = OwnerId.from(key.substring(0, Hash.BYTES));
         count(owner, 1);
-        latestMs.merge(owner, createdMs(row.getListing()), Math::max);
+        noteDate(owner, row.getListing());
       }
     }
     if (!deletions.isEmpty()) {
@@ -207,6 +208,14 @@ final class JobListIndex {
   private List<ByteString> keysOf(OwnerId owner) {
     ByteString prefix = owner.bytes();
     return disk.keys(TABLE).stream().filter(it -> it.startsWith(prefix)).toList();
+  }
+
+  private void noteDate(OwnerId owner, JobListing listing) {
+    latestMs[groupOf(owner)] = Math.max(latestMs[groupOf(owner)], createdMs(listing));
+  }
+
+  private static int groupOf(OwnerId owner) {
+    return Math.floorMod(owner.key().a(), GROUPS);
   }
 
   private void count(OwnerId owner, int more) {
