@@ -509,7 +509,8 @@ final class CommitteeSeat {
   }
 
   private void consider(int sender, Proposal proposal, boolean stored) {
-    if (motions.add(sender, proposal, stored)) {
+    boolean isVoid = Revocation.voids(proposal.getMotion(), keeperContext.env().trust());
+    if (motions.add(sender, proposal, stored && !isVoid)) {
       Motion motion = proposal.getMotion();
       undecided.note(chain.job(), motion);
       if (motion.hasCancellation() || (sender == self && !motion.hasSuccessor())) {

@@ -27,6 +27,12 @@ final class Revocation {
 
   private Revocation() {}
 
+  /** A stolen machine's key must not cancel the jobs that its owner submits from another. */
+  static boolean voids(Motion motion, Trust trust) {
+    return motion.hasCancellation()
+        && trust.isRevoked(trust.signatures().identify(motion.getCancellation().getSigner()));
+  }
+
   static boolean appliesTo(Job job, Trust trust) {
     return trust.isRevoked(Identity.of(job.submission().getSignature().getSigner()));
   }

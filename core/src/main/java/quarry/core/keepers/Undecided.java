@@ -56,7 +56,7 @@ final class Undecided {
   /** Takes note of a verified motion, if it is the job's first outcome or cancellation. */
   void note(Job job, Motion motion) {
     boolean provesItself =
-        motion.hasCancellation()
+        cancels(motion)
             || (motion.hasOutcome()
                 && !keeperContext.roots().isDiscredited(job, motion.getOutcome()));
     if (provesItself && !of(job.id()).containsKey(motion.getKindCase())) {
@@ -84,7 +84,7 @@ final class Undecided {
   }
 
   boolean isCancelling(Hash id) {
-    return overdue(id).anyMatch(waiting -> waiting.motion().hasCancellation());
+    return overdue(id).anyMatch(waiting -> cancels(waiting.motion()));
   }
 
   /** Drops the overdue outcome, and returns it, if it may rest on convicted members alone. */
@@ -108,6 +108,10 @@ final class Undecided {
     if (isOnDisk) {
       write(id);
     }
+  }
+
+  private boolean cancels(Motion motion) {
+    return motion.hasCancellation() && !Revocation.voids(motion, keeperContext.env().trust());
   }
 
   private void keep(Hash id, KindCase kind) {

@@ -9,7 +9,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.identity.Identity;
+import quarry.core.identity.Signer;
 import quarry.core.keepers.Chain;
+import quarry.core.keepers.Statements;
 import quarry.wire.Charter;
 import quarry.wire.JobListing;
 import quarry.wire.KeepersMessage;
@@ -54,6 +56,32 @@ class RevokedJobTest {
     bench.world.runFor(30_000);
     bench.finish(job.id());
     bench.assertAnswer(job.id());
+  }
+
+  @ParameterizedTest(name = "revoked: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRevokedMachineOfItsResearcherCannotCancelAJobThroughAnAccomplice(boolean isRevoked) {
+    Signer stolen = bench.world.cooperative().newSigner(bench.laptop.machine.owner());
+    if (isRevoked) {
+      Charter charter =
+          bench
+              .world
+              .cooperative()
+              .amend(body -> body.addRevoked(stolen.identity().peer().bytes()));
+      bench.stations.forEach(station -> station.machine.env().trust().update(charter));
+    }
+    KeepersMessage.Builder ask = KeepersMessage.newBuilder();
+    ask.getAskBuilder()
+        .setJobId(job.id().bytes())
+        .setCancellation(stolen.sign(Statements.cancellation(job.id())));
+    Identity accomplice = bench.stations.getFirst().machine.identity();
+    bench.keepersOf(job).forEach(keeper -> keeper.keepers.receive(accomplice, ask.build()));
+    bench.world.runFor(30_000);
+    assertThat(status().hasEnded()).isEqualTo(!isRevoked);
+    assertThat(bench.isRunning(job.id())).isEqualTo(isRevoked);
+
+    JobStatus own = Bench.got(bench.await(done -> bench.client().cancel(job.id(), done), 10_000));
+    assertThat(own.chain().state()).isEqualTo(JobListing.State.CANCELLED);
   }
 
   private Chain status() {
