@@ -6,8 +6,8 @@
 
 **Cause.** All open streams had one debt. The inner stream's end paid it, before `limit` could bound it.
 
-**Fix.** Debts form a stack, and a stream's end pays the newest.
+**Fix.** Each stream has its own debt, found by its first stage. A stack of debts came first, and failed when the older of two streams got the `limit`. A weak reference for each stream made a loop of short ones six times slower, so the newest is held apart.
 
 **Test.** `NestedStreamsTest`.
 
-**Cost.** A stream that never ends may never pay. One that ends out of turn, or has no debt of its own, still pays another's.
+**Cost.** A stream that never ends never pays.

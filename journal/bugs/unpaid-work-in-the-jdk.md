@@ -1,4 +1,4 @@
-# Some calls did unbounded work before they paid (open for shared lists)
+# Some calls did unbounded work before they paid
 
 **How it showed.** `transferTo` and `replaceAll` could fill the heap. `hasNextLine` scanned a megabyte for 1,000 fuel.
 
@@ -8,8 +8,8 @@
 
 **Fix.** The first two pay as they go, and stop at 512 MiB. A scanner pays for the token that it found.
 
-**Still open.** The JDK's calls to itself, as in `equals` on deeply shared lists, and a scanner's failed matches. Only metering the JDK would end those.
+**Still open.** A scanner's failed matches. [Deeply shared lists](recursion-in-the-jdk.md) now pay.
 
-**Test.** `JdkCallsTest` and `LimitsTest`. `KnownDifferencesTest.deeplySharedListsPayForTheirComparison` is expected to fail.
+**Test.** `JdkCallsTest` and `LimitsTest`.
 
 **Cost.** One `transferTo` moves at most 512 MiB, unless the job's own `write` takes it.

@@ -109,8 +109,8 @@ class SpoiltWorkerTest {
               public record Job() implements Task<Integer> {
                 public Step<Integer> run() {
                   List<Object> a = new ArrayList<>();
-                  a.add(a);
-                  try { return Step.done(Set.of(a).size()); } finally { a.clear(); }
+                  String nested = "(?:".repeat(3_000_000) + "a" + ")".repeat(3_000_000);
+                  try { return Step.done(java.util.regex.Pattern.compile(nested).flags()); } finally { a.clear(); }
                 }
               }
               """);

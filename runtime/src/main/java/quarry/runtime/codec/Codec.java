@@ -20,6 +20,9 @@ import quarry.runtime.sandbox.support.RemadeConstants;
 public final class Codec {
   public final boolean hasSharedTasks;
 
+  /** Whether any of them needs a {@link Loan}. */
+  public final boolean hasLoans;
+
   /** Whether the job can tell two equal objects apart though neither can change. */
   public final boolean comparesObjects;
 
@@ -31,6 +34,8 @@ public final class Codec {
     schema = new Schema(code);
     small = new SmallTrees(schema);
     hasSharedTasks = code.classes().stream().anyMatch(SharedTask.class::isAssignableFrom);
+    hasLoans =
+        code.classes().stream().anyMatch(it -> it.isRecord() && schema.record(it).mayGiveBack);
     comparesObjects = schema.comparesObjects;
   }
 

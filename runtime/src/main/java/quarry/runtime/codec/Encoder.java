@@ -25,6 +25,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
+import quarry.api.SharedTask;
 import quarry.api.Witnessed;
 import quarry.runtime.codec.Arrivals.Arrival;
 import quarry.runtime.sandbox.support.GuardedViews;
@@ -63,6 +64,9 @@ final class Encoder {
 
   /** It writes the face of a copy, whose parts are copies already. */
   private boolean inCopy;
+
+  /** It writes the parts of a shared task. */
+  private boolean inShared;
 
   /** The whole value, and all that it holds, once that is needed. */
   private @Nullable Object root;
@@ -365,6 +369,9 @@ final class Encoder {
       blank(value);
       return;
     } else if (kind.isHashed()) {
+      if (inShared) {
+        EqualTables.sortIfUnseen(value, schema);
+      }
       requireUnchangedKeys(value);
     }
     Object parent = kind == Kind.VIEW ? parentOf(value) : null;
@@ -541,12 +548,15 @@ final class Encoder {
     }
     JobType outerHolder = holder;
     int outerComponent = component;
+    boolean wasInShared = inShared;
+    inShared |= style == Style.TASK && record instanceof SharedTask;
     @Nullable Object[] fields = type.shape.read(record);
     for (int i = 0; i < fields.length; i++) {
       holder = type;
       component = i;
       write(fields[i], type.components.get(i).getType());
     }
+    inShared = wasInShared;
     holder = outerHolder;
     component = outerComponent;
   }

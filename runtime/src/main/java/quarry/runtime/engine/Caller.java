@@ -86,7 +86,7 @@ final class Caller {
     ranJobTask = false;
     workDone = 0;
     try {
-      if (isTooDeep(use, depth + base)) {
+      if (isTooDeep(use, depth)) {
         throw TaskFailure.limit(Attempts.TOO_DEEP);
       }
       Object result;
@@ -135,8 +135,13 @@ final class Caller {
     return result;
   }
 
-  static boolean isTooDeep(byte use, int depth) {
-    return use != Body.PACK && (depth < 0 || depth > Limits.MAX_TASK_DEPTH);
+  private boolean isTooDeep(byte use, int ownDepth) {
+    return isTooDeep(use, ownDepth + base, Limits.maxDepth(codec))
+        || isTooDeep(use, Math.max(0, ownDepth), Limits.MAX_TASK_DEPTH);
+  }
+
+  static boolean isTooDeep(byte use, int depth, int maxDepth) {
+    return use != Body.PACK && (depth < 0 || depth > maxDepth);
   }
 
   private static boolean waits(byte use) {
@@ -295,7 +300,7 @@ final class Caller {
     Failures.rethrowIfLocal(cause);
     thrown = cause;
     Held.Failed failed =
-        codec.hasSharedTasks && isTooDeep(use, depth + base)
+        codec.hasSharedTasks && isTooDeep(use, depth)
             ? Held.Failed.ENDLESS
             : Failures.carrying(
                 failureOf(cause, owner),

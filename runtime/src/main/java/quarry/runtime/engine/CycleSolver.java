@@ -53,7 +53,7 @@ final class CycleSolver {
 
   /** Unless it is {@code exact}, it may give {@link Verdict#UNSURE}. */
   Verdict solve(boolean exact) {
-    int levels = Limits.MAX_TASK_DEPTH - task.depth;
+    int levels = Limits.maxDepth(codec) - task.depth;
     return exact
         ? Fixpoint.solve(this::begin, levels, this::stops)
         : Fixpoint.attempt(begin(true), levels, this::stops);

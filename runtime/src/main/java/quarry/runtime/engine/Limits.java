@@ -1,6 +1,7 @@
 package quarry.runtime.engine;
 
 import quarry.model.Values;
+import quarry.runtime.codec.Codec;
 import quarry.runtime.sandbox.support.Meter;
 
 /**
@@ -41,4 +42,12 @@ public record Limits(long stepCalls, long taskFuel) {
 
   /** Data counts this much less in a frontier than in memory, so a step holds 64 MiB of it. */
   static final int DATA_PER_FRONTIER_BYTE = 256;
+
+  /**
+   * The limit on depth, counted from the job's root. The task that lends a shared one its objects
+   * takes a level too, which the job did not ask for.
+   */
+  static int maxDepth(Codec codec) {
+    return codec.hasLoans ? 2 * MAX_TASK_DEPTH : MAX_TASK_DEPTH;
+  }
 }

@@ -71,7 +71,10 @@ final class OpenSharedTasks {
   /** The depth of the deepest call for the innermost shared task. */
   private int deepest;
 
+  private final int maxDepth;
+
   OpenSharedTasks(Program program) {
+    maxDepth = Limits.maxDepth(program.codec());
     table = new SharedTable(program);
   }
 
@@ -95,8 +98,8 @@ final class OpenSharedTasks {
   /** Precedes every call. {@code depth} counts from the job's root. */
   Way find(Object call, byte use, int depth, long fuel, boolean isWhole) {
     missed = null;
-    if (Caller.isTooDeep(use, depth)) {
-      deepest = Limits.MAX_TASK_DEPTH + 1;
+    if (Caller.isTooDeep(use, depth, maxDepth)) {
+      deepest = maxDepth + 1;
       return innermost != null && innermost.isWhole ? Way.TOO_DEEP : Way.CALL;
     }
     deepest = Math.max(deepest, depth);
@@ -107,7 +110,7 @@ final class OpenSharedTasks {
     long low = table.print.low;
     // A job's root may do what no other task may.
     isWhole &= depth > 0;
-    if (isWhole && table.find(high, low) && depth <= Limits.MAX_TASK_DEPTH - table.height) {
+    if (isWhole && table.find(high, low) && depth <= maxDepth - table.height) {
       deepest = Math.max(deepest, depth + table.height);
       return Way.KNOWN;
     }
@@ -131,7 +134,7 @@ final class OpenSharedTasks {
   void keep(Open task, @Nullable Object held, long size, long fuel) {
     int height = deepest - task.depth;
     // With more levels to spare, a task that has met the limit might have an outcome.
-    boolean holds = deepest <= Limits.MAX_TASK_DEPTH || !(held instanceof Held.Failed);
+    boolean holds = deepest <= maxDepth || !(held instanceof Held.Failed);
     end(task, height, fuel);
     if (task.isWhole && holds) {
       table.put(task.high, task.low, held, size, height, fuel - task.fuelBefore);

@@ -119,7 +119,9 @@ final class Rounds implements Tabling.Caller {
     }
     Outcome outcome = walk.outcome();
     if (outcome != null) {
-      return walk.height() <= Limits.MAX_TASK_DEPTH ? report.setOutcome(outcome) : handBack(goal);
+      return walk.height() <= Limits.maxDepth(wire.codec)
+          ? report.setOutcome(outcome)
+          : handBack(goal);
     }
     long cost = ROUND_COST + fuel() + CELL_COST * walk.size() + CALL_COST * walk.wanted.size();
     state.setSpentFuel(state.getSpentFuel() + cost);

@@ -507,7 +507,7 @@ public final class StepRunner {
       isLeft = node.keptAs == task;
     }
     if (verdict != Verdict.RESOLVED) {
-      sharing.end(task, verdict == Verdict.ENDLESS ? 0 : Limits.MAX_TASK_DEPTH + 1, fuel);
+      sharing.end(task, verdict == Verdict.ENDLESS ? 0 : Limits.maxDepth(codec) + 1, fuel);
       bytes = 0;
       return Held.Failed.ENDLESS;
     }

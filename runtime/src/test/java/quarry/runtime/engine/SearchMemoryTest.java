@@ -84,7 +84,6 @@ class SearchMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("a hash set keeps its order of insertion, so equal ones have different bytes")
   void tasksWithEqualHashSetsAreShared() throws Exception {
     JobPackage job =
         TestJobs.source(

@@ -8,8 +8,6 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import quarry.runtime.sandbox.classes.Refusal;
 
 /** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
 class KnownDifferencesTest {
@@ -49,20 +47,6 @@ class KnownDifferencesTest {
   void aFreeLockIsUnlocked() throws IOException {
     assertPlainOrStopped(
         "new java.util.concurrent.locks.ReentrantLock().unlock(); return Step.done(\"\");");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the JDK's calls to itself are not metered",
-      withExceptions = AssertionError.class)
-  void deeplySharedListsPayForTheirComparison() throws Refusal {
-    String statements =
-        """
-        Object a = 1, b = 1;
-        for (int i = 0; i < 20; i++) { a = List.of(a, a); b = List.of(b, b); }
-        return a.equals(b);
-        """;
-    assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
   }
 
   @Test

@@ -3,13 +3,11 @@ package quarry.runtime.sandbox;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.TestJobs;
 
-/** Right programs that release 0.2.0 ran, and that fail although they keep the manual's rules. */
+/** Right programs that release 0.2.0 ran, and that a later one failed. */
 class KnownRefusalsTest {
   @Test
-  @ExpectedToFail(value = "each such task counts twice", withExceptions = AssertionError.class)
   void sharedTasksPassAListDownSixtyThousandLevels() {
     String source =
         """

@@ -15,8 +15,28 @@ public record Rule(Map<String, String> tags, @Nullable String advice) {
    */
   private static final Set<String> PRICE_TAGS =
       Set.of(
-          "plain", "fuel", "this", "args", "result", "count", "cost", "search", "paired", "made",
-          "ahead", "ends", "big", "scan", "over", "lazy", "stops", "fresh", "bits", "clock");
+          "plain",
+          "fuel",
+          "this",
+          "args",
+          "result",
+          "count",
+          "cost",
+          "search",
+          "paired",
+          "made",
+          "ahead",
+          "ends",
+          "big",
+          "scan",
+          "over",
+          "lazy",
+          "stops",
+          "fresh",
+          "bits",
+          "clock",
+          "joins",
+          "flattens");
 
   private static final int DEFAULT_FUEL = 10;
 

@@ -47,6 +47,7 @@ import quarry.runtime.sandbox.support.MeteredStreams;
 import quarry.runtime.sandbox.support.Numbers;
 import quarry.runtime.sandbox.support.Ordered;
 import quarry.runtime.sandbox.support.Platform;
+import quarry.runtime.sandbox.support.StreamDebts;
 import quarry.runtime.sandbox.support.Surroundings;
 import quarry.runtime.sandbox.support.Texts;
 import quarry.runtime.sandbox.support.Thrown;
@@ -76,18 +77,7 @@ final class PlatformCall {
           Platform.describe(StringBuilder.class),
           Platform.describe(BitSet.class));
   private static final Set<String> TAGS_THAT_NEED_NO_OPERANDS =
-      Set.of(
-          "plain",
-          "fuel",
-          "via",
-          "as",
-          "result",
-          "stream",
-          "sequential",
-          "stops",
-          "ends",
-          "bits",
-          "fresh");
+      Set.of("plain", "fuel", "via", "as", "result", "stream", "sequential", "bits", "fresh");
 
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
@@ -103,7 +93,6 @@ final class PlatformCall {
 
   private final int firstArgument;
   private final int[] slots;
-  private final int debtsSlot;
   private MethodTypeDesc type;
 
   PlatformCall(CodeBuilder code, InvokeInstruction call, Checker.Call use, int firstFreeSlot) {
@@ -117,7 +106,6 @@ final class PlatformCall {
     firstArgument = operands.size() - type.parameterCount();
     slots = new int[operands.size()];
     Arrays.setAll(slots, i -> firstFreeSlot + 2 * i);
-    debtsSlot = firstFreeSlot + 2 * slots.length;
   }
 
   /** The class that a job really gets when it makes this one. */
@@ -151,11 +139,7 @@ final class PlatformCall {
       reload(packs);
     }
     if (rule.has("stops")) {
-      // Streams may end within the call, in the job's functions.
-      SupportCalls.call(code, Costs.class, "stopsEarly");
-    }
-    if (rule.has("ends")) {
-      SupportCalls.call(code, Costs.class, "streamRuns").astore(debtsSlot);
+      SupportCalls.call(load(0), StreamDebts.class, "stopsEarly");
     }
     if (substitute != null) {
       SupportCalls.call(code, substitute);
@@ -189,8 +173,15 @@ final class PlatformCall {
       SupportCalls.call(load(0), Costs.class, "ofTokenAhead");
     }
     if (rule.has("ends")) {
-      code.aload(debtsSlot).loadConstant(rule.has("stops") ? 1 : 0);
-      SupportCalls.call(code, Costs.class, "streamEnded");
+      SupportCalls.call(load(0), StreamDebts.class, "ended");
+    }
+    if (rule.has("lazy")) {
+      code.dup();
+      loadBytes(0);
+      SupportCalls.call(code, StreamDebts.class, "opened");
+    }
+    for (int i = 0; rule.has("joins") && i < slots.length; i++) {
+      SupportCalls.call(code.dup().aload(slots[i]), StreamDebts.class, "joined");
     }
   }
 
@@ -257,9 +248,10 @@ final class PlatformCall {
     if (rule.has("this") && firstArgument == 1) {
       chargeSize(load(0), operands.getFirst());
     }
-    if (rule.has("lazy")) {
-      loadBytes(0);
-      SupportCalls.call(code, Costs.class, "ofSource");
+    if (rule.has("flattens")) {
+      load(0);
+      SupportCalls.call(load(1), StreamDebts.class, "paying", CD_Object, operands.get(1))
+          .astore(slots[1]);
     }
     if (rule.has("cost")) {
       Method price = AllowList.price(rule, operands);

@@ -26,7 +26,10 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -79,7 +82,12 @@ public final class Buckets {
             code.with(element);
           }
         };
-    jvm.redefineClasses(
+    List<ClassDefinition> classes = new ArrayList<>();
+    for (String name : JdkRecursion.CLASSES) {
+      classes.add(changed(Class.forName(name), JdkRecursion.reporting(name)));
+    }
+    Collections.addAll(
+        classes,
         changed(
             HashMap.class,
             inMethod("treeifyBin", startingWith(Buckets::stayAList)),
@@ -91,6 +99,7 @@ public final class Buckets {
             Class.forName("java.util.HashMap$TreeNode"),
             inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
             inMethod("tieBreakOrder", sameAddress)));
+    jvm.redefineClasses(classes.toArray(ClassDefinition[]::new));
     if (spentJar != null) {
       boolean _ = new File(spentJar).delete();
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Costs {
   public static final int REFERENCE_BYTES = 4;
 
-  private static final int EARLY_END_BYTES = 300;
+  static final int EARLY_END_BYTES = 300;
   private static final int COVERED_FACTOR_BYTES = 64;
 
   private static final MethodHandle TOKEN_AHEAD = JdkFields.getter(Scanner.class, "hasNextResult");
@@ -128,33 +128,6 @@ public final class Costs {
 
   public static void ofMatch(int order, long bytes) {
     ofFind(order != 0, bytes);
-  }
-
-  /** The call makes a stream over this much, most of which a search may leave unread. */
-  public static void ofSource(long bytes) {
-    Meter.current().chargeLater(bytes / 2);
-  }
-
-  /** The call can end its stream early. */
-  public static void stopsEarly() {
-    Meter.current().forgiveAbove(EARLY_END_BYTES / 2);
-  }
-
-  /** The call has run a stream to its end. */
-  public static void streamEnded(@Nullable Object setAside, boolean mayBeEarly) {
-    Meter.current()
-        .chargeWhatWasPutOff(
-            (StreamDebt) setAside, mayBeEarly ? EARLY_END_BYTES / 2 : Long.MAX_VALUE);
-  }
-
-  /** The call will run a stream. Returns what to pass to {@link #streamEnded}. */
-  public static @Nullable Object streamRuns() {
-    return Meter.current().setOlderDebtsAside();
-  }
-
-  /** The call makes one stream of two. */
-  public static void ofConcat() {
-    Meter.current().joinDebts();
   }
 
   /** The call sorts an array or a list. */

@@ -6,6 +6,10 @@ package quarry.runtime.sandbox.support;
  * it is being initialised is lost to every job in the process.
  */
 public final class MachineErrors {
+  static final String OVERFLOW_ADVICE =
+      "look for collections that hold each other, or a regular expression that repeats a group over"
+          + " a long text";
+
   /** Its message is the job's line. A stack trace keeps only the innermost frames. */
   private static final class Overflow extends StackOverflowError {
     private static final long serialVersionUID = 1L;
@@ -41,8 +45,6 @@ public final class MachineErrors {
   public static String describe(StackOverflowError error) {
     String place =
         error instanceof Overflow ? error.getMessage() : Places.inTraceOf(error).orElse("the job");
-    return place
-        + " overflows the stack inside the JDK (StackOverflowError): look for collections that"
-        + " hold each other, or a regular expression that repeats a group over a long text";
+    return place + " overflows the stack inside the JDK (StackOverflowError): " + OVERFLOW_ADVICE;
   }
 }

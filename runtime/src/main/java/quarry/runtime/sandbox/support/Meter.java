@@ -82,6 +82,9 @@ public final class Meter {
   /** The objects that this task has told apart by their identity hash codes. */
   @Nullable DistinctCodes compared;
 
+  /** What open streams owe. One that is dropped never pays. */
+  @Nullable StreamDebts debts;
+
   /** Bit {@code n % 64} is set if an array of length {@code n} is read-only. */
   long frozenLengthBits;
 
@@ -102,7 +105,6 @@ public final class Meter {
 
   private long granted;
   private long allowance;
-  private @Nullable StreamDebt debt;
   private int depthLeft;
   private int hashesGiven;
   private boolean inEquals;
@@ -139,7 +141,7 @@ public final class Meter {
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
     hashesGiven = initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS;
-    debt = null;
+    debts = null;
     inEquals = false;
     perTask = null;
     shownArrays = null;
@@ -299,46 +301,6 @@ public final class Meter {
               + " MiB; split the work into smaller tasks");
     }
     charge(bytes >> 1);
-  }
-
-  /**
-   * Puts a charge off until a stream ends. Nothing outlasts a free call, so there it is dropped.
-   */
-  void chargeLater(long fuel) {
-    debt = inEquals ? debt : StreamDebt.of(fuel, debt);
-  }
-
-  /** Bounds what the newest stream owes. */
-  void forgiveAbove(long fuel) {
-    if (!inEquals) {
-      debt = (debt == null ? StreamDebt.of(0, null) : debt).atMost(fuel);
-    }
-  }
-
-  /** The two newest streams become one. */
-  void joinDebts() {
-    StreamDebt older = debt == null ? null : debt.older();
-    if (!inEquals && debt != null && older != null) {
-      debt = StreamDebt.of(debt.fuel() + older.fuel(), older.older());
-    }
-  }
-
-  /** The newest stream starts to run. Returns the others' debts, which wait until it has ended. */
-  @Nullable StreamDebt setOlderDebtsAside() {
-    if (inEquals || debt == null) {
-      return null;
-    }
-    StreamDebt older = debt.older();
-    debt = new StreamDebt(debt.fuel(), debt.maxFuel(), 1, null);
-    return older;
-  }
-
-  void chargeWhatWasPutOff(@Nullable StreamDebt setAside, long maxFuel) {
-    if (!inEquals) {
-      long due = Math.min(StreamDebt.total(debt), maxFuel);
-      debt = setAside;
-      charge(due);
-    }
   }
 
   /** A hash code for an object that has none of its own: the same sequence in every step. */

@@ -127,11 +127,15 @@ public final class MeteredStreams {
     return switch (stream) {
       case IntStream ints -> {
         Spliterator.OfInt source = ints.spliterator();
-        yield StreamSupport.intStream(paysAtOnce(source) ? source : new Ints(source), false);
+        yield isShort(source)
+            ? owing(StreamSupport.intStream(source, false), source)
+            : StreamSupport.intStream(new Ints(source), false);
       }
       case LongStream longs -> {
         Spliterator.OfLong source = longs.spliterator();
-        yield StreamSupport.longStream(paysAtOnce(source) ? source : new Longs(source), false);
+        yield isShort(source)
+            ? owing(StreamSupport.longStream(source, false), source)
+            : StreamSupport.longStream(new Longs(source), false);
       }
       case DoubleStream doubles ->
           StreamSupport.doubleStream(new Doubles(doubles.spliterator()), false);
@@ -142,10 +146,13 @@ public final class MeteredStreams {
   }
 
   /** A short range keeps the JDK's own loop. */
-  private static boolean paysAtOnce(Spliterator<?> source) {
-    boolean isShort = source.estimateSize() <= MAX_PREPAID_ELEMENTS;
-    Meter.current().chargeLater(isShort ? source.estimateSize() / 16 : 0);
-    return isShort;
+  private static boolean isShort(Spliterator<?> source) {
+    return source.estimateSize() <= MAX_PREPAID_ELEMENTS;
+  }
+
+  private static Object owing(Object stream, Spliterator<?> source) {
+    StreamDebts.opened(stream, source.estimateSize() / 8);
+    return stream;
   }
 
   private static void pay() {
