@@ -10,4 +10,4 @@
 
 **Test.** The cases of `language.java.txt` that begin with `Identity`, `ManyLambdasInASet`, and `KnownDifferencesTest`.
 
-**Cost.** A task fails if it hands on such a code, or two objects that tied, even where that would do no harm. Codes that travel within texts or computed numbers can still collide. A task remembers 131,072 objects that have not tied.
+**Cost.** A task fails if it hands on such a code, or two objects that tied, even where that would do no harm. Codes that travel within default texts, sums or products can still collide. A task remembers 131,072 objects that have not tied.

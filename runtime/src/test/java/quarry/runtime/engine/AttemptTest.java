@@ -113,13 +113,18 @@ class AttemptTest {
         "checked | [-1, 12]",
         "shared | {value=4, error=null}",
         "identity | true",
-        "unseen | java.lang.AssertionError: spoilt0",
         "slot | true",
         "travels | Attempt[value=15, error=null] true",
         "wide | 72"
       })
   void givesTheValueOrTheFailure(String what, String expected) throws Exception {
     assertThat(answerOf(inEveryWay(what))).hasToString(expected);
+  }
+
+  @Test
+  void hidesNoWriteToSharedData() throws Exception {
+    assertThat(inEveryWay("unseen").getFailure().getMessage())
+        .contains("changes shared data and then throws", "Job.java:24");
   }
 
   @Test

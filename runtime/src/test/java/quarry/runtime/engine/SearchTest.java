@@ -15,7 +15,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Join;
 import quarry.model.Named;
+import quarry.model.Rope;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.MemoryDepot;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.search.Memory;
@@ -50,7 +52,7 @@ class SearchTest {
       String expected = (String) TestJobs.answerOf(alone(program, root(program, kind, seed, true)));
       Task root = root(program, kind, seed, false);
       if (kind.equals("DEEP_SHARED")) {
-        root = root.toBuilder().setDepth(Limits.MAX_TASK_DEPTH - 1 - (int) (seed % 12)).build();
+        root = withLevelsLeft(1 + (int) (seed % 12), root, program);
       }
       Outcome outcome = alone(program, root);
       if (kind.equals("FAR_GAME")) {
@@ -362,5 +364,11 @@ class SearchTest {
   private static Outcome alone(Program program, Task root) throws Exception {
     return TestJobs.with(
         program, _ -> SequentialRun.run(program, root, Limits.STANDARD, TestJobs.SILENT).outcome());
+  }
+
+  private static Task withLevelsLeft(int levels, Task root, Program program) {
+    int base = Limits.maxDepth(program.codec()) - Limits.MAX_TASK_DEPTH;
+    return new WireTasks(program.codec(), new MemoryDepot())
+        .task(Rope.parse(root.getBody()), Limits.MAX_TASK_DEPTH - levels, base);
   }
 }

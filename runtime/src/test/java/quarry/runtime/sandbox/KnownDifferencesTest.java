@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
 class KnownDifferencesTest {
@@ -119,6 +120,44 @@ class KnownDifferencesTest {
         record Entry(int tie) {}
         return Step.done("" + new Entry(System.identityHashCode(new int[1])).equals(new Entry(System.identityHashCode(new int[1]))));
         """);
+  }
+
+  @Test
+  @ExpectedToFail(value = "an array has no room for a mark", withExceptions = AssertionError.class)
+  void markedArraysMeetInASet() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final int[] UP = {0, 1}; }
+                return Step.<int[]>all(2, _ -> () -> Step.done(Marked.UP))
+                    .then(all -> Step.done("" + new HashSet<>(all).size()));
+                """))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "tasks draw from one sequence", withExceptions = AssertionError.class)
+  void objectsOfTwoTasksAreToldApartByTheirDefaultTexts() throws IOException {
+    assertPlainOrStopped(
+        """
+        return Step.<String>all(2, _ -> () -> Step.done(new Kind().toString()))
+            .then(texts -> Step.done("" + new HashSet<>(texts).size()));
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "their order may rest on the codes",
+      withExceptions = AssertionError.class)
+  void arraysThatTiedHarmlesslyAreHandedOn() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                List<int[]> rows = new ArrayList<>(List.of(new int[1], new int[1]));
+                rows.sort(Comparator.comparingInt(System::identityHashCode));
+                return Step.done(0).then(_ -> Step.done("" + rows.size()));
+                """))
+        .isEmpty();
   }
 
   private void assertPlainOrStopped(String statements) throws IOException {

@@ -199,6 +199,7 @@ public final class HashUses {
         tellsApart = true;
       } else if (parameter >= 0 && !call.typeSymbol().parameterType(parameter).isPrimitive()) {
         tellsApart |= isWhole && !namesAHash(result.method.name);
+        isKept |= !namesAHash(result.method.name);
       } else if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
         if (callee.code().isEmpty()) {
           picksABucket = true;

@@ -150,6 +150,9 @@ final class InstructionRewriter {
       collections.writeCall(call, use, owner -> writePlatformCall(call, use, owner));
       if (clones) {
         SupportCalls.call(code, IdentityHashes.class, "cloned");
+      } else if (reach.makesArraysOfAddedTypes()
+          && call.typeSymbol().returnType().equals(CD_Object.arrayType())) {
+        SupportCalls.call(code.dup(), HashTables.class, "filled");
       }
     }
   }

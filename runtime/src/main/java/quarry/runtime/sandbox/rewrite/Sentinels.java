@@ -12,12 +12,15 @@ import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.support.AddedNames;
 import quarry.runtime.sandbox.support.Platform;
 import quarry.runtime.sandbox.support.RemadeConstants;
 
@@ -30,6 +33,7 @@ final class Sentinels {
 
   private final Reach reach;
   private final Set<String> fields = new HashSet<>();
+  private final Set<String> arrays = new TreeSet<>();
   private final Set<JobClass> types = new HashSet<>();
 
   Sentinels(Reach reach) {
@@ -59,24 +63,26 @@ final class Sentinels {
   }
 
   /**
-   * The compared classes that are the author's or the marked class itself, but for those whose
-   * objects are caught as they are compared.
+   * The compared classes of arrays, and those that are the author's or the marked class itself, but
+   * for those whose objects are caught as they are compared.
    */
   List<String> classesFor(JobClass marked) {
-    return reach.present().stream()
-        .filter(type ->
-            reach.classes.ancestry(type).own().stream()
-                .filter(it -> it == marked || reach.classes.isAuthors(it.name))
-                .anyMatch(types::contains))
-        .filter(type -> !equalsOnlyItself(type.type()))
-        .map(JobClass::displayName)
-        .toList();
+    Stream<String> own =
+        reach.present().stream()
+            .filter(type ->
+                reach.classes.ancestry(type).own().stream()
+                    .filter(it -> it == marked || reach.classes.isAuthors(it.name))
+                    .anyMatch(types::contains))
+            .filter(type -> !equalsOnlyItself(type.type()))
+            .map(JobClass::displayName);
+    return Stream.concat(own, arrays.stream()).toList();
   }
 
   private void read(JobClass.Method method) {
     for (int at = 0; at < method.code().size(); at++) {
       if (method.code().get(at) instanceof Instruction test
           && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {
+        addArrays(method, method.values().operandsOf(at));
         method.values().operandsOf(at).stream()
             .flatMap(Set::stream)
             // The short cut that most of these begin with tells nothing apart.
@@ -85,6 +91,7 @@ final class Sentinels {
       } else if (method.code().get(at) instanceof InvokeInstruction call
           && FINDS.matcher(call.name()).matches()
           && call.type().stringValue().startsWith("(Ljava/lang/Object;")) {
+        addArrays(method, method.values().operandsOf(at).stream().limit(2).toList());
         method.values().operandsOf(at).stream()
             .limit(2)
             .skip(call.name().equalsString("equals") ? 0 : 1)
@@ -92,6 +99,24 @@ final class Sentinels {
             .filter(origin -> equalsOnlyItself(method.typeOf(origin)))
             .forEach(origin -> add(method, origin));
       }
+    }
+  }
+
+  /**
+   * A comparison with a static field concerns only that field. Each record has an {@code equals},
+   * used or not.
+   */
+  private void addArrays(JobClass.Method method, List<Set<Integer>> sides) {
+    List<Integer> origins = sides.stream().flatMap(Set::stream).toList();
+    if (reach.classes.isAuthors(method.owner.name)
+        && !method.name.startsWith(AddedNames.HELPER)
+        && origins.stream()
+            .noneMatch(
+                it -> it >= 0 && method.values().instruction(it).opcode() == Opcode.GETSTATIC)) {
+      origins.stream()
+          .map(method::typeOf)
+          .filter(ClassDesc::isArray)
+          .forEach(type -> arrays.add(type.descriptorString().replace('/', '.')));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,8 @@ public final class DistinctCodes {
   private static final int MAX_FIRSTS = 1 << 17;
   private static final int MAX_MOVED = 1 << 22;
   private static final int CODE_FUEL = 100;
+  private static final Pattern DECIMAL = Pattern.compile("[0-9]{5,10}");
+  private static final Pattern HEX = Pattern.compile("[0-9a-f]{5,8}(?![0-9a-f])");
   private static final String ADVICE = "; give each a number of its own, and compare those";
   private static final String TIE =
       "two objects that have the same identity hash code, as arrays, equal records and objects"
@@ -179,10 +182,19 @@ public final class DistinctCodes {
   private static LongStream numbersIn(@Nullable Object part) {
     return switch (part) {
       case Integer number -> LongStream.of(number);
-      case Long number -> LongStream.of(number);
+      case Long number -> halvesOf(number);
       case int[] numbers -> Arrays.stream(numbers).asLongStream();
-      case long[] numbers -> Arrays.stream(numbers);
+      case long[] numbers -> Arrays.stream(numbers).flatMap(DistinctCodes::halvesOf);
+      case String text -> LongStream.concat(spelled(DECIMAL, 10, text), spelled(HEX, 16, text));
       case null, default -> LongStream.empty();
     };
+  }
+
+  private static LongStream halvesOf(long number) {
+    return LongStream.of(number >> Integer.SIZE, number << Integer.SIZE >> Integer.SIZE);
+  }
+
+  private static LongStream spelled(Pattern digits, int radix, String text) {
+    return digits.matcher(text).results().mapToLong(it -> Long.parseLong(it.group(), radix));
   }
 }

@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox.support;
 
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -266,9 +267,17 @@ public final class HashTables {
   /**
    * For rewritten code: precedes a store, which the JVM checks against the sandbox's supertypes.
    */
-  public static void storing(Object[] array, @Nullable Object element) {
+  public static void storing(@Nullable Object[] array, @Nullable Object element) {
     if (element != null && !isInstance(array.getClass().getComponentType(), element)) {
       throw new ArrayStoreException(Texts.getName(getClass(element)));
+    }
+  }
+
+  /** For rewritten code: the JDK has filled this array. */
+  public static void filled(@Nullable Object @Nullable [] array) {
+    if (array != null && mayBeAdded(array.getClass().getComponentType())) {
+      Costs.ofSize(array);
+      Arrays.stream(array).forEach(element -> storing(array, element));
     }
   }
 

@@ -35,7 +35,7 @@ public final class IdentityHashes {
       default ->
           Identity.isPlainValue(object) || object instanceof Identity.Plain
               ? object.hashCode()
-              : Texts.getName(HashTables.getClass(object)).hashCode();
+              : codeOf(mixed(0, Texts.getName(HashTables.getClass(object)).hashCode()));
     };
   }
 
