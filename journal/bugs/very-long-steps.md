@@ -1,19 +1,19 @@
-# Steps of ten minutes take twice as long as they need (open)
+# Steps of ten minutes took twice as long as they need (partly open)
 
-**Symptom.** Four steps of 600 s on twelve idle peers of one core had not ended after 2,500 simulated seconds. A step and its check need 1,200.
+**How it showed.** Four steps of 600 s on twelve idle peers took 2,470 to 3,510 simulated seconds, and 9 to 12 times the sequential work. A step and its check need 1,200 s.
 
-**The job ends, and the delay is not new.** It was first seen beside the change to inputs on demand, which was the first suspect. Times are in simulated seconds, polled every 100 s and every 50 s.
+**Found by** the tests of inputs on demand, which were the first suspect.
 
-| Job | At 908beb11 | At dc442cd7 |
+Each row has the changes above it too, on seeds 1 to 8.
+
+| Cause | Fix | Seconds |
 |---|---|---|
-| Four steps of 600 s, twelve peers | 3,200, 2,700, 2,500 | 2,600, 3,300 |
-| One step of 900 s that needs most of a heap, eight peers | 3,900, 2,450, 2,100 | 2,500, 2,700, 2,550 |
+| A ledger named only a task's newest holder, so each hand-over of the root orphaned the oldest run | It names all who run the step | 1,920 to 2,630 |
+| No deadline allows for over 60 s, so copies filled every core, and pushed out holders whose checks were under way | While f + 1 members are at work on a step of over a minute, one is honest, and the next backup waits ten minutes. A holder that is being checked is not pushed out first | 1,530 to 2,370 |
+| During the checks the task was backed up again, or taken back as a standstill | Both wait for thirty minutes, if the holders say that their step was long | 1,200 to 1,800 |
 
-Each figure is one seed, from 1 on.
+**Test.** `VeryLongStepsTest`, on 16 seeds.
 
-**Cause.** A holder can fake progress, so `Deadline` never allows for a step of over 60 s, and `Standstill` takes tasks back after two to four minutes without a certificate.
-Nine runs of the four steps were under way after 100 s, and twelve after 200 s. The log had 30 standstills in the first 1,300 s. So the copies fill every core, and the checks find none idle.
-In the job of one step, no run that began at the start was let finish: the first check was asked for after 1,268 s. Which rule ended those runs was not traced.
+**Cost.** If a task's first holder lies and its backup is very slow, a third run starts after ten minutes, and not after one.
 
-**Why it stays.** Longer deadlines are also how long one liar can hold a task up, so they need a design and the liars' scenarios, and not a larger constant.
-The manual asks for steps of under 30 s. `VeryLongStepsTest` requires the right value, and is marked as expected to fail for the time.
+**Still open.** On two of the eight seeds a check waited behind another for its whole ten minutes, while other cores were idle. The test of that is expected to fail. Such a step also still runs twice, with a check of each run.

@@ -28,8 +28,9 @@ public final class FactStore {
   /** Each step of credibility adds this much to a rank. Less than that only settles a tie. */
   public static final int CREDIBLE_RANK = 4;
 
+  public static final int MAX_HOLDERS = 3;
+
   private static final int MAX_TASKS = 200_000;
-  private static final int MAX_HOLDERS = 3;
   private static final int MAX_OFFERS = 2;
 
   /** In the stores of all jobs together. */

@@ -26,6 +26,7 @@ import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
@@ -336,7 +337,10 @@ public final class LedgerLookup {
     boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
     int rank =
         fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
-    if (entry.hasFact()) {
+    if (hasLostItsVoters(entry.getFact())) {
+      env.monitor().count("homes_facts_lapsed", 1);
+      return;
+    } else if (entry.hasFact()) {
       Certified fact = verify(entry);
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
@@ -346,11 +350,20 @@ public final class LedgerLookup {
     listener.heardSpan(entry.getTask(), entry.getSpanMicros());
     Malformed.unless(
         !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
+    entry.getEarlierHoldersList().forEach(PeerId::from);
+    Malformed.unless(entry.getEarlierHoldersCount() < FactStore.MAX_HOLDERS, "too many holders");
     if (credible && entry.getTask() != taskId.a()) {
       notes.add(new Note(ledger, withoutGraph(entry), fromHolder));
     } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
       rumours.put(entry.getTask(), PeerId.from(entry.getHolder()));
     }
+  }
+
+  /** In a resumed job, members who have since expired or been revoked have no vote. */
+  private boolean hasLostItsVoters(Fact fact) {
+    List<Identity> signers = fact.getVotesList().stream().map(Facts::signerOf).toList();
+    return !signers.stream().allMatch(job.electorate()::admits)
+        && job.electorate().count(signers) <= job.collusion();
   }
 
   /** Its votes tell it from any other, and a graph may take megabytes. */
@@ -465,6 +478,14 @@ public final class LedgerLookup {
     Outcome hint = isLast && entry.hasHint() ? entry.getHint() : null;
     if (hint != null) {
       payloads.heard(job, hint.getPayloadsList(), holder, ledger.getStockList());
+    }
+    for (ByteString earlier : entry.getEarlierHoldersList()) {
+      if (!earlier.equals(ledger.getWriter())) {
+        store.addHolder(
+            entry.getTask(),
+            new FactStore.Holder(
+                PeerId.from(earlier), null, sinceMs, placedMs, FactStore.Title.LENT));
+      }
     }
     // A holder's word on what it keeps gives it the time of one step, and no more.
     store.addHolder(

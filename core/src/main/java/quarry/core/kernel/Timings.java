@@ -56,6 +56,9 @@ public final class Timings {
   /** No peer's word makes a step count as longer than this. */
   public static final long LONGEST_STEP_MS = 60_000;
 
+  /** About how long a step can run before its fuel is spent. */
+  public static final long STEP_LIMIT_MS = 600_000;
+
   /** Taking a core from other work waits for twice what the job has had, within these bounds. */
   public static final long MIN_DISPLACING_MS = 1_500;
 

@@ -88,6 +88,16 @@ public final class Loan {
     return stage == LoanMessage.Stage.CHECKING;
   }
 
+  /** Whether its first step has a core, or was long and is being checked, as far as is known. */
+  boolean isAtWorkOnStep() {
+    // A backup has the older holder's figures, until it has done a task itself.
+    boolean isAtWork =
+        isChecking()
+            ? progress.getLongestStepMicros() >= 1000 * Timings.LONGEST_STEP_MS
+            : progress.getRunning() > 0 || progress.getTasksDone() > 0;
+    return !isSilent() && !hasSpawned() && (isAtWork || !confirmed);
+  }
+
   public boolean isKept() {
     return kept;
   }

@@ -333,9 +333,26 @@ public final class TaskLoans {
     BackupDeadline.Pace withCheck =
         new BackupDeadline.Pace(stepMs, pace.attainedMicros(), pace.staggerMs());
     lent.due(
-        lent.isParked() || lender.nowMs() < checkedByMs
+        lent.isParked() || lender.nowMs() < checkedByMs || isShownLong()
             ? BackupDeadline.Due.NOTHING
             : due(withCheck, runs));
+  }
+
+  /**
+   * Whether its step has outlasted any usual one, and more members are at work on it than may lie.
+   * One more run could then only outdo slow machines, which is worth a core far more seldom.
+   */
+  public boolean isShownLong() {
+    // A check may first wait for another such step to end.
+    int steps = loans.stream().anyMatch(Loan::isChecking) ? 3 : 1;
+    return placedMs - sinceMs >= Timings.LONGEST_STEP_MS
+        && lender.nowMs() - placedMs < steps * Timings.STEP_LIMIT_MS
+        && loans.stream()
+                .filter(Loan::isAtWorkOnStep)
+                .map(loan -> lender.standing.ownerOf(loan.holder))
+                .distinct()
+                .count()
+            > Math.max(1, lent.job().collusion());
   }
 
   void tick(boolean mayMerge) {
@@ -381,7 +398,7 @@ public final class TaskLoans {
   private Loan open(PeerId holder) {
     if (isFull()) {
       // The oldest is the nearest to its end if the step is just long.
-      Loan displaced = loans.get(1);
+      Loan displaced = loans.get(1).isChecking() ? loans.getLast() : loans.get(1);
       remove(displaced);
       lender.release(displaced, displaced.hasSpawned());
     }

@@ -12,6 +12,7 @@ import quarry.core.graph.Root;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Network;
+import quarry.core.loans.Loan;
 import quarry.core.loans.TaskLoans;
 import quarry.model.Hash;
 import quarry.model.TopJoins;
@@ -148,7 +149,13 @@ public final class Ledgers {
     Node node = place.node;
     if (!place.loans.isEmpty() && place.state == Place.State.LENT) {
       TaskLoans lending = place.loans.lending();
-      addHeld(node, lending.loans().getLast().holder(), lending.sinceMs(), lending.placedMs());
+      List<Loan> loans = lending.loans();
+      Ledger.Entry.Builder entry =
+          addHeld(node, loans.getLast().holder(), lending.sinceMs(), lending.placedMs());
+      // If the step is just long, the oldest run is the nearest to its end.
+      loans.subList(0, loans.size() - 1).stream()
+          .filter(loan -> !loan.hasSpawned() && !entry.hasHint())
+          .forEach(loan -> entry.addEarlierHolders(loan.holder().bytes()));
     } else if (place.state == Place.State.ASIDE && place.retries.any()) {
       ledger.addEntries(
           entry(node.id()).setTrouble(place.retries.reason()).setPlacedMs(clock(place.sinceMs)));
@@ -172,9 +179,11 @@ public final class Ledgers {
     payloads.addAll(Facts.payloads(fact.fact()));
   }
 
-  private void addHeld(Node node, PeerId holder, long sinceMs, long placedMs) {
+  private Ledger.Entry.Builder addHeld(Node node, PeerId holder, long sinceMs, long placedMs) {
     Ledger.Entry.Builder entry =
-        entry(node.id())
+        ledger
+            .addEntriesBuilder()
+            .setTask(node.id().a())
             .setHolder(holder.bytes())
             .setSinceMs(clock(sinceMs))
             .setPlacedMs(clock(placedMs));
@@ -183,7 +192,7 @@ public final class Ledgers {
       entry.setHint(hint);
       payloads.addAll(hint.getPayloadsList());
     }
-    ledger.addEntries(entry);
+    return entry;
   }
 
   private long clock(long localMs) {

@@ -92,6 +92,9 @@ public final class StallWatchdog {
 
   private static boolean waitsOnOthers(Place place) {
     return place.state == Place.State.ASIDE
-        || (place.state == Place.State.LENT && !place.loans.isEmpty() && !place.loans.isParked());
+        || (place.state == Place.State.LENT
+            && !place.loans.isEmpty()
+            && !place.loans.isParked()
+            && !place.loans.lending().isShownLong());
   }
 }

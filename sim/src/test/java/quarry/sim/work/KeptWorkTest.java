@@ -1,7 +1,11 @@
 package quarry.sim.work;
 
+import static java.util.stream.Collectors.flatMapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.facts.Facts;
+import quarry.core.identity.OwnerId;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -20,6 +27,9 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
 import quarry.sim.liars.Liar;
 import quarry.sim.liars.Lie;
+import quarry.wire.Charter;
+import quarry.wire.Fact;
+import quarry.wire.Ledger;
 import quarry.wire.Task;
 
 /** Finished work outlives the whole grid's processes, and its own job. All times are simulated. */
@@ -93,6 +103,45 @@ class KeptWorkTest {
     researcher.resume(first, 1, true);
     finish(grid);
     watch.assertOnlyTheLatestWorkWasRedone();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aVoterWhoWasRevokedSinceCostsAResumedJobOnlyItsOwnFacts(int seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS)).start();
+    Researcher researcher = grid.newResearcher(0);
+    List<Ledger.Entry> stored = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          stored.addAll(message.getWork().getHome().getDeposit().getChanges().getEntriesList());
+          return true;
+        });
+    Order first = researcher.submit(JobSpec.of(Shape.WIDE, 60, 5000), 1);
+    grid.world().runFor(34_000);
+    first.cancel();
+    grid.world().runFor(20_000);
+
+    Map<Boolean, List<OwnerId>> votersByIsGraph =
+        stored.stream()
+            .map(Ledger.Entry::getFact)
+            .collect(
+                partitioningBy(
+                    Fact::hasGraph,
+                    flatMapping(
+                        it -> it.getVotesList().stream().map(vote -> Facts.signerOf(vote).owner()),
+                        toList())));
+    List<OwnerId> ofPartsAlone = new ArrayList<>(votersByIsGraph.get(false));
+    ofPartsAlone.removeAll(votersByIsGraph.get(true));
+    Charter charter =
+        grid.world().cooperative().amend(it -> it.addRevoked(ofPartsAlone.getFirst().bytes()));
+    grid.world().machines().forEach(it -> it.env().trust().update(charter));
+
+    Order second = researcher.resume(first, 1, true);
+    assertThat(grid.finish(600_000)).isTrue();
+    assertThat(second.tookMs()).as("from scratch it takes 40 s").isLessThan(30_000);
+    assertThat(grid.world().log().count("homes_false_ledgers")).isZero();
+    assertThat(grid.world().log().count("homes_facts_lapsed")).isPositive();
   }
 
   @ParameterizedTest(name = "f = {0}, then {1}; same code: {2}; same owner: {3}")
