@@ -17,7 +17,7 @@ import quarry.wire.Specimen;
  */
 public final class JobSpecimens {
   /** Every voter must run them all. A job with so many is done again instead. */
-  private static final int MAX_LIES = 16;
+  static final int MAX_LIES = 16;
 
   private final Job job;
   private final Specimens specimens;
@@ -47,7 +47,7 @@ public final class JobSpecimens {
 
   Stream<Case> cases() {
     return Stream.concat(outbreaks.values().stream(), lies.values().stream())
-        .filter(specimens::isInForce);
+        .filter(specimens::stands);
   }
 
   void hear(Case next) {

@@ -20,7 +20,6 @@ import quarry.core.facts.Provenance;
 import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
-import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -91,7 +90,8 @@ public final class SelfTest implements Certifier.Screening {
    * @param testMs how long a peer needs from then to have run the specimen
    * @param longestMs a run that takes longer is of an item that a liar made up
    */
-  public record Suspicion(Hash name, Person convict, long foundMs, long testMs, long longestMs) {}
+  public record Suspicion(
+      Hash name, Conviction conviction, long foundMs, long testMs, long longestMs) {}
 
   private record Tried(Result result, long atMs, long tookMs) {}
 
@@ -129,7 +129,9 @@ public final class SelfTest implements Certifier.Screening {
     env = certifier.env;
     paidMs = env.clock().nowMs();
     largeItems = new LargeItems(env);
-    specimens = new Specimens(env, bulletins, certifier.lies, certifier.library::has, this::heard);
+    specimens =
+        new Specimens(
+            env, bulletins, certifier.lies, largeItems, certifier.library::has, this::heard);
     couriers = new SpecimenCouriers(env, certifier.standing.members(), specimens, largeItems);
     certifier.dissents.silenceBy(this::outbreaksIn);
     certifier.screenBy(this);
@@ -249,11 +251,17 @@ public final class SelfTest implements Certifier.Screening {
     return true;
   }
 
-  private boolean hasPassed(Job job, Case outbreak) {
+  /** Its proof may have been lifted as false, so it bars nobody once that is out of force. */
+  private boolean isPast(Case outbreak) {
     Tried before = tried.get(outbreak.name());
-    if (before != null && before.result() == Result.PASSED) {
+    return (before != null && before.result() == Result.PASSED) || !specimens.isInForce(outbreak);
+  }
+
+  private boolean hasPassed(Job job, Case outbreak) {
+    if (isPast(outbreak)) {
       return true;
     }
+    Tried before = tried.get(outbreak.name());
     // A machine may have been mended, and its shunning lifted.
     boolean isDue =
         before == null
@@ -288,7 +296,7 @@ public final class SelfTest implements Certifier.Screening {
   private Suspicion suspicionOf(Case lie, Job job, long longestStepMs) {
     long mostMs = Math.max(certifier.itemTimes.longestMs(job), longestStepMs);
     long testMs = 2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(lie, mostMs);
-    return new Suspicion(lie.name(), lie.convict(), lie.foundMs(), testMs, 2 * mostMs);
+    return new Suspicion(lie.name(), lie.conviction(), lie.foundMs(), testMs, 2 * mostMs);
   }
 
   /**
@@ -465,7 +473,10 @@ public final class SelfTest implements Certifier.Screening {
     }
     env.monitor().event("checks_specimens_failed", "a task of job " + given.job().id());
     boolean agrees = given.isLie(Facts.answer(fact));
-    if (agrees) {
+    if (!specimens.isInForce(given)) {
+      record(given, agrees ? Result.FAILED : Result.DIFFERED, tookMs);
+      return;
+    } else if (agrees) {
       declareOutbreak(given, Facts.answer(fact));
     }
 
@@ -489,9 +500,7 @@ public final class SelfTest implements Certifier.Screening {
     boolean hasSlippedThrough =
         SignedNotes.areRequiredIn(job)
             && outbreaksIn(job) == 1
-            && specimens.outbreaksIn(job).stream()
-                .map(it -> tried.get(it.name()))
-                .allMatch(it -> it != null && it.result() == Result.PASSED);
+            && specimens.outbreaksIn(job).stream().allMatch(this::isPast);
     if (outbreaksIn(job) == 0 || hasSlippedThrough) {
       specimens.publishOutbreak(given, answer, hasSlippedThrough);
       couriers.tellKeepersOfOutbreaks(job);

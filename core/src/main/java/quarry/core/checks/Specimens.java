@@ -19,6 +19,7 @@ import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
+import quarry.core.job.Runtimes;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
@@ -37,7 +38,8 @@ import quarry.wire.Vote;
  * certificates may be false. Only the item spreads, never the job's code or data.
  *
  * <p>Lies and jobs take each other's places on the board. So a job's keepers hold its {@link
- * JobSpecimens}, and other peers are handed those that they need.
+ * JobSpecimens}, and other peers are handed those that they need. The {@link SpecimenArchive}
+ * outlasts the board.
  */
 final class Specimens {
   private static final String TOPIC = "specimens";
@@ -126,6 +128,8 @@ final class Specimens {
   private final Env env;
   private final Bulletins bulletins;
   private final LieProofs lies;
+  private final LargeItems largeItems;
+  private final SpecimenArchive archive;
   private final Predicate<Job> isWorkedOn;
   private final Runnable onNews;
 
@@ -142,7 +146,14 @@ final class Specimens {
   private final Map<Hash, List<JobSpecimens>> kept = new LinkedHashMap<>();
 
   Specimens(
-      Env env, Bulletins bulletins, LieProofs lies, Predicate<Job> isWorkedOn, Runnable onNews) {
+      Env env,
+      Bulletins bulletins,
+      LieProofs lies,
+      LargeItems largeItems,
+      Predicate<Job> isWorkedOn,
+      Runnable onNews) {
+    this.largeItems = largeItems;
+    archive = new SpecimenArchive(env, this::verify);
     this.isWorkedOn = isWorkedOn;
     this.env = env;
     this.bulletins = bulletins;
@@ -153,8 +164,12 @@ final class Specimens {
 
   void publish(Specimen specimen) {
     // Only one that a liar has padded leaves no room for the votes that prove an outbreak.
-    if (specimen.getSerializedSize() <= Bulletins.MAX_NEWS_BYTES) {
+    if (specimen.getSerializedSize() > Bulletins.MAX_NEWS_BYTES) {
+      return;
+    } else if (isInForce(verify(specimen))) {
       bulletins.publish(TOPIC, specimen.toByteString());
+    } else {
+      take(specimen.toByteString());
     }
   }
 
@@ -193,7 +208,7 @@ final class Specimens {
         && mayShowMore(lie.job(), countOutbreaks(lie.job()), item, lie.proof().getLie());
   }
 
-  /** But for those that only a keeper's seat holds. */
+  /** But for those that only a keeper's seat or the archive holds. */
   List<Case> all() {
     cases.values().removeIf(it -> it.untilMs() <= env.clock().wallMs());
     liesAside.values().removeIf(it -> !isInForce(it));
@@ -212,20 +227,24 @@ final class Specimens {
   }
 
   private Stream<Case> keptOf(Job job) {
-    return kept.getOrDefault(job.scope(), List.of()).stream().flatMap(JobSpecimens::cases);
+    return Stream.concat(
+        kept.getOrDefault(job.scope(), List.of()).stream().flatMap(JobSpecimens::cases),
+        archive.of(job).stream());
   }
 
   Optional<Case> named(Hash name) {
-    return Stream.concat(
+    return Stream.of(
             all().stream(),
-            kept.values().stream().flatMap(List::stream).flatMap(JobSpecimens::cases))
+            kept.values().stream().flatMap(List::stream).flatMap(JobSpecimens::cases),
+            archive.loaded())
+        .flatMap(it -> it)
         .filter(it -> it.name().equals(name))
         .findFirst();
   }
 
   /** One specimen of each of the job's outbreaks. */
   List<Case> outbreaksIn(Job job) {
-    if (!hasSeenOutbreak) {
+    if (!hasSeenOutbreak && !archive.has(job)) {
       return List.of();
     }
     Map<Integer, Case> first = new TreeMap<>();
@@ -242,6 +261,17 @@ final class Specimens {
     return cases.values().stream().anyMatch(it -> it.rank() == given.rank() && it.equals(given));
   }
 
+  /**
+   * Whether the job's facts are still in doubt, which the end of a shunning does not change. But
+   * hosts of protocol 4 screen nothing from then on.
+   */
+  boolean stands(Case given) {
+    return isInForce(given)
+        || (!Runtimes.isOfProtocol4(given.job())
+            && given.conviction().foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS);
+  }
+
+  /** Whether its convict is still shunned for it. */
   boolean isInForce(Case given) {
     return given.untilMs() > env.clock().wallMs() && lies.isInForce(given.conviction());
   }
@@ -252,6 +282,8 @@ final class Specimens {
   }
 
   void drop(Job job, JobSpecimens seat) {
+    seat.cases().toList().forEach(this::archive);
+    archive.renew(job);
     kept.computeIfPresent(
         job.scope(), (_, seats) -> seats.remove(seat) && seats.isEmpty() ? null : seats);
   }
@@ -260,14 +292,15 @@ final class Specimens {
   void take(ByteString encoded) {
     Malformed.unless(encoded.size() <= Bulletins.MAX_NEWS_BYTES, "a specimen is padded");
     Case next = verify(parse(encoded));
-    if (isInForce(next)) {
+    if (stands(next)) {
       setAside(next);
-      tellSeats(next);
+      remember(next);
     }
   }
 
   private Bulletins.Verdict read(ByteString news) {
     Case next = verify(parse(news));
+    Malformed.unless(next.conviction().hasPanel(env.trust()), "a specimen's panel is revoked");
     Hash place = placeOf(next, news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES);
     all();
     Case known = cases.get(place);
@@ -284,7 +317,7 @@ final class Specimens {
       if (loser != null && loser.isOutbreak() && isWorkedOn.test(loser.job())) {
         setAside(loser);
       }
-      tellSeats(next);
+      remember(next);
     }
     return new Bulletins.Verdict(place, next.rank(), next.untilMs());
   }
@@ -320,9 +353,16 @@ final class Specimens {
     env.clock().after(0, onNews);
   }
 
-  private void tellSeats(Case next) {
+  private void remember(Case next) {
     hasSeenOutbreak |= next.isOutbreak();
+    archive(next);
     kept.getOrDefault(next.job().scope(), List.of()).forEach(seat -> seat.hear(next));
+  }
+
+  private void archive(Case next) {
+    if (!Runtimes.isOfProtocol4(next.job())) {
+      archive.add(next, largeItems::shortened);
+    }
   }
 
   private Case verify(Specimen specimen) {
@@ -333,7 +373,7 @@ final class Specimens {
     } else {
       verifyLarge(job, specimen);
     }
-    Conviction conviction = Conviction.verify(proof.toByteString(), env.trust());
+    Conviction conviction = Conviction.verifyIn(job, proof.toByteString(), env.trust());
     long wallMs = env.clock().wallMs();
     // Not from the lie: with long steps, its panel can take hours.
     long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;

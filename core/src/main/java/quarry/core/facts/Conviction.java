@@ -3,6 +3,7 @@ package quarry.core.facts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
@@ -41,6 +42,15 @@ public record Conviction(
 
   /** Throws {@link Malformed} unless the bytes prove a lie under the charter. */
   public static Conviction verify(ByteString encoded, Trust trust) {
+    return verify(encoded, trust, trust::isRevoked);
+  }
+
+  /** The same by the revocations that a job has recorded, so that it holds for ever. */
+  public static Conviction verifyIn(Job job, ByteString encoded, Trust trust) {
+    return verify(encoded, trust, voter -> !job.electorate().admits(voter));
+  }
+
+  private static Conviction verify(ByteString encoded, Trust trust, Predicate<Identity> isRevoked) {
     LieProof proof = parse(encoded);
     Charter.Body charter = trust.charter().getBody();
     Hash taskId = Hash.from(proof.getTaskId());
@@ -51,7 +61,8 @@ public record Conviction(
     int collusion = proof.getBasis().getCollusion();
     Job.checkCollusion(collusion);
     Malformed.unless(
-        isPanel(panel, collusion, trust) && proof.getFoundMs() >= 0, "a lie proof proves nothing");
+        isPanel(panel, collusion, trust, isRevoked) && proof.getFoundMs() >= 0,
+        "a lie proof proves nothing");
 
     Hash id = Hasher.of("lie 1").add(taskId).add(Hash.from(proof.getLieMask())).hash();
     // Anyone can change the day of the finding, but the votes cover the date of the question.
@@ -80,8 +91,8 @@ public record Conviction(
   }
 
   /** Whether enough of the panel are left under a later charter. */
-  boolean hasPanel(Trust trust) {
-    return isPanel(panel, collusion, trust);
+  public boolean hasPanel(Trust trust) {
+    return isPanel(panel, collusion, trust, trust::isRevoked);
   }
 
   /** How many people must contradict a vote to convict its signer: never as few as f. */
@@ -90,12 +101,9 @@ public record Conviction(
   }
 
   /** Today's revocations hold the job's, and let the operator undo what a plot has proven. */
-  private static boolean isPanel(List<Identity> voters, int collusion, Trust trust) {
-    return voters.stream()
-            .filter(voter -> !trust.isRevoked(voter))
-            .map(Identity::person)
-            .distinct()
-            .count()
+  private static boolean isPanel(
+      List<Identity> voters, int collusion, Trust trust, Predicate<Identity> isRevoked) {
+    return voters.stream().filter(isRevoked.negate()).map(Identity::person).distinct().count()
         >= panelSize(collusion, trust);
   }
 

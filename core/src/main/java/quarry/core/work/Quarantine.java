@@ -344,7 +344,10 @@ final class Quarantine {
         job.collusion() == 0 ? List.of() : FactSources.voters(List.of(held.outcome()));
     long foundMs = nowMs + lie.foundMs() - env.clock().wallMs();
     long dueMs = foundMs + lie.testMs();
-    boolean listsAll = FactSources.areAll(job, voters) && !disputes.specimens.mayLackSome();
+    boolean listsAll =
+        FactSources.areAll(job, voters)
+            && !disputes.specimens.mayLackSome()
+            && !restsOnPardon(held, lie);
     long untilMs =
         listsAll
             ? Math.max(nowMs, foundMs + held.rollCallMs()) + 2 * lie.testMs()
@@ -353,7 +356,7 @@ final class Quarantine {
         new RollCall(
             before,
             lie.name(),
-            lie.convict(),
+            lie.conviction().liar().person(),
             listsAll,
             new ArrayList<>(voters),
             new ArrayList<>(),
@@ -361,6 +364,13 @@ final class Quarantine {
             dueMs,
             untilMs);
     review();
+  }
+
+  /** At f = 0 the convict's parts count again once its shunning has ended. */
+  private boolean restsOnPardon(Held held, Suspicion lie) {
+    return job.collusion() == 0
+        && !env.trust().shuns(lie.conviction().liar().owner(), job.researcher())
+        && FactSources.restOn(job, held.outcome(), List.of(lie.conviction()));
   }
 
   private Stream<Fact.Voter> untested(RollCall call) {

@@ -11,20 +11,26 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import quarry.core.Peer;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.members.Membership;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
 import quarry.sim.world.Cooperative;
 import quarry.sim.world.SimNetwork;
+import quarry.wire.Charter;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
@@ -140,6 +146,55 @@ class HiddenOutbreakTest extends Outbreaks {
     showTheBugToASoundChecker();
 
     assertRight();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "21, false", "1, true", "21, true"})
+  void aJobThatIsResumedAfterALiftTakesNoFalseFact(long seed, boolean hasBrokenOut) {
+    firstSeed = seed;
+    leaves = 3 * LEAVES;
+    Order order = hasBrokenOut ? halfwayWithTheFalseVotersGone() : withOneFaultyMachineLeft();
+    showTheBugToASoundChecker();
+    awaitConvictions(1);
+    order.cancel();
+    grid.world().runFor(60_000);
+    assertThat(grid.world().log().count("checks_outbreaks") > 0).isEqualTo(hasBrokenOut);
+    cured.addAll(others);
+
+    liftAndResume(order, 1);
+    assertRight();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norOneThatNobodyChecked(long seed) {
+    makeGrid(seed);
+    Misconduct.changeReports(pair.getFirst(), this::withDecoy);
+    researcher = grid.start().newResearcher(0);
+    Order order = researcher.submit(JobSpec.of(Shape.BINARY, 8000, 600), 0);
+    runUntilDone(order, 0.05);
+    isDecoyDue = true;
+    assertThat(grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 200_000))
+        .isTrue();
+    isDecoyDue = false;
+    order.cancel();
+    grid.world().runFor(60_000);
+
+    liftAndResume(order, 0);
+    assertRight();
+  }
+
+  private void liftAndResume(Order order, int collusion) {
+    Peer operator = grid.hosts().getFirst().peer();
+    List<ByteString> proofs =
+        operator.work().lies().convictions().stream().map(it -> it.id().bytes()).toList();
+    Charter lifted =
+        grid.world().cooperative().amend(body -> body.addAllLifted(proofs).setShunMs(60_000));
+    operator.membership().bulletins().publish(Membership.CHARTER_TOPIC, lifted.toByteString());
+    grid.world().runFor(10_000);
+    new Faults(grid).blackout(5000);
+    grid.world().runFor(30_000);
+    researcher.resume(order, collusion, true);
   }
 
   @Test

@@ -19,6 +19,7 @@ import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
@@ -45,6 +46,7 @@ abstract class Outbreaks {
   long firstSeed = FIRST_SEED;
   boolean areVotersForgotten;
   Grid grid;
+  Researcher researcher;
   List<Host> pair;
   List<Host> others;
   final List<Host> cured = new ArrayList<>();
@@ -159,7 +161,8 @@ abstract class Outbreaks {
 
   Order submit(int leaves, int leafMs) {
     JobSpec spec = JobSpec.of(Shape.BINARY, leaves, leafMs);
-    return grid.start().newResearcher(0).shipping(LARGE).submit(spec, 1);
+    researcher = grid.start().newResearcher(0).shipping(LARGE);
+    return researcher.submit(spec, 1);
   }
 
   void runUntilDone(Order order, double share) {
