@@ -3,10 +3,10 @@ package quarry.sim.scenarios.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quarry.sim.faults.Faults;
-import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.history.Report;
@@ -14,6 +14,8 @@ import quarry.sim.jobs.Books;
 import quarry.sim.jobs.JobFiles;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.liars.Cast;
+import quarry.sim.liars.Lie;
 import quarry.sim.transport.Wired;
 import quarry.sim.world.Engine;
 import quarry.sim.world.World;
@@ -70,8 +72,8 @@ class MeasuresTest {
   @Test
   void aConvictionCountsAsTheCauseOfWhatRunsAgainAndACrashDoesNot() {
     Grid lied = grid();
-    // What one liar hosted and another checked rests on liars alone.
-    lied.hosts().stream().skip(9).forEach(host -> Misconduct.lie(host, 1, 60_000));
+    // Liars who agree bring an outbreak, whoever has checked whom.
+    Cast.bloc(lied.hosts().stream().skip(9).toList(), Set.of(Lie.ALWAYS_WRONG), 60_000);
     Books books = rounds(lied);
     assertThat(lied.world().log().count("lies_proven")).isPositive();
     assertThat(books.discreditedUs()).isPositive().isLessThanOrEqualTo(books.totals().extraUs());
