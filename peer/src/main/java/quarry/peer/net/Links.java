@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +23,6 @@ import quarry.wire.Frame.Refusal.Code;
 
 /** Every connection of a peer: it opens and admits them, and keeps them within the limits. */
 final class Links {
-  private static final int MAX_STRANGERS = 256;
-  private static final long STRANGER_GRACE_MS = 3000;
 
   /** What all the machines of one member share. */
   private final class Allowance {
@@ -46,8 +43,7 @@ final class Links {
   private final Set<Link> open = new LinkedHashSet<>();
   private final Map<OwnerId, Allowance> allowances = new HashMap<>();
 
-  /** Accepted sockets that have not yet said hello, oldest first, and when they came. */
-  private final Map<Wire, Long> strangers = new LinkedHashMap<>();
+  private final Strangers strangers = new Strangers();
 
   private long dialsDueUntilMs;
 
@@ -68,13 +64,10 @@ final class Links {
   }
 
   void accept(Wire wire) {
-    strangers.put(wire, loop.nowMs());
+    Wire excess = strangers.add(wire, loop.nowMs());
     greet(wire, _ -> {}, _ -> monitor.count("net_strangers_turned_away", 1));
-    if (strangers.size() > MAX_STRANGERS) {
-      // Neither a crowd of members nor a crowd of mute sockets may starve the rest.
-      Map.Entry<Wire, Long> oldest = strangers.entrySet().iterator().next();
-      boolean mute = loop.nowMs() - oldest.getValue() > STRANGER_GRACE_MS;
-      (mute ? oldest.getKey() : wire).close(new IOException("too many handshakes"));
+    if (excess != null) {
+      excess.close(new IOException("too many handshakes"));
     }
   }
 
@@ -186,7 +179,7 @@ final class Links {
   /** The prober hangs up. The probed side gives its hello time to leave. */
   private void endProbe(Handshake.Met met) {
     met.wire().setReader(new Deaf(() -> strangers.remove(met.wire())));
-    loop.after(met.dialled() ? 0 : STRANGER_GRACE_MS, () -> met.wire().close(new IOException()));
+    loop.after(met.dialled() ? 0 : Strangers.GRACE_MS, () -> met.wire().close(new IOException()));
   }
 
   private record Deaf(Runnable onClose) implements Wire.Reader {

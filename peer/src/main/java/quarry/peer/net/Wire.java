@@ -37,6 +37,7 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   private final FrameDecoder decoder = new FrameDecoder(DirectRoom::new);
   private @Nullable Reader reader;
   private boolean flushDue;
+  private boolean hasHeard;
 
   Wire(Channel channel, SslHandler tls, Loop loop, Monitor monitor, Outbox.Room room) {
     this.channel = channel;
@@ -66,6 +67,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
 
   InetSocketAddress remote() {
     return (InetSocketAddress) channel.remoteAddress();
+  }
+
+  /** Whether any byte has come. */
+  boolean hasHeard() {
+    return hasHeard;
   }
 
   boolean hasLargeUnsent() {
@@ -169,6 +175,11 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
       monitor.count("net_frames_skipped", 1);
     }
     loop.guard(() -> current.read(frame));
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    hasHeard = true;
   }
 
   @Override

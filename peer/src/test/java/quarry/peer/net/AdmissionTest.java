@@ -6,11 +6,18 @@ import static quarry.peer.Eventually.eventually;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.kernel.Protocols;
 import quarry.peer.TestCooperative;
 import quarry.peer.keys.Contact;
@@ -175,6 +182,28 @@ class AdmissionTest extends NodeFixture {
     assertThat(first.meet(first)).isNull();
     eventually("the link goes", () -> first.links() == 0);
     assertThat(first.metrics.counter("net_clones")).isZero();
+  }
+
+  /** The one byte is the start of a TLS record. */
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, 0", "127.0.0.2, 1"})
+  @EnabledOnOs(OS.LINUX)
+  void stalledHandshakesKeepNoMemberOut(String from, int bytes) throws Exception {
+    Node peer = listed("peer");
+    Node member = unlisted("member");
+    List<Socket> mute = new ArrayList<>();
+    try {
+      while (mute.size() < 300) {
+        mute.add(
+            new Socket(peer.address.host(), peer.address.port(), InetAddress.ofLiteral(from), 0));
+        mute.getLast().getOutputStream().write(new byte[] {22}, 0, bytes);
+      }
+      assertThat(member.meet(peer)).isNull();
+    } finally {
+      for (Socket socket : mute) {
+        socket.close();
+      }
+    }
   }
 
   @Test
