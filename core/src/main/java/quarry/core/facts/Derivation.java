@@ -173,7 +173,7 @@ public final class Derivation {
     if (MemoryFailures.arePossibleIn(job) && (asSpawned ? isStuck() : isTooLarge(left))) {
       String why =
           "the small values that one step's tasks wait for take more memory than a peer has for them:"
-              + " use Step.all(count, ...), or combine them in a tree of smaller joins";
+              + " let each of several tasks make a part of the graph";
       return result.setOutcome(MemoryFailures.of(job, why)).build();
     }
     return result.setGraph(left).build();

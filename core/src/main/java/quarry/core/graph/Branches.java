@@ -283,6 +283,12 @@ final class Branches implements Join.Listener {
     return feeding;
   }
 
+  /** Whether the edge's task has waited only for values that are part of the graph. */
+  boolean holdsInputOf(Edge edge) {
+    List<Integer> inputs = graph.getVertices(edge.vertex).getInputsList();
+    return !inputs.isEmpty() && feeding(inputs).isEmpty();
+  }
+
   /** Keeps the paths through the tails and the outcomes that were folded into this graph. */
   void takePathsOf(Branches old) {
     Branches link = old;

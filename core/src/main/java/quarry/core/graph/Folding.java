@@ -1,8 +1,11 @@
 package quarry.core.graph;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
@@ -149,6 +152,18 @@ public final class Folding {
         && Objects.equals(child.outcome, edge.told);
   }
 
+  /** In a large graph, the tasks that use its values up go before those that would add more. */
+  private static List<Edge> inFoldingOrder(Branches branches) {
+    List<Edge> edges = branches.edges();
+    if (branches.graph().getSerializedSize() <= MAX_BYTES) {
+      return edges;
+    }
+    var byUse = edges.stream().collect(Collectors.partitioningBy(branches::holdsInputOf));
+    return Stream.of(true, false)
+        .flatMap(uses -> byUse.getOrDefault(uses, List.of()).stream())
+        .toList();
+  }
+
   /** Adds the spawn and the settled children, and says whether they all fitted. */
   private boolean add(Branches branches) {
     if (!(branches.spawn instanceof Evidence.Sound spawn)) {
@@ -157,7 +172,7 @@ public final class Folding {
     parts.add(spawn);
     spawnBytes = spawnBytes < 0 ? parts.bytes() : spawnBytes;
     ownWeight += spawn instanceof OwnEvidence ownEvidence ? ownEvidence.weight() : 0;
-    for (Edge edge : branches.edges()) {
+    for (Edge edge : inFoldingOrder(branches)) {
       if (ownWeight > Timings.BATCH_MICROS || isFull()) {
         return false;
       } else if (edge.child.evidence instanceof OwnEvidence check && edge.child.isVouched()) {

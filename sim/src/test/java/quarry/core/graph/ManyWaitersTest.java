@@ -160,6 +160,17 @@ class ManyWaitersTest {
     assertThat(foldedOutcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
   }
 
+  /** As in a tiled graph, all the rows come before the tasks that use them up. */
+  @Test
+  void valuesThatAreUsedUpInGroupsNeverFillACheck() {
+    rowCount = 16_000;
+    start("java-25.5", 1, 500, 32);
+    while (graph.widen(4000, true) || !placed.isEmpty()) {
+      finishPlaced(ROW);
+    }
+    assertThat(foldedOutcome()).isEqualTo(top.outcome()).matches(Outcome::hasValue);
+  }
+
   @Test
   void evenASmallGraphWaitsWhileTheHeapIsFull() {
     start("java-25.5", 1, 10);
@@ -183,7 +194,7 @@ class ManyWaitersTest {
     start(runtime, collusion, users, ROWS);
   }
 
-  /** A list that is longer than there are rows repeats them. */
+  /** The lists go through the rows one after another, again and again. */
   private void start(String runtime, int collusion, int users, int listLength) {
     Submission.Builder submission = script.job.submission().toBuilder();
     submission.getBodyBuilder().setRuntime(runtime).setCollusion(collusion);
@@ -195,12 +206,16 @@ class ManyWaitersTest {
     graph.want(top);
 
     Graph.Builder spawned = Graph.newBuilder();
-    List<Integer> rows = IntStream.range(0, listLength).mapToObj(i -> i % rowCount).toList();
+
     for (int row = 0; row < rowCount; row++) {
       spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(Script.task("row" + row, 1));
     }
     Vertex.Builder sums = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
     for (int user = 0; user < users; user++) {
+      List<Integer> rows =
+          IntStream.range(user * listLength, (user + 1) * listLength)
+              .mapToObj(i -> i % rowCount)
+              .toList();
       int list = spawned.getVerticesCount();
       spawned.addVerticesBuilder().setKind(Vertex.Kind.ALL).addAllInputs(rows);
       Task task = Script.task("user" + user, 1);
