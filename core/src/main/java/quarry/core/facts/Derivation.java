@@ -41,7 +41,7 @@ public final class Derivation {
   public static final long MAX_VALUE_BYTES = 47 << 20;
 
   /** Past this, further lists stay unmade, and are left to the derivation that follows. */
-  public static final long MAX_LIST_BYTES = 112 << 20;
+  private static final long MAX_LIST_BYTES = 112 << 20;
 
   /** Those that take no more than this are still made, since they may be all that a task lacks. */
   private static final long SMALL_LIST_BYTES = 128;
@@ -101,6 +101,13 @@ public final class Derivation {
   public void limitCopies(CopyRoom room, LongPredicate heap) {
     this.heap = heap;
     this.room = room;
+  }
+
+  /**
+   * Whether a list that takes so much is left to the next derivation, after those that are made.
+   */
+  public static boolean leavesUnmade(long madeBytes, long heapBytes) {
+    return heapBytes > SMALL_LIST_BYTES && madeBytes + heapBytes > MAX_LIST_BYTES;
   }
 
   /** Takes a fact as given, unless there is one for its task already. */
@@ -300,8 +307,7 @@ public final class Derivation {
     @Override
     public boolean mayCopy(long bytes, long heapBytes) {
       if (MemoryFailures.arePossibleIn(job)
-          && (bytes > MAX_VALUE_BYTES
-              || (heapBytes > SMALL_LIST_BYTES && joinBytes + heapBytes > MAX_LIST_BYTES))) {
+          && (bytes > MAX_VALUE_BYTES || leavesUnmade(joinBytes, heapBytes))) {
         return false;
       }
       // A vertex that only this peer left open would make another answer than the host's, and so

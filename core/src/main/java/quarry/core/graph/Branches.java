@@ -16,7 +16,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.Evidence;
+import quarry.core.facts.MemoryFailures;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.job.Job;
 import quarry.core.job.TaskIds;
 import quarry.core.tiles.Tile;
 import quarry.model.Hash;
@@ -70,6 +72,7 @@ final class Branches implements Join.Listener {
   boolean isShortcutDue;
 
   final GraphMemory.Share memory;
+  private final boolean makesListsInLots;
   private long listBytes;
 
   /** The IDs of its tasks, which are often equal. */
@@ -100,7 +103,8 @@ final class Branches implements Join.Listener {
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
-  Branches(Node node, Evidence spawn, Path path, GraphMemory heap, boolean isUnproven) {
+  Branches(Job job, Node node, Evidence spawn, Path path, GraphMemory heap, boolean isUnproven) {
+    makesListsInLots = MemoryFailures.arePossibleIn(job);
     this.isUnproven = isUnproven;
     this.node = node;
     this.spawn = spawn;
@@ -224,8 +228,19 @@ final class Branches implements Join.Listener {
     deferred.clear();
   }
 
-  /** Takes the leftmost so many deferred tasks, the promising ones before any others. */
+  /**
+   * Takes the leftmost so many deferred tasks, the promising ones before any others. With little
+   * memory, only those that use values up.
+   */
   List<Integer> takeDeferred(int count, boolean orSpeculative) {
+    if (!memory.mayGrow()) {
+      List<Integer> users =
+          memory.mayUseUp()
+              ? deferred.stream().filter(fired::containsKey).limit(count).boxed().toList()
+              : List.of();
+      users.forEach(deferred::clear);
+      return users;
+    }
     BitSet choice = (BitSet) deferred.clone();
     if (hasAny || hasFirst) {
       choice.and(promising());
@@ -354,14 +369,13 @@ final class Branches implements Join.Listener {
 
   @Override
   public boolean mayCopy(long bytes, long heapBytes) {
-    boolean may = bytes <= Derivation.MAX_VALUE_BYTES && memory.take(COPIES * heapBytes);
+    // More lists than its check makes would only fill the heap.
+    boolean may =
+        bytes <= Derivation.MAX_VALUE_BYTES
+            && !(makesListsInLots && Derivation.leavesUnmade(listBytes, heapBytes))
+            && memory.take(COPIES * heapBytes);
     listBytes += may ? heapBytes : 0;
     return may;
-  }
-
-  /** Whether it has more lists than one check makes. */
-  boolean takesSeveralChecks() {
-    return listBytes > Derivation.MAX_LIST_BYTES;
   }
 
   /** An open child's outcome is counted with its own graph. */

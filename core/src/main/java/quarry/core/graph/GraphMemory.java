@@ -65,6 +65,11 @@ final class GraphMemory {
       return bytes > GRANT_BYTES ? room.fits(0) : room.fitsSmallGraphs();
     }
 
+    /** Whether those may begin that have their inputs, which only they can free. */
+    boolean mayUseUp() {
+      return room.fitsSmallGraphs();
+    }
+
     /** For what has arrived. */
     void add(long more) {
       bytes += more;

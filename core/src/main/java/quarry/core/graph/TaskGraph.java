@@ -120,9 +120,7 @@ public final class TaskGraph {
     for (Branches branches : backlog.reversed()) {
       Node node = branches.node;
       List<Integer> vertices =
-          node.root.resting || !branches.memory.mayGrow()
-              ? List.of()
-              : branches.takeDeferred(count, orSpeculative);
+          node.root.resting ? List.of() : branches.takeDeferred(count, orSpeculative);
       if (!vertices.isEmpty() || branches.deferred() == 0) {
         if (branches.deferred() == 0) {
           backlog.remove(branches);
@@ -160,7 +158,7 @@ public final class TaskGraph {
    */
   private void relieve(Node node) {
     Branches branches = node.branches;
-    if (branches != null && (node.lacksMemory() || branches.takesSeveralChecks())) {
+    if (branches != null && node.lacksMemory()) {
       branches.isUncheckable = false;
       branches.isShortcutDue = true;
       want(node);
@@ -444,7 +442,8 @@ public final class TaskGraph {
     Branches old = node.branches;
     Branches branches;
     try {
-      branches = new Branches(node, spawn, old == null ? node.path : old.path, memory, isUnproven);
+      branches =
+          new Branches(job, node, spawn, old == null ? node.path : old.path, memory, isUnproven);
     } catch (Malformed e) {
       // Only more than f liars can certify such a graph. Running the step gives the real one.
       if (spawn instanceof Evidence.Sound) {
@@ -554,7 +553,7 @@ public final class TaskGraph {
   private void linkOrDefer(Branches branches, int vertex, Task task) {
     if (branches.graph().getVertices(vertex).getKind() == Vertex.Kind.SPAWN) {
       link(branches, vertex, task);
-    } else if ((firedBytes < MAX_FIRED_BYTES && branches.memory.mayGrow())
+    } else if ((firedBytes < MAX_FIRED_BYTES && branches.memory.mayUseUp())
         || branches.mayHaveHad(task)) {
       firedBytes += Math.max(task.getInput().size(), MAX_FIRED_BYTES / MANY_NODES);
       link(branches, vertex, task);

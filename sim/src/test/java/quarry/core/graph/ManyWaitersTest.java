@@ -44,6 +44,7 @@ class ManyWaitersTest {
   private long roomBytes = Long.MAX_VALUE;
   private boolean isHeapFull;
   private int rowCount = ROWS;
+  private int finished;
   private Job job;
   private TaskGraph graph;
   private Node top;
@@ -133,10 +134,10 @@ class ManyWaitersTest {
   @Test
   void aGraphWithMoreListsThanOneCheckMakesEndsInSeveral() {
     start("java-25.5", 1, 600, 1000);
+    roomBytes = 256 << 20;
     finishPlaced(Script.value("r".repeat(240)));
-    assertThat(finishAll()).isEqualTo(600);
     assertThat(foldedOutcome()).isEqualTo(top.outcome()).matches(Outcome::hasValue);
-    assertThat(placed).isEmpty();
+    assertThat(finished).isEqualTo(ROWS + 600);
   }
 
   @Test
@@ -242,6 +243,7 @@ class ManyWaitersTest {
    */
   private Outcome foldedOutcome() {
     for (int i = 0; i < 30 && !top.sound().fact().hasOutcome(); i++) {
+      finishAll();
       script.pass(10_000);
       graph.resumeJoins();
       Folding.Shortcut next = Folding.compacted(job, top, _ -> false);
@@ -264,6 +266,7 @@ class ManyWaitersTest {
   private int finishPlaced(Outcome outcome) {
     List<Task> lot = List.copyOf(placed);
     placed.clear();
+    finished += lot.size();
     lot.forEach(task -> finish(task, outcome));
     return lot.size();
   }
