@@ -24,6 +24,7 @@ import quarry.wire.JobRecord;
 import quarry.wire.Motion;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
+import quarry.wire.Progress;
 import quarry.wire.Seating;
 import quarry.wire.Submission;
 
@@ -284,6 +285,20 @@ public final class Chain {
   /** What peers reported of its cost. Empty while it runs, and if release 0.1.0 ended it. */
   public Motion.Account account() {
     return record.getEnd().getMotion().getAccount();
+  }
+
+  /** With that report in its account, if it is cancelled and the report is a later one. */
+  Chain withLaterReport(Progress report) {
+    Motion.Account later =
+        account().toBuilder().setProgress(report.toBuilder().clearParts()).build();
+    if (state() != JobListing.State.CANCELLED
+        || report.getCpuMicros() <= account().getProgress().getCpuMicros()
+        || later.getSerializedSize() > MAX_ACCOUNT_BYTES) {
+      return this;
+    }
+    JobRecord.Builder amended = record.toBuilder();
+    amended.getEndBuilder().getMotionBuilder().setAccount(later);
+    return new Chain(amended.build(), job, first, committee, signatures);
   }
 
   /** False only for an outcome that release 0.1.0 decided, and that would not be decided today. */

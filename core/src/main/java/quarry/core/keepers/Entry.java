@@ -10,6 +10,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.KeeperLimits.Load;
 import quarry.model.Hash;
+import quarry.wire.Progress;
 import quarry.wire.RecordNote;
 
 /** What the {@link RecordStore} keeps in memory of one record at one rank. */
@@ -56,6 +57,9 @@ final class Entry {
 
   /** This peer has seen as many keepers hold the job as its acknowledgement needs. */
   boolean wasSaved;
+
+  /** The furthest report of a running job that this peer has shown. A crash can set them back. */
+  Progress shown = Progress.getDefaultInstance();
 
   /** A client has asked for the job's result in this run. */
   boolean isAskedFor;

@@ -120,6 +120,9 @@ final class GatewayReplies {
     }
     if (seatManager.isRunning(id)) {
       tell.setProgress(keeperContext.roots().progress(id));
+      if (entry != null && tell.getProgress().getCpuMicros() > entry.shown.getCpuMicros()) {
+        entry.shown = tell.getProgress();
+      }
     }
     Undecided.Waiting outcome = undecided.outcome(id);
     if (outcome != null) {

@@ -224,7 +224,10 @@ final class RecordStore {
       entry.data = dataOf(entry.owner, chain.job().body());
     }
     Entry old = entries.get(entry.id);
-    entry.wasSaved = old != null && old.wasSaved;
+    if (old != null && !entry.hasEnded()) {
+      entry.wasSaved = old.wasSaved;
+      entry.shown = old.shown;
+    }
     entry.replacesKeptFiles =
         old != null && (old.keepsBlobs || old.isPromised() || old.replacesKeptFiles);
     replace(entry.id, entry);

@@ -470,7 +470,10 @@ final class SeatManager implements CommitteeSeat.Holder {
     }
   }
 
-  private void adopt(Chain chain, PeerId source, long sinceMs) {
+  private void adopt(Chain news, PeerId source, long sinceMs) {
+    // The keeper that moved a cancellation may have heard less than this one has shown.
+    Entry before = recordStore.find(news.id());
+    Chain chain = before == null ? news : news.withLaterReport(before.shown);
     boolean seated = seatIn(chain) >= 0;
     Past past = pastIn(chain);
     endTenure(chain.id());
