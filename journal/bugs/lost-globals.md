@@ -6,7 +6,7 @@
 
 **Cause.** Each task starts from the memory that the constructors left, and nothing told a task's scratch data from what it meant for another.
 
-**Fix.** The build reads the optimised LLVM text too. A global that one task can write, and another can read but never write, fails the first task that ends with global data changed. An object in which the code stores an address has all its words tested as pointers if its type hides that.
+**Fix.** The build reads the optimised LLVM text too. A global that one task can write, and another can read but never write, fails the first task that leaves it changed. An object in which the code stores an address has all its words tested as pointers if its type hides that.
 
 | Option | Why not |
 |---|---|
@@ -14,10 +14,12 @@
 | Trap a read of what an ancestor wrote | Every load pays, and tables that each task fills on first use would fail |
 | Run a task again at other addresses, and compare | Stale pointers in padding and in unused elements would fail ordinary programs |
 
+A model testing the fix showed right programs that its first form failed. It blamed a suspect global when any other changed, and took all results of one function, such as an `xmalloc`, for one object.
+
 **What cannot be caught.** A global that the reader also writes is a counter of its own in one program and a shared one in the next, with the same code. An address that passes through other memory or arithmetic before it is cast is not followed.
 
 **Files in a module that Cargo built** have no fix in the module. Making `std::fs` functions trap was built and taken out: rustc inlines `read_to_string` to its error, and leaves neither a function nor a text. Those that remain are merged, so that `exists` bore the name `remove_dir`.
 
 **Test.** `BoundaryTest`, from `set-for-a-child.c` on. Its two expected failures are the open cases.
 
-**Cost.** One more run of clang for each build. A program with such a global fails even on a run that does not set it, if it changes another global.
+**Cost.** One more run of clang for each build, and another for such a global's address.

@@ -197,17 +197,17 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
 struct quarry_own_state_ {
   const void *start;
   size_t size;
-  bool is_passed_on;
+  size_t passed_on;  // The size of the type as which it is being passed on, or 0.
 };
-__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, false};
+__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, 0};
 
 // A pointer to a number may be an array's, of which only the first would be copied.
 static inline void *quarry_sized_(const void *state, size_t size, bool is_array, int kind,
                                   const char *source) {
   const int a_struct = 12, a_union = 13;
   bool is_bare = !is_array && source[strspn(source, "( ")] != '&';
-  quarry_own_.is_passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size;
-  if (is_bare && kind != a_struct && kind != a_union && !quarry_own_.is_passed_on)
+  quarry_own_.passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size ? size : 0;
+  if (is_bare && kind != a_struct && kind != a_union && !quarry_own_.passed_on)
     quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
                 "or write &*pointer if there is one");
   return (void *)state;
@@ -215,7 +215,7 @@ static inline void *quarry_sized_(const void *state, size_t size, bool is_array,
 
 // Of the state that quarry_sized_ has just seen: clang evaluates arguments from the left.
 static inline size_t quarry_extent_(size_t size) {
-  return quarry_own_.is_passed_on ? quarry_own_.size : size;
+  return quarry_own_.passed_on ? quarry_own_.size : size;
 }
 
 // The whole state travels, since the task may cast its base class back.

@@ -103,6 +103,7 @@ class EarlierResultTest {
         interface Shape { int area(); }
         record Square(int side) implements Shape { public int area() { return side * side; } }
         static class Note {}
+        record Unused() { static final long START = System.nanoTime(); }
         static class Dot implements Shape { List<Note> notes = new ArrayList<>(); public int area() { return notes.size(); } }
         static Dot dot() { Dot dot = new Dot(); dot.notes.add(new Note()); return dot; }
         """;

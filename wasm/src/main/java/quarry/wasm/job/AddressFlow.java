@@ -25,21 +25,34 @@ final class AddressFlow {
 
   AddressFlow(LlvmProgram program, Collection<String> functions) {
     functions.forEach(it -> instructions.addAll(program.functions.getOrDefault(it, List.of())));
+    Map<String, List<String>> returned = new HashMap<>();
     for (Instruction it : instructions) {
-      List<String> parameters = program.parameters.get(it.callee());
-      if (parameters != null) {
-        link("result of " + it.callee(), it.result());
-      }
       for (int i = 0; i < it.operands().size(); i++) {
         for (String value : it.operand(i)) {
           users.computeIfAbsent(value, _ -> new ArrayList<>()).add(it);
           if (it.kind().equals("ret")) {
-            link(value, "result of " + it.function());
-          } else if (parameters != null && i > 0 && i <= parameters.size()) {
-            link(value, parameters.get(i - 1));
+            returned.computeIfAbsent(it.function(), _ -> new ArrayList<>()).add(value);
           } else if (passes(it, i)) {
             link(value, it.result());
           }
+        }
+      }
+    }
+    returned.replaceAll(
+        (_, values) -> sourcesOf(values).stream().filter(it -> !earlier.containsKey(it)).toList());
+    for (Instruction it : instructions) {
+      List<String> parameters = program.parameters.getOrDefault(it.callee(), List.of());
+      for (int i = 0; i < parameters.size(); i++) {
+        for (String value : it.operand(i + 1)) {
+          link(value, parameters.get(i));
+        }
+      }
+      // One call's result has nothing to do with another's arguments, or with its result.
+      for (String source : returned.getOrDefault(it.callee(), List.of())) {
+        if (parameters.contains(source)) {
+          it.operand(parameters.indexOf(source) + 1).forEach(value -> link(value, it.result()));
+        } else {
+          later.computeIfAbsent(source, _ -> new ArrayList<>()).add(it.result());
         }
       }
     }

@@ -22,8 +22,29 @@ final class LostGlobals {
   /** The libraries' functions that write through an argument, each with that argument's number. */
   private static final Pattern WRITTEN_ARGUMENT =
       Pattern.compile(
-          "@((llvm\\.)?mem(cpy|move|set).*|st[rp]n?(cpy|cat)|strtok|v?sn?i?printf|_ZN[^K].*):1"
-              + "|@(quarry_copy|strto\\w+):2|@quarry_input_read_:3|@sscanf:([3-9]|\\d\\d)");
+          "@((llvm\\.)?mem(cpy|move|set).*|st[rp]n?(cpy|cat)|strtok|fread|fgets|v?sn?i?printf|_ZN[^K].*):1"
+              + "|@(quarry_copy|strto\\w+|_ZN.*basic_istream.*E(rs|4read|3get|7getline)E.*):2|@quarry_input_read_:3|@[sf]scanf:([3-9]|\\d\\d)");
+
+  /** It is one only if a task leaves that global, or else what lies behind it, changed. */
+  record Fault(String symbol, boolean isBehind, String message) {
+    /** In C, from the linker's map. */
+    String test(String map) {
+      Pattern place =
+          Pattern.compile(
+              "(?m)^ *(\\p{XDigit}+) +\\S+ +(\\p{XDigit}+) .*:\\(\\.t?(?:data|bss)\\.%s(?:\\.\\d+)*\\)$"
+                  .formatted(Pattern.quote(symbol)));
+      return isBehind
+          ? "has_heap_changed()"
+          : place
+              .matcher(map)
+              .results()
+              .map(it ->
+                  "quarry_has_changed_((char *)0x%1$s, (char *)0x%1$s + 0x%2$s)"
+                      .formatted(it.group(1), it.group(2)))
+              .reduce((one, other) -> one + " || " + other)
+              .orElse("has_any_changed()");
+    }
+  }
 
   private enum Use {
     NONE,
@@ -51,6 +72,7 @@ final class LostGlobals {
     entries.forEach(it -> tasks.put(it, new AddressFlow(program, reached(List.of(it), entries))));
     Stream<List<String>> taken =
         all.instructions.stream()
+            .filter(it -> !it.callee().endsWith("atexit"))
             .flatMap(it -> it.operands().stream().skip(it.kind().equals("call") ? 1 : 0));
     callbacks =
         new AddressFlow(
@@ -63,11 +85,11 @@ final class LostGlobals {
                 entries));
   }
 
-  static Optional<String> find(LlvmProgram program, AddressFlow all) {
+  static List<Fault> find(LlvmProgram program, AddressFlow all) {
     LostGlobals search = new LostGlobals(program, all);
     return program.variables.keySet().stream()
         .flatMap(it -> Stream.concat(search.faults(it, false), search.faults(it, true)))
-        .findFirst();
+        .toList();
   }
 
   private Stream<List<String>> initialisers() {
@@ -90,7 +112,7 @@ final class LostGlobals {
                             .filter(to -> !entries.contains(to) || to.equals(it.callee())))));
   }
 
-  private Stream<String> faults(String global, boolean isBehind) {
+  private Stream<Fault> faults(String global, boolean isBehind) {
     Use indirect = use(callbacks, global, isBehind);
     Optional<String> writer =
         tasks.entrySet().stream()
@@ -108,7 +130,10 @@ final class LostGlobals {
                         .formatted(
                             name,
                             program.variables.get(global),
-                            program.functionNames.get(task.getKey()))));
+                            program.functionNames.get(task.getKey()))))
+        .limit(1)
+        .map(message ->
+            new Fault(global.replaceAll("^@|(\\.\\d+)*(/\\d+)?$", ""), isBehind, message));
   }
 
   private static boolean isDirect(AddressFlow task) {

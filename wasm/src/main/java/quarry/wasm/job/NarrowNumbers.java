@@ -15,7 +15,7 @@ final class NarrowNumbers {
   /** The C library computes these in {@code double}. */
   private static final Pattern STUB =
       Pattern.compile(
-          "call [^@\n]*fp128 @(?:llvm\\.)?(pow|exp|expm1|log(?:2|10|1p)?|[tl]gamma|erfc?|a?(?:sin|cos)h|tanh)(?:l|\\.f128)\\(");
+          "call [^@\n]* @(?:llvm\\.)?(c(?:sqrt|exp|pow|log|a?(?:sin|cos|tan)h?)|pow|exp|expm1|log(?:2|10|1p)?|[tl]gamma|erfc?|a?(?:sin|cos)h|tanh)(?:l|\\.f128)\\(");
 
   private NarrowNumbers() {}
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -45,24 +44,31 @@ final class PointerChecks {
   /** It is linked before the job's files. See {@code pointer-checks.c}. */
   static final String FIRST_FILE = "char quarry_first_data_ = 1, quarry_first_zero_ = 0;\n";
 
-  private PointerChecks() {}
+  private final List<LostGlobals.Fault> lost;
+  private final Map<Site, Set<String>> sites;
 
-  /** Empty if no site copies a pointer, and no task sets a global for another. */
-  static Optional<String> sourceFor(String survey, String optimised) throws IOException {
+  PointerChecks(String survey, String optimised) {
     LlvmProgram program = new LlvmProgram(optimised);
     AddressFlow flow = new AddressFlow(program, program.functions.keySet());
-    Optional<String> lost = LostGlobals.find(program, flow);
-    Map<Site, Set<String>> sites = sitesIn(survey, CastPointers.find(program, flow));
-    if (sites.isEmpty() && lost.isEmpty()) {
-      return Optional.empty();
-    }
+    lost = LostGlobals.find(program, flow);
+    sites = sitesIn(survey, CastPointers.find(program, flow));
+  }
+
+  /** Whether a site copies a pointer, or a task may set a global for another. */
+  boolean areNeeded() {
+    return !sites.isEmpty() || !lost.isEmpty();
+  }
+
+  /** Takes the linker's map of a build that had this source, or nothing for that build. */
+  String source(String map) throws IOException {
     StringBuilder source = new StringBuilder();
     try (InputStream in = PointerChecks.class.getResourceAsStream("pointer-checks.c")) {
       source.append(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8));
     }
-    source.append(
-        "static const char *lost_global(void) { return %s; }\n"
-            .formatted(lost.map(PointerChecks::literal).orElse("NULL")));
+    source.append("static void check_globals(void) {\n");
+    lost.forEach(it ->
+        source.append("if (%s) quarry_fail(%s);\n".formatted(it.test(map), literal(it.message()))));
+    source.append("}\n");
     source.append("static void check_site(Copy copy) {\n");
     sites.forEach((site, checks) -> {
       source.append(
@@ -71,7 +77,7 @@ final class PointerChecks {
       checks.forEach(source::append);
       source.append("}\n");
     });
-    return Optional.of(source + "}\n");
+    return source + "}\n";
   }
 
   private static Map<Site, Set<String>> sitesIn(String survey, CastPointers casts) {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -120,12 +119,12 @@ final class Toolchain {
     optimised.addAll(words(PointerChecks.FLOW_FLAGS));
     String flow = run(optimised, folder, GET_CLANG);
     NarrowNumbers.refuseCalledIn(flow);
-    Optional<String> checks = PointerChecks.sourceFor(run(survey, folder, GET_CLANG), flow);
-    if (checks.isPresent()) {
-      // The user's flags, such as -std, must fit its language.
-      String suffix = hasCpp ? ".cpp" : ".c";
+    PointerChecks checks = new PointerChecks(run(survey, folder, GET_CLANG), flow);
+    // The user's flags, such as -std, must fit its language.
+    String suffix = hasCpp ? ".cpp" : ".c";
+    Path last = scratch.resolve("pointer-checks" + suffix);
+    if (checks.areNeeded()) {
       Path first = Files.writeString(scratch.resolve("first" + suffix), PointerChecks.FIRST_FILE);
-      Path last = Files.writeString(scratch.resolve("pointer-checks" + suffix), checks.get());
       command.add(firstSource + sources.size(), last.toString());
       command.add(firstSource, first.toString());
       // The checks rest on the files' order in memory, which a whole-program build gives up.
@@ -133,7 +132,15 @@ final class Toolchain {
     }
     command.addAll(
         List.of("-lc-printscan-long-double", "-mexec-model=reactor", "-o", module.toString()));
-    run(command, folder, GET_CLANG);
+    Path map = scratch.resolve("linked.map");
+    command.addAll(List.of("-Xlinker", "-Map=" + map));
+    // The checks may name addresses, which only a build gives.
+    String source = checks.source("");
+    for (String built = ""; !source.equals(built); source = checks.source(Files.readString(map))) {
+      built = source;
+      Files.writeString(last, source);
+      run(command, folder, GET_CLANG);
+    }
   }
 
   /** Debian's packages of one version install only a name such as {@code clang-19}. */

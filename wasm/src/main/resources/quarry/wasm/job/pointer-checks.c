@@ -1,5 +1,5 @@
 // Fails a task that copies a pointer into a state or a value, unless the next task will find the
-// same behind it. PointerChecks.java appends check_site and lost_global.
+// same behind it. PointerChecks.java appends check_site and check_globals.
 // This compiles as C and as C++.
 #pragma clang diagnostic ignored "-Weverything"
 #include <quarry.h>
@@ -86,19 +86,24 @@ static void check_all(Copy copy) {
     check_pointer(copy, offset, "an address that was cast to another type");
 }
 
-// Names a global that one task writes and another only reads, or is NULL.
-static const char *lost_global(void);
+static bool has_heap_changed(void) {
+  return task_heap != UINTPTR_MAX && quarry_has_changed_(&__heap_base, (char *)task_heap);
+}
+
+static bool has_any_changed(void) {
+  return quarry_has_changed_(&quarry_first_data_, &quarry_last_data_) ||
+         quarry_has_changed_(&quarry_first_zero_, &quarry_last_zero_) || has_heap_changed();
+}
+
+// Fails if the task has changed a global that another only reads.
+static void check_globals(void);
 
 // Nothing says how far a pointer reaches, or where the pointers behind it lead. So all must be as
 // the constructors left it.
 void quarry_check_lent_(void) {
-  if ((lent_site || lost_global()) &&
-      (quarry_has_changed_(&quarry_first_data_, &quarry_last_data_) ||
-       quarry_has_changed_(&quarry_first_zero_, &quarry_last_zero_) ||
-       (task_heap != UINTPTR_MAX && quarry_has_changed_(&__heap_base, (char *)task_heap)))) {
-    if (lost_global()) quarry_fail(lost_global());
+  check_globals();
+  if (lent_site && has_any_changed())
     refuse(lent_site, lent_field, " points into global data, and this task has made changes there");
-  }
 }
 
 static void check_site(Copy copy);
@@ -106,6 +111,9 @@ static void check_site(Copy copy);
 quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
                                    size_t size) {
   Copy copy = {site, function, (const char *)bytes, size};
+  // The type may be that of only the first member of the task's own state.
+  if (bytes == quarry_own_.start && quarry_own_.passed_on && size % quarry_own_.passed_on)
+    copy.size = quarry_own_.passed_on;
   check_site(copy);
   return (quarry_bytes)(bytes, size);
 }

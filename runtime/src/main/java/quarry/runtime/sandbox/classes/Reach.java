@@ -165,7 +165,7 @@ public final class Reach {
   /** Another job has made those objects, so this one's code need not name their classes. */
   private void mentionWhatAResultMayHold() {
     for (JobClass type : classes.namedByTheAuthor()) {
-      if (type.isRecord()
+      if ((type.isRecord() && !type.methods.containsKey("<clinit>()V"))
           || classes.isEnum(type)
           || classes.ancestry(type).own().stream().anyMatch(it -> present.containsKey(it.name))) {
         mention(type.name);
