@@ -633,6 +633,7 @@ public final class Checker {
         if (agreed < evaluations.size() && longestMicros >= Timings.LONG_CHECK_MICROS) {
           checkQuotas.forfeit(owner);
         }
+        longCheckSteps.forgetEnded();
         loadedJobs.close(job);
         scheduler.close(account);
         if (!hasCalledPanel) {

@@ -59,9 +59,13 @@ final class LongCheckSteps {
     return Collections.frequency(unusual.values(), owner);
   }
 
-  boolean has(OwnerId owner) {
+  void forgetEnded() {
     unusual.keySet().removeIf(step -> !step.isRunning());
     tabs.keySet().removeIf(step -> !step.isRunning());
+  }
+
+  boolean has(OwnerId owner) {
+    forgetEnded();
     return tabs.values().stream().anyMatch(tab -> tab.owner().equals(owner));
   }
 }

@@ -247,8 +247,7 @@ final class VoteCollector {
   /** This peer's clock is behind its checkers', or the batch has waited for days. */
   private void askAgainWithTheirDate() {
     List<PendingClaim> open = open();
-    // Of f + 1 dates, the earliest is no later than an honest one.
-    open.forEach(pendingClaim -> pendingClaim.redate(job, Collections.min(laterClocks.values())));
+    open.forEach(pendingClaim -> pendingClaim.redate(job, Collections.max(laterClocks.values())));
     certifier.start(job, open, purpose, env.self());
     close();
   }

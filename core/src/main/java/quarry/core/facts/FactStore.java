@@ -231,7 +231,7 @@ public final class FactStore {
   }
 
   public boolean isUsable(Certified fact) {
-    return !provenance.isDiscredited(job, fact.fact())
+    return provenance.isFitForUse(job, fact)
         && (lost.isEmpty()
             || Facts.payloads(fact.fact()).stream().noneMatch(it -> lost.contains(it.getHash())));
   }

@@ -365,7 +365,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   @Override
   public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
-    if (!fact.fact().hasOutcome() || provenance.isDiscredited(job(), fact.fact())) {
+    if (!fact.fact().hasOutcome() || !provenance.isFitForUse(job(), fact)) {
       return false;
     }
     last = loan.progress();

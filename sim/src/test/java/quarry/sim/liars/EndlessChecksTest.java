@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.facts.Facts;
 import quarry.core.identity.Identity;
@@ -106,6 +107,17 @@ class EndlessChecksTest {
     grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 64, 500), 1);
 
     assertThat(grid.finish(900_000)).as("a job of 32 s of CPU ends").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "for five minutes an endless check looks like an honest long one",
+      withExceptions = AssertionError.class)
+  void andDoesSoWithinTwoMinutes() {
+    Grid grid = grid(1);
+    flood(grid, grid.newResearcher(0).needing(1500), false);
+    grid.newResearcher(1).needing(1500).submit(JobSpec.of(Shape.BINARY, 64, 500), 1);
+    assertThat(grid.finish(120_000)).isTrue();
   }
 
   /** Each is withdrawn before it could be evicted, and one of many slots is within the ration. */

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
+import quarry.core.checks.DissentingVotes;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.identity.Signer;
@@ -195,6 +197,23 @@ class HiddenOutbreakTest extends Outbreaks {
     new Faults(grid).blackout(5000);
     grid.world().runFor(30_000);
     researcher.resume(order, collusion, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an item of over 32 KiB is only in the memory of those who ran it",
+      withExceptions = AssertionError.class)
+  void aDisputeOnALargeItemOutlivesABlackout() {
+    leaves = 3 * LEAVES;
+    withOneFaultyMachineLeft();
+    advice = ByteString.copyFrom(new byte[2 * DissentingVotes.MAX_ITEM_BYTES]);
+    SimNetwork.Undo deafness = keepPanelsFromSitting();
+    meetOne(others);
+    grid.world().runFor(15_000);
+    new Faults(grid).blackout(5000);
+    deafness.undo();
+
+    assertRight();
   }
 
   @Test

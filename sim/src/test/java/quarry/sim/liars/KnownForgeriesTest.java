@@ -22,7 +22,7 @@ import quarry.wire.Charter;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
 
-/** Open bugs of a thief who has a friend's key too, and is lent the root of a job at f = 1. */
+/** A thief who has a friend's key too, and is lent the root of a job at f = 1. */
 class KnownForgeriesTest {
   private final Grid grid = new Grid(SetUp.SEED, Fleet.uniform(12));
 
@@ -48,9 +48,6 @@ class KnownForgeriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job counts the votes of all who were members when it was submitted",
-      withExceptions = AssertionError.class)
   void norCanOneWhoWasRevokedBeforeAnyTaskRan() {
     Charter charter = cooperative.amend(it -> it.addRevoked(friend.identity().owner().bytes()));
     grid.world().machines().forEach(it -> it.env().trust().update(charter));
