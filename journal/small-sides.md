@@ -33,7 +33,7 @@ A pass now names the item *and* the panel's answer, in the roll call too. A peer
 | Counting replies from the first dissent | 47 | 0 | 0 | 0 |
 
 My mistake in the second row was to count bids from before the split. The changes were not measured apart.
-Eight faulty machines that are cut off together, or four for over 15 minutes, can still convict an honest peer.
+Eight faulty machines that are cut off together, or four for over 15 minutes, could still convict an honest peer. [A poll](bugs/refusals-make-a-small-side-large.md) has since replaced the count of replies.
 
 ## The unsigned list of voters
 

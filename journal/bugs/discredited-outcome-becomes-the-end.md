@@ -16,7 +16,7 @@ Refusing the message would have stopped such a committee for good. A keeper whos
 **A whole quorum that slept** could still decide before the proof reached it. So a keeper that first meets an outcome of over 30 s of age waits 8 s for bulletins before it votes (`aQuorumThatSleptThroughTheConvictionWaitsForTheNews`).
 Waiting until its bulletins equal a neighbour's was rejected: a neighbour can lie about that, and clocks that disagree on an expiry keep two boards apart.
 
-**What cannot be mended.** A quorum that is cut off from everyone who knows of the conviction decides. The result then names the convicted members, as any does that is found out after its end.
+**[What cannot be mended](../limits-of-checks.md).** A quorum that is cut off from everyone who knows of the conviction decides. The result then names the convicted members, as any does that is found out after its end.
 
 **What failed.** The fix at first covered the failure `unrepeatable` too. A job with two answers has an outbreak and convictions, so keepers refused that failure, and some such jobs ended with a value.
 `UnrepeatableTest` caught it in five of six rows. That failure is now exempt, as it rests on no earlier work.

@@ -8,7 +8,7 @@
 
 **Fix.** Keepers store each dispute's signed votes and its item. One that is new or has restarted asks the others. A party that has forgotten says nothing, so the keepers run the item themselves.
 
-**Still open.** A dispute that no panel judges within eight steps lapses: `OutbreakTest.orForAsLongAsNoPanelSits` is expected to fail. So does one on an item of over 32 KiB whose parties have both forgotten it. Keepers of 0.4.0 store none.
+**Still open.** A dispute lapses if its parties have both forgotten it, and its item is over 32 KiB or most keepers give no cores. `HiddenOutbreakTest.aDisputeOnALargeItemOutlivesABlackout` is expected to fail. Keepers of 0.4.0 store none.
 
 **Test.** `OutbreakTest.aDisputeOutlivesABlackoutOrEveryKeeper`.
 

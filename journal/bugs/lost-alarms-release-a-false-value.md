@@ -12,4 +12,4 @@
 
 **Test.** `OutbreakTest.aFalseValueIsHeldForAsLongAsAlarmsAreLost`.
 
-**Cost.** If the outbreak cannot be published, as when a later one of another job has its place, the end may wait for up to a week, or for `quarry lift`.
+**Cost.** The end waits for as long as the alarms are lost.

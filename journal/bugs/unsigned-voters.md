@@ -14,7 +14,7 @@ The digest is the first sibling on the vote's Merkle path. So no message changes
 A new field in the basis would have made them refuse every specimen. A signature by the host alone would let a liar add its own vote to a false fact, and then mark it.
 
 **Still open.** Jobs of a 0.4.0 runtime, and those at f = 0, have unsigned notes. So is `contested`, which adds a second to a wait for notices that both parties send anyway.
-A decoy can hide a true specimen, and two jobs can displace each other's.
+[Decoys](hidden-specimens.md) were mended later.
 
 **Test.** `SourcesTest.aHostCannotHideTheVotersBelowIt` and `norMarkAFactAsScreenedAlone`. `OutbreakTest.aLoneLiarWhoPadsItsListsOfVotersGetsNothingDoneAgain` and `aSpecimenWhoseFuelWasLoweredOnItsWayStillShowsTheBug`.
 

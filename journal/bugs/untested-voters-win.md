@@ -8,7 +8,7 @@
 
 **Fix.** An outcome is released only if its list is whole and at most f members on it are untested. Otherwise the job is done again. Redoing only those members' steps needs every item to be kept, which [is not built](../cost-of-a-conviction.md).
 
-**Still open.** A job of a 0.4.0 runtime keeps the lapse of alarms at 12 hours, since its old hosts would never screen their facts after that. A specimen ends with its shunning, after a week.
+**Still open.** A job of a 0.4.0 runtime keeps the lapse of alarms at 12 hours, since its old hosts would never screen their facts after that. Its specimens also [end with their shunnings](outbreak-lapses.md).
 
 **Test.** `OutbreakTest.alsoIfTheyLeaveItAlone` and `alsoInALargeOrOldJobOrIfNobodyRemembersThem`.
 
