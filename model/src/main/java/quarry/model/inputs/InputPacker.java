@@ -44,6 +44,12 @@ import quarry.wire.Payload;
  * throws {@link Malformed}, in words fit for the submitter, before it has read anything.
  */
 public final class InputPacker {
+  /** A gateway looks for chunks near 64 jobs, among them the new one and one that it resumes. */
+  private static final int MAX_SOURCE_JOBS = 62;
+
+  /** They stay in memory, and in the ticket. */
+  private static final long MAX_FETCHED_BYTES = 32 << 20;
+
   /** Smaller files share chunks, since each chunk costs a keeper a file and a sync. */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -70,6 +76,7 @@ public final class InputPacker {
   private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
+  private long fetchedBytes;
   private long streamBytes;
 
   /** Adds a file by its own name, or a folder's files by their paths within it. */
@@ -130,14 +137,22 @@ public final class InputPacker {
     return this;
   }
 
-  /** Adds another job's value. Its payloads become chunks as they are, so none is read. */
+  /**
+   * Adds another job's value. Its payloads become chunks as they are, so none is read, unless a
+   * gateway would not look for them.
+   */
   public InputPacker addResult(String name, Hash job, Rope value) {
     list(name, value.size(), true);
-    sourceJobs.add(job.bytes());
+    boolean isFetched =
+        sourceJobs.size() >= MAX_SOURCE_JOBS
+            && !sourceJobs.contains(job.bytes())
+            && fetchedBytes + value.size() <= MAX_FETCHED_BYTES;
+    fetchedBytes += isFetched ? value.size() : 0;
     for (Piece piece : value.pieces()) {
-      if (piece.isLiteral()) {
+      if (piece.isLiteral() || isFetched) {
         append(sliceOf(piece.bytes()));
       } else {
+        sourceJobs.add(job.bytes());
         endSharedChunk();
         chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
         onGrid.put(piece.name(), piece);

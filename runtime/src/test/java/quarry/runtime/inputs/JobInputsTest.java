@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.model.PayloadReader;
+import quarry.model.Piece;
 import quarry.model.Rope;
 import quarry.model.inputs.BlockTree;
 import quarry.model.inputs.InputData;
@@ -265,6 +266,24 @@ class JobInputsTest {
     JobPackage stranger = job("return Step.done(Inputs.result(\"fits\"));", "", inputs.get());
     assertThat(SequentialRun.run(stranger, TestJobs.SILENT).outcome().getFailure().getMessage())
         .contains("cannot be read with this job's classes");
+  }
+
+  @Test
+  void resultsThatAGatewayWouldNotLookForComeFromTheClient() throws Exception {
+    InputPacker packer = new InputPacker();
+    for (int i = 0; i < 70; i++) {
+      ByteString bytes = ByteString.copyFromUtf8((i + ";").repeat(5000));
+      Piece piece = new Piece(Rope.role(1), bytes.size(), () -> bytes, null);
+      packer.addResult("small" + i, new Hash(0, 0, 0, i), Rope.of(bytes.substring(0, 9)));
+      packer.addResult("large" + i, new Hash(1, 0, 0, i), new Rope.Builder().add(piece).build());
+    }
+    InputData data = pack(packer);
+    assertThat(data.local().getSourceJobsList()).hasSize(62).allMatch(it -> Hash.from(it).a() == 1);
+    assertThat(
+            data.local().getRecipesList().stream()
+                .flatMap(it -> it.getSlicesList().stream())
+                .map(it -> it.getData().toStringUtf8()))
+        .contains("62;".repeat(5000), "69;".repeat(5000));
   }
 
   @Test
