@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
+import quarry.peer.DataFolder;
 import quarry.peer.client.KnownPeers;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -186,6 +187,46 @@ class CommandOrdersTest {
     assertThat(attempt("revoke", "peer1").expect(Exit.BUSY).err()).contains("does not answer");
     assertThat(Cooperative.open(folder).charter().getBody().getRevokedList()).isEmpty();
     run("revoke", "peer1", "--force");
+  }
+
+  @Test
+  void machinesThatHaveLeftForGoodAreNotAway() throws Exception {
+    for (int peer : List.of(1, 2)) {
+      DataFolder.bequeath(dir.resolve("peer" + peer));
+      running.remove(peer).close();
+    }
+    await(
+        "the others are found gone",
+        () -> running.get(0).call(peer -> peer.membership().members().offline().size()) == 2);
+    run("revoke", "peer1");
+  }
+
+  @Test
+  void aRenewalThatOnlyASleepingPeerKnowsOutlastsOneFromAnOldCopy() throws Exception {
+    runOnly(List.of(0));
+    renew("m0", "--force");
+    restore(backups.getFirst());
+    runOnly(List.of(1, 2));
+    renew("m1");
+    renew("m1");
+    heal();
+    for (String member : List.of("m1", "m0")) {
+      for (int peer : PEERS) {
+        await(member + " is renewed at " + peer, () -> isRenewedAt(peer, members.get(member)));
+      }
+    }
+    runOnly(List.of());
+    runOnly(List.of(1));
+    await("that outlasts a restart", () -> isRenewedAt(1, members.get("m0")));
+  }
+
+  private boolean isRenewedAt(int peer, Profile member) {
+    try {
+      var found = ClientConnection.renewalAt(member, addresses.get(peer), Duration.ofSeconds(5));
+      return found.getBody().getExpiresMs() > member.identity().expiresMs();
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   @Test

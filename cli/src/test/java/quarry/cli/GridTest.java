@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.cli.grid.JavaProcess;
 import quarry.cli.grid.LocalGrid;
 import quarry.cli.grid.Scratch;
@@ -328,16 +327,17 @@ class GridTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a list goes by the member's key, and a revoked key is replaced",
-      withExceptions = AssertionError.class)
   void aResearcherWhoWasRevokedAndInvitedAgainListsEarlierJobs() {
     Path cooperative = dir.resolve("cooperative");
     Path before = joinAsAlice(cooperative, "before");
     quarry("submit", example("Fib"), "--name", "thesis", "--profile", before, "--", 3);
     asResearcher("revoke", "alice", "--dir", cooperative);
-    assertThat(quarry("list", "--profile", joinAsAlice(cooperative, "after")).out())
-        .contains("thesis");
+    Path after = joinAsAlice(cooperative, "after");
+    assertThat(quarry("list", "--profile", after).out()).contains("thesis", "revoked key");
+    String id = quarry("list", "--json", "--profile", after).json().at("/jobs/0/id").asString();
+    assertThat(quarry("result", id.substring(0, 10), "--profile", after).out()).startsWith("2");
+    assertThat(quarry("result", "thesis", "--profile", after).expect(Exit.USAGE).err())
+        .contains("revoked key");
   }
 
   private static Path joinAsAlice(Path cooperative, String folder) {

@@ -246,6 +246,13 @@ class SweepTest {
   }
 
   @Test
+  void aShortNameIsNotTakenForTheStartOfAnId() {
+    String id = ask("submit", example("Fib"), "--json", "--", 3).text("id");
+    assertThat(ask("result", id.substring(0, 4)).expect(Exit.USAGE).err()).contains("6 digits");
+    ask("result", id.substring(0, 6)).expect(Exit.OK);
+  }
+
+  @Test
   void twoResultsOfOneNameAreRefused() {
     String id = ask("submit", example("Fib"), "--json", "--", 3).text("id");
     assertThat(

@@ -44,6 +44,8 @@ public final class Peer {
   /** The machine is about to shut down or to sleep. */
   private boolean isStopping;
 
+  private boolean hasBequeathed;
+
   /** Simulated peers share one {@code rosters}, and so the memory of their member lists. */
   public Peer(Env env, Rosters rosters) {
     this(env, rosters, Defences.DEFAULT, KeeperLimits.DEFAULT);
@@ -151,7 +153,8 @@ public final class Peer {
   public void leave(Runnable done) {
     isStopping = true;
     membership.setGoing(true);
-    work.leave(() -> keepers.leave(() -> membership.leave(done)));
+    Consumer<Runnable> goodbye = hasBequeathed ? membership::leaveForGood : membership::leave;
+    work.leave(() -> keepers.leave(() -> goodbye.accept(done)));
   }
 
   /**
@@ -161,6 +164,7 @@ public final class Peer {
   public void bequeath(IntConsumer done) {
     membership.setGoing(true);
     keepers.bequeath(left -> {
+      hasBequeathed = left == 0;
       if (!isStopping) {
         stay();
       }

@@ -72,12 +72,12 @@ record Amendments(Path folder, GridOptions grid, Output output) {
           }
           List<Contact> peers = List.copyOf(held.keySet());
           PublishedRenewals renewals = new PublishedRenewals(cooperative, grid, output);
-          boolean mayExist = renewals.learn(peers, force);
+          PublishedRenewals.Learnt learnt = renewals.learn(peers, force);
           change.make(cooperative);
           Charter charter = tell(cooperative.charter(), peers, ifNoAnswer);
-          if (over != null || mayExist) {
+          if (over != null || learnt.mayExist()) {
             try {
-              renewals.publish(requireNonNullElse(over, PublishedRenewals.USUAL_SPREAD));
+              renewals.publish(requireNonNullElse(over, PublishedRenewals.USUAL_SPREAD), learnt);
             } catch (Problem untaken) {
               throw new Problem(untaken.status(), ifNoAnswer + ": " + untaken.getMessage());
             }

@@ -72,6 +72,8 @@ record GridPoll(GridOptions grid, Output output) {
     NONE,
     /** One keeps saying that a job or a result cannot do without it. */
     CLAIMED,
+    /** One keeps saying that a job or a result would not outlast the promised crashes. */
+    SCARCE,
     /** One cannot be asked, and more members are away than the grid is sure to make up for. */
     UNKNOWN
   }
@@ -86,17 +88,20 @@ record GridPoll(GridOptions grid, Output output) {
     // A peer that falls silent has not taken its word back.
     Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
     Instant until = Instant.now().plus(CONFIRMING);
-    while (said.values().stream().anyMatch(it -> it.getSole() != 0)) {
+    while (said.values().stream().anyMatch(it -> it.getSole() != 0 || it.getScarce() != 0)) {
       if (Instant.now().isAfter(until)) {
-        return Loss.CLAIMED;
+        return said.values().stream().anyMatch(it -> it.getSole() != 0)
+            ? Loss.CLAIMED
+            : Loss.SCARCE;
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
       said.putAll(arrearsOf(peers));
     }
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
-    long members = absent.stream().map(PeerListing::getOwnerName).distinct().count();
-    boolean isAway = members > survived && absent.stream().anyMatch(meant);
+    List<PeerListing> missed = absent.stream().filter(it -> !it.getGone()).toList();
+    long members = missed.stream().map(PeerListing::getOwnerName).distinct().count();
+    boolean isAway = members > survived && missed.stream().anyMatch(meant);
     return isAway || (listed.isEmpty() && isHalfForgotten(absent, survived))
         ? Loss.UNKNOWN
         : Loss.NONE;

@@ -44,23 +44,27 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
   private static final Duration FETCH_TIME = Duration.ofSeconds(20);
 
   /**
-   * Takes the grid's latest into the folder. Returns false only if the grid says that it has none.
+   * @param mayExist false only if the grid says that it has no renewals
+   * @param editionsMs the dates of the editions that the folder has taken in
    */
-  boolean learn(List<Contact> peers, boolean force) throws IOException {
+  record Learnt(boolean mayExist, List<Long> editionsMs) {}
+
+  /** Takes the grid's latest into the folder. */
+  Learnt learn(List<Contact> peers, boolean force) throws IOException {
     Profile profile = grid.profile(output);
     Map<Contact, Optional<Edition>> editions = GridPoll.ask(peers, it -> editionAt(profile, it));
     if (editions.isEmpty()) {
       doWithout(
           "no peer tells which renewals the grid has, as those of 0.4.0 cannot. Upgrade one",
           force);
-      return true;
+      return new Learnt(true, List.of());
     }
     Optional<Edition> latest =
         editions.values().stream()
             .flatMap(Optional::stream)
             .max(Comparator.comparingLong(it -> it.body().getPublishedMs()));
     if (latest.isEmpty()) {
-      return false;
+      return new Learnt(false, List.of());
     }
     Edition edition = latest.get();
     if (!force && edition.body().getPublishedMs() > System.currentTimeMillis()) {
@@ -73,13 +77,15 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
       doWithout(
           "the grid has renewals that this folder may lack, and no peer serves them. Try again later",
           force);
+      return new Learnt(true, List.of());
     }
-    return true;
+    return new Learnt(true, edition.lineageMs());
   }
 
   /** Everyone's, since some may have slept through an earlier edition. */
-  void publish(Duration over) throws IOException {
+  void publish(Duration over, Learnt learnt) throws IOException {
     var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
+    body.getIncludedBuilder().addAllEditionsMs(learnt.editionsMs());
     List<Chunks.Split> files = shards(cooperative.certificatesInForce());
     Hash edition =
         new Publisher(grid, output).publish(Topic.RENEWALS, cooperative.rootKey(), body, files);
@@ -92,7 +98,7 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
           Exit.NO_ANSWER,
           "nothing was changed: "
               + lack
-              + ", or add --force, which withdraws any renewal that this folder did not make");
+              + ", or add --force, which may withdraw any renewal that this folder did not make");
     }
   }
 

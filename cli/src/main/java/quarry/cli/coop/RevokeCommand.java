@@ -79,9 +79,14 @@ public final class RevokeCommand implements Callable<Integer> {
     GridPoll.Loss loss = force ? GridPoll.Loss.NONE : poll.lossWithout(meant, survived);
     if (loss != GridPoll.Loss.NONE) {
       String why =
-          loss == GridPoll.Loss.CLAIMED
-              ? "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online"
-              : "does not answer, and so many members are away that a job or a result may need its machine, unless it ran `quarry leave`. Bring them online";
+          switch (loss) {
+            case CLAIMED ->
+                "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online";
+            case SCARCE ->
+                "says that a job or a result is short of holders already, and without it could be lost if other machines fail. Bring members with room online";
+            default ->
+                "does not answer, and so many members are away that a job or a result may need its machine. Bring them online";
+          };
       throw new Problem(
           Exit.BUSY,
           "nobody was revoked: %s %s and try again, or add --force".formatted(name, why));

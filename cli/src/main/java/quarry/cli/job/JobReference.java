@@ -9,7 +9,7 @@ import quarry.peer.client.GridClient;
 final class JobReference {
   @Parameters(
       paramLabel = "ID",
-      description = "A job's ID; for your own jobs, also its first digits or its name.")
+      description = "A job's ID; for your own jobs, also its first six digits or its name.")
   private String text;
 
   Hash resolve(GridClient client) throws IOException {

@@ -35,7 +35,7 @@ public final class ListCommand implements Callable<Integer> {
             JobJson.state(job.getState()) + (job.getUnverified() ? "?" : ""),
             Units.date(card.getCreatedMs()),
             card.getName(),
-            card.getTitle());
+            (job.getOfRevokedKey() ? "(revoked key) " : "") + card.getTitle());
       }
       if (jobs.stream().anyMatch(JobListing::getUnverified)) {
         output.note("A state with ? is only what peers say. List again to verify more of them.");

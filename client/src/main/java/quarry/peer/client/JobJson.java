@@ -176,6 +176,9 @@ public final class JobJson {
     if (job.getUnverified()) {
       object.put("reported_state", state(job.getState()));
     }
+    if (job.getOfRevokedKey()) {
+      object.put("revoked_key", true);
+    }
     return object;
   }
 

@@ -42,6 +42,9 @@ import quarry.wire.Submission;
  * otherwise. {@link Chain#verify} checks an exported result with no grid at all.
  */
 public final class Client {
+  /** With fewer, a name such as "7" or "2024" that has gone would often mean another job. */
+  private static final int MIN_ID_DIGITS = 6;
+
   public static final long PART_PATIENCE_MS = 2 * GatewayRetry.PATIENCE_MS;
 
   private static final long PART_LIMIT_MS = 60_000;
@@ -193,7 +196,7 @@ public final class Client {
 
   private void seek(LastOfName last, long leftMs) {
     long limitMs = Math.clamp(leftMs, 0, Reservation.RESERVE_LIMIT_MS);
-    last.seek(gatewayRotation, trust, signer.identity().owner(), limitMs);
+    last.seek(gatewayRotation, trust, signer.identity(), limitMs);
   }
 
   private void signAfter(
@@ -340,7 +343,7 @@ public final class Client {
   }
 
   private void list(ListPart first, Consumer<Answer<List<JobListing>>> done) {
-    new JobList(gatewayRotation, trust, signer.identity().owner(), done).read(first);
+    new JobList(gatewayRotation, trust, signer.identity(), done).read(first);
   }
 
   /**
@@ -587,6 +590,7 @@ public final class Client {
   private void pick(String wanted, List<JobListing> newestFirst, Consumer<Answer<Hash>> done) {
     JobCard listed =
         newestFirst.stream()
+            .filter(job -> !job.getOfRevokedKey())
             .map(JobListing::getCard)
             .filter(card -> ListParts.isNamed(card.getBody(), wanted))
             .findFirst()
@@ -605,6 +609,17 @@ public final class Client {
   }
 
   private static Answer<Hash> pickByStartOfId(String wanted, List<JobListing> jobs) {
+    if (jobs.stream()
+        .anyMatch(
+            it -> it.getOfRevokedKey() && ListParts.isNamed(it.getCard().getBody(), wanted))) {
+      return new Answer.Refused<>(
+          "only your revoked key has a job named '%s', and others may have used that key; give the ID from your list"
+              .formatted(wanted));
+    } else if (wanted.length() < MIN_ID_DIGITS) {
+      return new Answer.Refused<>(
+          "the peers in reach list no job of yours as '%s'; try its whole ID, or at least %d digits"
+              .formatted(wanted, MIN_ID_DIGITS));
+    }
     List<JobCard.Body> ids =
         jobs.stream()
             .map(job -> job.getCard().getBody())

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.ListParts;
@@ -28,7 +29,7 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
   private static final long LOOK_AGAIN_MS = 200;
 
   private final Trust trust;
-  private final OwnerId self;
+  private final Identity self;
   private final BitSet answered = new BitSet();
   private final Map<ByteString, JobListing> listings;
   private final ListPart part;
@@ -42,7 +43,7 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
   JobListFetch(
       GatewayRotation rotation,
       Trust trust,
-      OwnerId self,
+      Identity self,
       ListPart part,
       Map<ByteString, JobListing> listings,
       Consumer<Answer<Integer>> done) {
@@ -91,9 +92,12 @@ final class JobListFetch extends GatewayRetry<Answer<Integer>> {
         OwnerId signer =
             trust.signatures().signer(Statements.card(card.getBody()), card.getSignature()).owner();
         Malformed.unless(
-            signer.equals(self) && listing.getState() != JobListing.State.UNRECOGNIZED,
+            (signer.equals(self.owner()) || self.earlierKeys().contains(signer))
+                && listing.getState() != JobListing.State.UNRECOGNIZED,
             "a peer listed a job that is not yours");
-        listings.put(card.getBody().getJobId(), listing);
+        listings.put(
+            card.getBody().getJobId(),
+            listing.toBuilder().setOfRevokedKey(!signer.equals(self.owner())).build());
       }
     }
     if (answered.isEmpty()) {

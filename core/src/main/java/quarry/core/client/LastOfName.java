@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Identity;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.ListParts;
 import quarry.wire.JobCard;
@@ -28,7 +28,7 @@ final class LastOfName {
     part = ListPart.newBuilder().setMatching(name).setSinceMs(dateMs).build();
   }
 
-  void seek(GatewayRotation rotation, Trust trust, OwnerId self, long limitMs) {
+  void seek(GatewayRotation rotation, Trust trust, Identity self, long limitMs) {
     if (part.getMatching().isEmpty()) {
       take(new Answer.Got<>(0));
     } else {

@@ -1,5 +1,6 @@
 package quarry.core.identity;
 
+import java.util.List;
 import quarry.wire.Credential;
 
 /** A machine whose credential has been verified. */
@@ -21,6 +22,13 @@ public record Identity(PeerId peer, OwnerId owner, Credential credential) {
 
   public Person person() {
     return new Person(ownerName());
+  }
+
+  /** The member's last revoked keys. */
+  public List<OwnerId> earlierKeys() {
+    return Certificates.additionsOf(credential.getMember().getBody()).getEarlierKeysList().stream()
+        .map(OwnerId::from)
+        .toList();
   }
 
   /** Unix milliseconds. */

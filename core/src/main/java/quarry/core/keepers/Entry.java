@@ -84,11 +84,11 @@ final class Entry {
   long retryMs = Long.MIN_VALUE;
   int retries;
 
-  /** No other peer has the result, and not just because it is new. */
-  boolean isLastCopy;
+  /** No other peer has the result. */
+  final Shortage lastCopy = new Shortage();
 
-  /** Whether another peer has confirmed the result since this one last asked them all. */
-  boolean wasCopied;
+  /** The others' copies would not outlast the charter's crashes. */
+  final Shortage fewCopies = new Shortage();
 
   /** Those who have told this peer, as it left, that they have dropped a later record. */
   Set<PeerId> superseders = Set.of();

@@ -103,7 +103,7 @@ final class Gateway {
         case NOMINATE -> nominate(request.getNominate(), call);
         case SAVE -> save(client, request.getSave(), call);
         case FIND -> find(request.getFind(), call);
-        case LIST_JOBS -> listJobs(owner, request.getListJobs(), call);
+        case LIST_JOBS -> listJobs(client, request.getListJobs(), call);
         case LIST_PEERS -> listPeers(client, request.getListPeers(), call);
         case GET_PART -> valueDelivery.serve(request.getGetPart(), call);
         case GET_INPUT -> inputs.serve(request.getGetInput(), call);
@@ -362,7 +362,13 @@ final class Gateway {
     });
   }
 
-  private void listJobs(OwnerId researcher, ListPart part, GatewayRequest call) {
+  private void listJobs(Identity client, ListPart asked, GatewayRequest call) {
+    OwnerId researcher =
+        client.earlierKeys().stream()
+            .filter(it -> it.bytes().equals(asked.getEarlierKey()))
+            .findFirst()
+            .orElse(client.owner());
+    ListPart part = asked.toBuilder().clearEarlierKey().build();
     ListParts.requireSplits(part.getSplits());
     Malformed.unless(
         part.getSerializedSize() <= JobListIndex.MAX_LISTING_BYTES, "a name is too long");

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
@@ -122,10 +123,13 @@ final class ReplicaRepair {
     return isSwept ? stale.size() : recordStore.entries().size();
   }
 
-  /** How many results this peer alone has, as of their last visits. */
-  long lastCopies() {
+  /** How many of this peer's results have that shortage, as of their last visits. */
+  long count(Function<Entry, Shortage> shortage) {
     return recordStore.entries().values().stream()
-        .filter(entry -> entry.isLastCopy && !recordStore.hasOutlivedRetention(entry))
+        .filter(entry ->
+            entry.durable
+                && shortage.apply(entry).holds()
+                && !recordStore.hasOutlivedRetention(entry))
         .count();
   }
 
@@ -227,7 +231,7 @@ final class ReplicaRepair {
       if (entry.hasEnded() && holding != Holding.SAVING) {
         RecordPlacement recordPlacement = RecordPlacement.of(keeperContext, entry, holding);
         noteTargets(entry, recordPlacement.unconfirmed(), List.of());
-        noteIfLast(entry, recordPlacement);
+        noteShortages(entry, recordPlacement);
       }
       if (!seatManager.isSaving(entry) && mayRetry(entry)) {
         complete(entry, holding, offers);
@@ -241,7 +245,8 @@ final class ReplicaRepair {
     }
     if (nowMs >= entry.refreshMs) {
       entry.holders.clear();
-      entry.wasCopied = false;
+      entry.lastCopy.askAllAgain();
+      entry.fewCopies.askAllAgain();
       entry.listers.clear();
       long everyMs = entry.hasEnded() || serves ? REFRESH_MS : BYSTANDER_REFRESH_MS;
       entry.refreshMs = nowMs + everyMs / 2 + keeperContext.env().random().nextLong(everyMs);
@@ -253,7 +258,7 @@ final class ReplicaRepair {
     }
     List<PeerId> listers = unconfirmedListers(entry, serves);
     noteTargets(entry, recordPlacement.unconfirmed(), listers);
-    noteIfLast(entry, recordPlacement);
+    noteShortages(entry, recordPlacement);
     if (recordPlacement.unconfirmed().isEmpty() && listers.isEmpty()) {
       entry.retries = 0;
       int enough = entry.hasEnded() ? entry.copies : keeperContext.survivors();
@@ -280,16 +285,19 @@ final class ReplicaRepair {
   }
 
   /** A result that has just come is unconfirmed too, but that is no cause for alarm. */
-  private void noteIfLast(Entry entry, RecordPlacement recordPlacement) {
-    entry.wasCopied |= entry.hasEnded() && !recordPlacement.confirmed().isEmpty();
-    entry.isLastCopy =
-        entry.hasEnded()
-            && entry.durable
-            && recordPlacement.confirmed().isEmpty()
-            && (entry.isLastCopy
-                || entry.wasCopied
-                || recordPlacement.awaited(entry).isEmpty()
+  private void noteShortages(Entry entry, RecordPlacement recordPlacement) {
+    if (!entry.hasEnded()) {
+      return;
+    }
+    int others = recordPlacement.confirmed().size();
+    boolean isSettled =
+        entry.durable
+            && (recordPlacement.awaited(entry).isEmpty()
                 || (stale.contains(entry.id) && !isCharterNew()));
+    entry.lastCopy.note(others > 0, isSettled);
+    entry.fewCopies.note(
+        others > keeperContext.charter().getCrashedKeepers() || others + 1 >= entry.copies,
+        isSettled);
   }
 
   /** Tries again for what this copy lacks. The others hear of a failure, and stop counting it. */

@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
@@ -75,25 +76,37 @@ final class RevocationReport {
                 committee.keepers().stream()
                     .anyMatch(it -> trust.isRevoked(it) && committee.seatOf(it.peer()) >= 0))
             .count();
-    long bare =
-        seatManager.tenures().stream()
-            .filter(tenure -> tenure.hasStarted() && needsThisPeer(tenure.chain().committee()))
-            .count();
     return ClientReply.Arrears.newBuilder()
         .setSeats(seats)
         .setCopies(replicaRepair.backlog())
-        .setSole(bare + replicaRepair.lastCopies())
+        .setSole(countJobs(this::needsThisPeer) + replicaRepair.count(it -> it.lastCopy))
+        .setScarce(
+            countJobs(this::isShortWithoutThisPeer) + replicaRepair.count(it -> it.fewCopies))
         .build();
   }
 
+  private long countJobs(Predicate<Committee> test) {
+    return seatManager.tenures().stream()
+        .filter(tenure -> tenure.hasStarted() && test.test(tenure.chain().committee()))
+        .count();
+  }
+
   private boolean needsThisPeer(Committee committee) {
-    long others =
-        committee.keepers().stream()
-            .filter(it -> !keeperContext.env().trust().isRevoked(it))
-            .map(Identity::peer)
-            .filter(it -> !it.equals(keeperContext.self()) && committee.seatOf(it) >= 0)
-            .filter(keeperContext.members()::isAlive)
-            .count();
-    return others < committee.shape().quorum();
+    return others(committee) < committee.shape().quorum();
+  }
+
+  /** A full committee has not looked for an heir yet, so it may well find one. */
+  private boolean isShortWithoutThisPeer(Committee committee) {
+    int safe = committee.shape().quorum() + keeperContext.charter().getCrashedKeepers();
+    return others(committee) < Math.min(safe, committee.shape().size() - 1);
+  }
+
+  private long others(Committee committee) {
+    return committee.keepers().stream()
+        .filter(it -> !keeperContext.env().trust().isRevoked(it))
+        .map(Identity::peer)
+        .filter(it -> !it.equals(keeperContext.self()) && committee.seatOf(it) >= 0)
+        .filter(keeperContext.members()::isAlive)
+        .count();
   }
 }

@@ -20,6 +20,7 @@ import quarry.model.Hasher;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.MembersMessage.Announcement;
+import quarry.wire.MembersMessage.AnnouncementAdditions;
 import quarry.wire.MembersMessage.Entry;
 import quarry.wire.MembersMessage.Notices;
 import quarry.wire.MembersMessage.ShortEntry;
@@ -36,11 +37,15 @@ final class Listing {
   private static final int MAX_RELAYS = 8;
   private static final long MAX_INCARNATION = 1L << 60;
   private static final byte[] NOT_PACKED = {};
+  private static final ByteString GONE_MARK =
+      AnnouncementAdditions.newBuilder().setGone(true).build().toByteString();
 
   /** What an announcement says of its peer's place. */
   enum Kind {
     LISTED,
     LEFT,
+    /** It has left for good, with no job or result that others lack. */
+    GONE,
     /** For registrars only. */
     UNLISTED,
     /** The last that the list hears of a peer that goes on unlisted. */
@@ -50,7 +55,7 @@ final class Listing {
       if (said.getUnlisted()) {
         return said.getLeft() ? WITHDRAWN : UNLISTED;
       }
-      return said.getLeft() ? LEFT : LISTED;
+      return !said.getLeft() ? LISTED : said.getAdditions().startsWith(GONE_MARK) ? GONE : LEFT;
     }
   }
 
@@ -139,7 +144,8 @@ final class Listing {
             .setSteady(presence.steady())
             .setDeputy(presence.duty() == Member.Duty.DEPUTY)
             .setExcused(presence.duty() == Member.Duty.EXCUSED)
-            .setLeft(kind == Kind.LEFT || kind == Kind.WITHDRAWN)
+            .setLeft(kind == Kind.LEFT || kind == Kind.GONE || kind == Kind.WITHDRAWN)
+            .setAdditions(kind == Kind.GONE ? GONE_MARK : ByteString.EMPTY)
             .setUnlisted(kind == Kind.UNLISTED || kind == Kind.WITHDRAWN)
             .setCertificate(certificateOf(signer.identity()))
             .setProtocol(abilities.protocol())

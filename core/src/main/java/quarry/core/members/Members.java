@@ -51,6 +51,11 @@ public interface Members {
     return List.of();
   }
 
+  /** Those of the {@link #offline} that have handed everything over, and left for good. */
+  default List<Member> gone() {
+    return List.of();
+  }
+
   /** Whether there may be live peers that {@link #all} lacks. */
   default boolean mayOmitPeers() {
     return false;

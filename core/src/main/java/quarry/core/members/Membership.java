@@ -454,13 +454,22 @@ public final class Membership {
    * Says goodbye to the neighbours, who pass it on. Calls back once that has had time to go out.
    */
   public void leave(Runnable done) {
+    depart(Listing.Kind.LEFT, done);
+  }
+
+  /** The same for a peer that has handed over all it kept, and whose disk will be erased. */
+  public void leaveForGood(Runnable done) {
+    depart(Listing.Kind.GONE, done);
+  }
+
+  private void depart(Listing.Kind kind, Runnable done) {
     if (running) {
       // First, since a list with one live peer has nobody to draw.
       contacts.save();
       if (listingPolicy.isUnlisted()) {
         links.all().forEach(links::giveUp);
       } else {
-        gossip.announce(gossip.self().member().presence(), Listing.Kind.LEFT);
+        gossip.announce(gossip.self().member().presence(), kind);
       }
       saveList();
       running = false;

@@ -80,6 +80,11 @@ record View(
     return listed(it -> !it.alive && it.kind != Listing.Kind.WITHDRAWN);
   }
 
+  @Override
+  public List<Member> gone() {
+    return listed(it -> it.kind == Listing.Kind.GONE);
+  }
+
   private List<Member> listed(Predicate<Listing> wanted) {
     List<Member> found = new ArrayList<>();
     list.roster()

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
 import quarry.core.identity.Certificates;
@@ -22,6 +23,8 @@ import quarry.wire.Publication;
 
 /** A publication that this key has signed. */
 public record Edition(Topic topic, ByteString key, Hash id, Publication.Body body) {
+  private static final int MAX_INCLUDED = 256;
+
   /** Null unless today's key has signed it. That may be no forgery, since charters lag. */
   public static @Nullable Edition verify(Publication publication, Trust trust) {
     Topic topic = Topic.of(publication);
@@ -76,6 +79,26 @@ public record Edition(Topic topic, ByteString key, Hash id, Publication.Body bod
       place = (2 + place) / 3;
     }
     return fromMs + (long) ((double) spreadMs * StrictMath.cbrt(place));
+  }
+
+  /** What an edition includes that takes this one in. */
+  public List<Long> lineageMs() {
+    return Stream.concat(
+            Stream.of(body.getPublishedMs()), body.getIncluded().getEditionsMsList().stream())
+        .limit(MAX_INCLUDED)
+        .toList();
+  }
+
+  /** Whether it has replaced that one, though its operator did not know of it. */
+  boolean hasMissed(Edition other) {
+    long otherMs = other.body.getPublishedMs();
+    List<Long> included = body.getIncluded().getEditionsMsList();
+    return topic == Topic.RENEWALS
+        && body.hasIncluded()
+        && key.equals(other.key)
+        && otherMs < body.getPublishedMs()
+        && !included.contains(otherMs)
+        && (included.size() < MAX_INCLUDED || otherMs > included.getLast());
   }
 
   List<Payload> chunks() {

@@ -1,5 +1,6 @@
 package quarry.core.operator;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Bulletins;
@@ -30,10 +31,12 @@ public final class OperatorRequests {
 
   public static ClientReply listAway(Members members) {
     ClientReply.Peers.Builder away = ClientReply.Peers.newBuilder();
+    Set<Member> gone = Set.copyOf(members.gone());
     for (Member peer : members.offline()) {
       away.addListingsBuilder()
           .setPeerKey(peer.peer().bytes())
-          .setOwnerName(peer.identity().ownerName());
+          .setOwnerName(peer.identity().ownerName())
+          .setGone(gone.contains(peer));
     }
     return ClientReply.newBuilder().setPeers(away).build();
   }

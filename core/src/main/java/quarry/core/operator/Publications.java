@@ -1,13 +1,16 @@
 package quarry.core.operator;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,9 @@ public final class Publications {
   private static final long LONGEST_REPAIR_MS = 600_000;
   private static final int UPDATED_SOURCES = 4;
   private static final long MAX_AHEAD_MS = 60_000;
+  private static final String MISSED_TOPIC = "MISSED_RENEWALS";
+  private static final int MAX_MISSED = 4;
+  private static final long MISSED_FOR_MS = Duration.ofDays(400).toMillis();
 
   /** An edition, and the files of it that this peer holds for others. */
   private static final class Kept {
@@ -64,6 +70,12 @@ public final class Publications {
   private final Map<Topic, Kept> current = new EnumMap<>(Topic.class);
   private final Map<Topic, Kept> uploads = new EnumMap<>(Topic.class);
 
+  /** Editions that any member says were missed, by date. */
+  private final NavigableMap<Long, Edition> saidToBeMissed = new TreeMap<>();
+
+  /** Those that the current renewals did miss. They are served beside it. */
+  private final List<Kept> missed = new ArrayList<>();
+
   /** The current renewals' encoded publication. */
   private ByteString renewals = ByteString.EMPTY;
 
@@ -75,6 +87,7 @@ public final class Publications {
     for (Topic topic : Topic.values()) {
       bulletins.subscribe(topic.name(), news -> read(topic, news));
     }
+    bulletins.subscribe(MISSED_TOPIC, this::readMissed);
   }
 
   public Optional<Edition> latest(Topic topic) {
@@ -95,7 +108,17 @@ public final class Publications {
   /** Gives the member's published certificate, later, or null if none can be had. */
   public void findRenewal(OwnerId member, Consumer<@Nullable MemberCertificate> done) {
     Edition edition = latest(Topic.RENEWALS).orElse(null);
-    if (edition == null || edition.body().getFilesCount() == 0) {
+    if (edition == null) {
+      env.clock().after(0, () -> done.accept(null));
+      return;
+    }
+    BestRenewal best = new BestRenewal(env, 1 + missed.size(), done);
+    findIn(edition, member, best);
+    List.copyOf(missed).forEach(it -> findIn(it.edition, member, best));
+  }
+
+  private void findIn(Edition edition, OwnerId member, Consumer<@Nullable MemberCertificate> done) {
+    if (edition.body().getFilesCount() == 0) {
       env.clock().after(0, () -> done.accept(null));
       return;
     }
@@ -265,9 +288,14 @@ public final class Publications {
     }
     if (isLater(edition, current)) {
       Kept kept = new Kept(edition);
+      if (latest(topic).filter(edition::hasMissed).isPresent()) {
+        ByteString before = renewals;
+        env.clock().after(0, () -> bulletins.publish(MISSED_TOPIC, before));
+      }
       replace(current, topic, kept);
       if (topic == Topic.RENEWALS) {
         renewals = news;
+        keepMissed();
       }
       env.monitor().event("operator_publications", topic + " " + edition.body().getVersion());
       repair(kept, FIRST_REPAIR_MS);
@@ -279,10 +307,41 @@ public final class Publications {
         new Hash(0, 0, 0, 0), edition.body().getPublishedMs(), Long.MAX_VALUE);
   }
 
+  private Bulletins.Verdict readMissed(ByteString news) {
+    Publication publication = Edition.parse(Publication.parser(), news);
+    Malformed.unless(
+        Topic.of(publication) == Topic.RENEWALS, "a publication is under another topic");
+    Hash id = Topic.RENEWALS.digest(publication.getBody());
+    Edition edition = Edition.verify(publication, env.trust());
+    if (edition == null) {
+      return new Bulletins.Verdict(id, 0, 0);
+    }
+    long publishedMs = edition.body().getPublishedMs();
+    if (publishedMs + MISSED_FOR_MS > env.clock().wallMs()) {
+      saidToBeMissed.put(publishedMs, edition);
+      keepMissed();
+    }
+    return new Bulletins.Verdict(id, 1, publishedMs + MISSED_FOR_MS);
+  }
+
+  private void keepMissed() {
+    List<Kept> before = List.copyOf(missed);
+    missed.clear();
+    Optional<Edition> latest = latest(Topic.RENEWALS);
+    saidToBeMissed.reversed().values().stream()
+        .filter(it -> latest.isPresent() && latest.get().hasMissed(it))
+        .limit(MAX_MISSED)
+        .map(it ->
+            before.stream().filter(old -> old.edition.equals(it)).findAny().orElse(new Kept(it)))
+        .forEach(missed::add);
+    missed.stream().filter(it -> !before.contains(it)).forEach(it -> repair(it, FIRST_REPAIR_MS));
+    before.stream().filter(it -> !missed.contains(it)).forEach(Kept::release);
+  }
+
   /** Fetches the files that the list now gives this peer, and leaves the others to the cache. */
   private void repair(Kept kept, long againMs) {
     Edition edition = kept.edition;
-    if (!kept.equals(current.get(edition.topic()))) {
+    if (!kept.equals(current.get(edition.topic())) && !missed.contains(kept)) {
       return;
     }
     PeerId self = env.self().peer();

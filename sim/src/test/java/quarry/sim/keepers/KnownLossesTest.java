@@ -131,9 +131,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a holder objects to its revocation only if it has the last copy",
-      withExceptions = AssertionError.class)
   void revocationsLeaveAResultEnoughCopiesForTwoLosses() {
     Bench bench = new Bench(SetUp.SEED, 12).start();
     Chain job = save(bench, bench.draft());
@@ -147,9 +144,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a keeper objects to its revocation only if a quorum needs its seat",
-      withExceptions = AssertionError.class)
   void revocationsLeaveAJobEnoughKeepersForTwoLosses() {
     Bench bench = new Bench(SetUp.SEED, 12).start();
     Chain job = save(bench, bench.draft());
@@ -187,7 +181,7 @@ class KnownLossesTest {
     ClientReply.Arrears arrears =
         SetUp.get(() ->
             Bench.got(bench.await(done -> client.arrears(member.machine.id(), done), 10_000)));
-    if (arrears.getSole() == 0) {
+    if (arrears.getSole() == 0 && arrears.getScarce() == 0) {
       Charter charter =
           bench.world.cooperative().amend(body -> body.addRevoked(member.machine.id().bytes()));
       member.machine.powerOff();
