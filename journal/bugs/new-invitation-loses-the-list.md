@@ -1,4 +1,4 @@
-# A researcher who is revoked and invited again has an empty list (partly open)
+# A researcher who is revoked and invited again had an empty list
 
 **How it showed.** After the manual's cure for a lost invitation, `list` said that there were no jobs, and names and short IDs found nothing. `join` said to run `leave`, which refused with a false reason.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Lists and the right to resume go by the member's key, and a revoked key is replaced. A revoked machine can hand nothing over.
 
-**Fix.** `join` and `leave` say that a revoked machine needs `--force`, and `list` speaks of this membership. The manual revokes only if the invitation may be in other hands, and has the researcher save the list first.
+**Fix.** `join` and `leave` say that a revoked machine needs `--force`. The new certificate names the member's last two revoked keys, and the client reads their lists too.
+Those lines are marked, and are found by ID. A name never means one, since whoever stole the invitation may have given it.
 
-**Still open.** Earlier jobs are found only by their whole IDs, and cannot be resumed. A list by person would take in the jobs of whoever stole the invitation, so a name could mean the thief's job. `GridTest.aResearcherWhoWasRevokedAndInvitedAgainListsEarlierJobs` is expected to fail.
+**Test.** `GridTest.aResearcherWhoWasRevokedAndInvitedAgainListsEarlierJobs`.
+
+**Cost.** 34 bytes for each earlier key in that member's certificate, and one more request for each in a list.
+
+**What has no fix.** Such a job cannot be resumed, and is submitted anew. Task IDs are made from the owner's key, so that nobody can plant work in another's job.
+A new key that inherited them would inherit what a thief had planted, and peers of 0.4.0 would compute other IDs for the same job.
