@@ -8,6 +8,8 @@ A table needs an object's code to last across tasks. A tie-break needs two objec
 | Count every argument as a tie-break | Tried. It failed hand-written tables that cache a code |
 | Number all objects anew in each task | A table that travels would lose its keys |
 | Let the number travel with its object | Needs a new tag in every reader, and two siblings would still number one array differently |
-| **Follow each code to its uses, and give each call the kind that it needs** | Chosen. The two kinds never meet, or the call is known to need both, and fails at a tie |
+| **Follow each code to its uses, and give each call the kind that it needs** | Chosen. A call that needs both fails at a tie |
+
+The two kinds were thought never to meet. A model testing the fix made them meet in a cached `hashCode`. So a task now fails if it asks for the lasting code of an object whose other code may have been stored.
 
 A task finds its codes in what it hands on by their values. Among 100,000 codes and as many numbers, five are equal by chance, so there it fails only on clearly more.

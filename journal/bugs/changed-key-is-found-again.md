@@ -6,7 +6,7 @@
 
 **Cause.** A table is filled anew where it arrives.
 
-**Fix.** As a table leaves, `ChangedKeys` hashes each key that can change, and compares that with the table's stored code. The task fails if they differ, or if the hashing changed the key. Stored codes cannot travel, since they may show addresses.
+**Fix.** As a table leaves, `ChangedKeys` hashes each key that can change, and compares that with the table's stored code. The task fails if they differ, or if the hashing changed the key or a small part of it. Watching all that keys lead to took quadratic time on a graph. Stored codes cannot travel, since they may show addresses.
 
 **Test.** `KnownDifferencesTest.aTableTravelsWithAChangedKey`, and the cases of `arrivals.java.txt` that begin with `Hash`.
 

@@ -14,4 +14,4 @@ Keeping the first object for all tasks would give the plain value here, but woul
 
 **Test.** `sentinels.java.txt`, and `KnownDifferencesTest`.
 
-**Cost.** A task walks the first 10,000 objects of each marked field. Any comparison of a record's class counts, so a right job may still fail. Arrays and changeable objects that two other tasks made are two objects, as the mark says. `--per-task` cannot mark a single field, so a library's constant then cannot travel.
+**Cost.** A task walks the first 10,000 objects of each marked field. Any comparison of a record's class counts, so a right job may still fail. Marked arrays that meet only inside the JDK, or in a record's `equals`, are not noticed. `--per-task` cannot mark a single field, so a library's constant then cannot travel.

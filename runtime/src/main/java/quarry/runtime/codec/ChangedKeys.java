@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.support.Costs;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.JdkFields;
 import quarry.runtime.sandbox.support.JobRecord;
@@ -18,6 +19,7 @@ import quarry.runtime.sandbox.support.JobRecord;
  */
 final class ChangedKeys {
   private static final int MAX_DEPTH = 4;
+  private static final int MAX_WATCHED_BYTES = 64;
   private static final MethodHandle HASH =
       JdkFields.getter(new HashMap<>(Map.of(0, 0)).entrySet().iterator().next().getClass(), "hash");
 
@@ -35,8 +37,7 @@ final class ChangedKeys {
       return null;
     }
     Watch watch = new Watch(schema.comparesObjects);
-    Object[] keys = doubtful.stream().map(Map.Entry::getKey).toArray();
-    Reachable.from(keys, schema.constants).forEach(part -> watch.add(part, null, null, 0));
+    doubtful.forEach(entry -> watchCounters(entry.getKey(), watch));
     try {
       if (!doubtful.stream().allMatch(ChangedKeys::hashesAsBefore)) {
         return Hints.KEY_HAS_CHANGED;
@@ -48,6 +49,15 @@ final class ChangedKeys {
       return Hints.KEYS_THROW;
     }
     return watch.firstChanged().isPresent() ? Hints.HASHING_WRITES : null;
+  }
+
+  /** Only the key and its small parts, since each key of a graph may lead to all the rest. */
+  private static void watchCounters(Object key, Watch watch) {
+    watch.add(key, null, null, 0);
+    Reachable.partsOf(key)
+        .filter(part ->
+            part != null && !Traits.isScalar(part) && Costs.bytes(part) <= MAX_WATCHED_BYTES)
+        .forEach(part -> watch.add(part, null, null, 0));
   }
 
   private static boolean hashesAsBefore(Map.Entry<?, ?> node) {

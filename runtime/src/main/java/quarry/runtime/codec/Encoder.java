@@ -369,7 +369,7 @@ final class Encoder {
       blank(value);
       return;
     } else if (kind.isHashed()) {
-      if (inShared) {
+      if (inShared && run.isSharedTasksCode()) {
         EqualTables.sortIfUnseen(value, schema);
       }
       requireUnchangedKeys(value);

@@ -71,7 +71,7 @@ final class Comparisons {
           && COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches()
           && call.type().stringValue().contains("Ljava/")) {
         return true;
-      } else if (hashUses.of(method, at) != HashUses.Need.LASTING) {
+      } else if (hashUses.of(method, at).isPresent()) {
         return true;
       }
     }

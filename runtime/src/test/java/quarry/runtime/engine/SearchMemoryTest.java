@@ -94,7 +94,7 @@ class SearchMemoryTest {
                   List<Orders> next = new ArrayList<>();
                   for (int i = 0; i < 10; i++) {
                     Set<Integer> more = new HashSet<>(used);
-                    if (more.add(i)) next.add(new Orders(more));
+                    if (more.add(i) && !Set.of(Set.of(-1)).contains(more)) next.add(new Orders(more));
                   }
                   return next.isEmpty()
                       ? Step.done(1L)

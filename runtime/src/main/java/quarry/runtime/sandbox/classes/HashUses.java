@@ -2,6 +2,7 @@ package quarry.runtime.sandbox.classes;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -22,14 +24,13 @@ import quarry.runtime.sandbox.support.AddedNames;
  * code through arithmetic, arguments, results and fields. Libraries allow for collisions.
  */
 public final class HashUses {
-  /** What the job needs of a code. */
-  public enum Need {
-    /** It may pick a bucket, so it must be the same in each task, and may collide. */
-    LASTING,
-    /** It tells its object from others. */
-    DISTINCT,
-    BOTH
-  }
+  /**
+   * What else the job does with a code that tells its object from others.
+   *
+   * @param mustLast it may pick a bucket, so it must be the same in each task
+   * @param isStored it may meet the code that another call gave for the object
+   */
+  public record Need(boolean mustLast, boolean orders, boolean isStored) {}
 
   private static final Pattern HASHING =
       Pattern.compile(
@@ -43,7 +44,7 @@ public final class HashUses {
   private record Carrier(Value value, boolean isWhole) {}
 
   private final Reach reach;
-  private final Map<Value, Need> known = new HashMap<>();
+  private final Map<Value, Optional<Need>> known = new HashMap<>();
 
   /** The reads of each field by its ID, and the calls of each method by its signature. */
   private final Map<String, List<Value>> readers = new HashMap<>();
@@ -52,8 +53,8 @@ public final class HashUses {
     this.reach = reach;
   }
 
-  /** {@link Need#LASTING} also for an instruction that gives no hash code. */
-  public Need of(JobClass.Method method, int at) {
+  /** Empty for a code that may collide, and for an instruction that gives none. */
+  public Optional<Need> of(JobClass.Method method, int at) {
     boolean givesACode =
         method.code().get(at) instanceof InvokeInstruction call
             && call.name().stringValue().endsWith("ashCode")
@@ -62,10 +63,11 @@ public final class HashUses {
                 .matches()
             && (reach.classes.isAuthors(method.owner.name) || method.name.equals("compareTo"))
             && !method.name.equals("hashCode")
-            && !isGenerated(method);
+            && !isGenerated(method)
+            && method.values().operandsOf(at).size() == 1;
     return givesACode
         ? known.computeIfAbsent(new Value(method, at), code -> new Trail().follow(code))
-        : Need.LASTING;
+        : Optional.empty();
   }
 
   private List<Value> readersOf(String member) {
@@ -129,17 +131,18 @@ public final class HashUses {
     /** It is kept or shown, under no name that calls it a hash. */
     private boolean isKept;
 
-    Need follow(Value code) {
+    private boolean isStored;
+
+    Optional<Need> follow(Value code) {
       add(code, true);
       while (!open.isEmpty()) {
         Carrier next = open.remove();
         JobClass.Method method = next.value.method;
         method.values().usersOf(next.value.origin).forEach(it -> note(method, it, next.isWhole));
       }
-      if (picksABucket) {
-        return tellsApart ? Need.BOTH : Need.LASTING;
-      }
-      return tellsApart || isKept ? Need.DISTINCT : Need.LASTING;
+      return tellsApart || (isKept && !picksABucket)
+          ? Optional.of(new Need(picksABucket, tellsApart, isStored))
+          : Optional.empty();
     }
 
     private void add(Value value, boolean isWhole) {
@@ -166,6 +169,7 @@ public final class HashUses {
         case IF_ICMPEQ, IF_ICMPNE, LCMP -> {
           picksABucket |= comparesObjects(method);
           isKept = true;
+          isStored = true;
         }
         case I2L, I2D -> add(result, isWhole);
         case IADD,
@@ -185,7 +189,7 @@ public final class HashUses {
             LAND ->
             add(result, false);
         case IAND, IREM, LREM, ISHR, IUSHR, LSHR, LUSHR, L2I, D2I -> picksABucket = true;
-        case IASTORE, LASTORE, AASTORE -> isKept |= isWhole;
+        case IASTORE, LASTORE, AASTORE -> noteElement(result, isWhole);
         case PUTFIELD, PUTSTATIC -> noteStore((FieldInstruction) user, isWhole);
         case IRETURN, LRETURN, DRETURN, ARETURN -> noteReturn(method, isWhole);
         default -> {}
@@ -215,7 +219,25 @@ public final class HashUses {
       }
     }
 
+    private void noteElement(Value store, boolean isWhole) {
+      isKept |= isWhole;
+      isStored = true;
+      DataFlow values = store.method.values();
+      for (int origin : values.operandsOf(store.origin).getFirst()) {
+        List<Value> arrays =
+            origin >= 0 && values.instruction(origin) instanceof FieldInstruction read
+                ? readersOf(idOf(read))
+                : List.of(new Value(store.method, origin));
+        for (Value array : arrays) {
+          array.method.values().usersOf(array.origin).stream()
+              .filter(use -> array.method.code().get(use.at()) instanceof ArrayLoadInstruction)
+              .forEach(load -> add(new Value(array.method, load.at()), isWhole));
+        }
+      }
+    }
+
     private void noteStore(FieldInstruction store, boolean isWhole) {
+      isStored = true;
       isKept |= isWhole && !namesAHash(store.name().stringValue());
       readersOf(idOf(store)).stream()
           .filter(read -> !isGenerated(read.method))

@@ -83,12 +83,14 @@ final class InstructionRewriter {
     this.firstFreeSlot = firstFreeSlot;
   }
 
-  void write(Instruction instruction, int at, int line, HashUses.Need need) {
-    if (need == HashUses.Need.LASTING) {
+  void write(Instruction instruction, int at, int line, HashUses.@Nullable Need need) {
+    if (need == null) {
       writeChecked(instruction, at, line);
       return;
     }
-    code.loadConstant(need == HashUses.Need.BOTH ? 1 : 0);
+    code.dup();
+    List.of(need.mustLast(), need.orders(), need.isStored())
+        .forEach(is -> code.loadConstant(is ? 1 : 0));
     SupportCalls.call(code, DistinctCodes.class, "begin");
     writeChecked(instruction, at, line);
     SupportCalls.call(code.dup(), DistinctCodes.class, "end");

@@ -132,7 +132,8 @@ final class MethodRewriter {
           call.isInterface());
     } else {
       overflows.before(at);
-      instructions.write(tab.redirect(instruction, at), at, line, hashUses.of(method, at));
+      instructions.write(
+          tab.redirect(instruction, at), at, line, hashUses.of(method, at).orElse(null));
       overflows.after(at);
     }
     barriers.writeAfter(at);

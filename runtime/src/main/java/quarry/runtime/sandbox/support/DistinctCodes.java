@@ -53,22 +53,34 @@ public final class DistinctCodes {
   /** Where the job got the first of the local codes. */
   private String place = "";
 
-  /** The job is within a call whose code must be distinct. The next two describe that call. */
+  /** The job is within a call whose code must be distinct. The next four describe that call. */
   boolean isWanted;
 
   private boolean mustLast;
   private boolean isLocal;
+  private boolean isStored;
+  private @Nullable Object receiver;
+
+  /** Codes may have decided an order. */
+  private boolean hasOrdered;
+
+  /** A code that holds only here may have been stored, so its object must be given no other. */
+  private boolean hasStored;
 
   private DistinctCodes() {}
 
   /** For rewritten code: precedes such a call. A code that picks a bucket too must last. */
-  public static void begin(boolean mustLast) {
+  public static void begin(
+      @Nullable Object receiver, boolean mustLast, boolean orders, boolean isStored) {
     Meter meter = Meter.current();
     DistinctCodes codes = meter.compared == null ? new DistinctCodes() : meter.compared;
     meter.compared = codes;
     codes.isWanted = true;
     codes.mustLast = mustLast || Initialisers.areRunning();
     codes.isLocal = false;
+    codes.isStored = isStored;
+    codes.receiver = receiver;
+    codes.hasOrdered |= orders;
   }
 
   /** For rewritten code: the call has given this. */
@@ -86,12 +98,13 @@ public final class DistinctCodes {
   /** The code that the job gets for an object that hashes by identity. */
   public static int of(Object object, int lasting) {
     DistinctCodes codes = Meter.current().compared;
-    return codes == null
-            || !codes.isWanted
-            || object instanceof Enum
-            || IdentityHashes.isSameByValue(object)
-        ? lasting
-        : codes.distinct(object, lasting);
+    if (codes == null || object instanceof Enum || IdentityHashes.isSameByValue(object)) {
+      return lasting;
+    } else if (!codes.isWanted && codes.hasStored && codes.moved.containsKey(object)) {
+      throw Guards.forbiddenHere(
+          "hashes one of " + TIE + ", and the job has told them apart" + ADVICE);
+    }
+    return codes.isWanted ? codes.distinct(object, lasting) : lasting;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -112,6 +125,8 @@ public final class DistinctCodes {
       throw Guards.forbiddenHere("tries to tell apart " + TIE + ADVICE);
     }
     isLocal = true;
+    // The hashCode of another object may cache what it works out.
+    hasStored |= isStored || object != receiver;
     return moved.computeIfAbsent(object, _ -> move(object, lasting, tie)).code;
   }
 
@@ -135,7 +150,7 @@ public final class DistinctCodes {
       return;
     }
     Set<Object> objects = leaving.get();
-    if (codes.hasATieIn(objects)) {
+    if (codes.hasOrdered && codes.hasATieIn(objects)) {
       throw Guards.forbidden(
           codes.place + " tells apart, and its task then hands on, " + TIE + ADVICE);
     }

@@ -71,6 +71,12 @@ public final class HashTables {
     }
 
     @Override
+    @SuppressWarnings("EqualsHashCode") // It is the inherited code.
+    public int hashCode() {
+      return Looks.unseen(this, super::hashCode);
+    }
+
+    @Override
     public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
       quarry$looks().see(super.size());
       super.replaceAll(function);
@@ -116,6 +122,12 @@ public final class HashTables {
     public <T> T[] toArray(T[] array) {
       quarry$looks().see(super.size());
       return super.toArray(array);
+    }
+
+    @Override
+    @SuppressWarnings("EqualsHashCode") // It is the inherited code.
+    public int hashCode() {
+      return Looks.unseen(this, super::hashCode);
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.io.PrintStream;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.StepStopped.Reason;
 
@@ -312,9 +311,13 @@ public final class Meter {
 
   /** Whether this task has drawn the code from that sequence. A code lacks two of its bits. */
   boolean hasGiven(int code) {
-    return IntStream.range(0, 4)
-        .map(lost -> ((code << 1) ^ lost) * HASH_STEP_INVERSE)
-        .anyMatch(place -> place > 0 && place <= hashesGiven);
+    for (int lost = 0; lost < 4; lost++) {
+      int place = ((code << 1) ^ lost) * HASH_STEP_INVERSE;
+      if (place > 0 && place <= hashesGiven) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Where the job prints. */
@@ -353,6 +356,8 @@ public final class Meter {
     throwIfStopped();
     long used = used();
     stopIfCancelled();
+    // So Nesting takes none of the hook's calls for a part of the job's.
+    depthLeft--;
     try {
       while (used > allowance) {
         allowance = hook.allowanceSpent(used);
@@ -360,6 +365,8 @@ public final class Meter {
     } catch (RuntimeException | Error e) {
       remember(e);
       throw e;
+    } finally {
+      depthLeft++;
     }
     tank = Math.min(allowance - used, CANCEL_POLL_FUEL);
     granted = used + tank;

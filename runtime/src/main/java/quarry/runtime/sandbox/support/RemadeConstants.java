@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox.support;
 
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -7,6 +8,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,7 +63,8 @@ public final class RemadeConstants {
         && one.quarry$word() == other.quarry$word()
         && one.getClass() == other.getClass()
         && EQUALS_ONLY_ITSELF.get(one.getClass())
-        && !areOtherTasksTallies(one, other, isWithThis)) {
+        && !areOtherTasksTallies(one, other, isWithThis)
+        && !isAskedByATree()) {
       throw Guards.forbiddenHere(
           "compares two objects of the class "
               + one.getClass().getName()
@@ -78,10 +81,23 @@ public final class RemadeConstants {
 
   private static boolean areOtherTasksTallies(Object one, Object other, boolean isWithThis) {
     Set<Object> own = PerTaskState.current().own;
-    return !own.contains(one)
+    return isWithThis
+        && !own.contains(one)
         && !own.contains(other)
-        && (one instanceof Tally
-            || (isWithThis && partsOf(one).anyMatch(it -> it != null && !hasOneIdentity(it))));
+        && (one instanceof Tally || partsOf(one).anyMatch(it -> it != null && !hasOneIdentity(it)));
+  }
+
+  /** A tree asks whether two comparators are equal only to choose the quicker way. */
+  private static boolean isAskedByATree() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames
+                .dropWhile(it -> !it.getMethodName().equals("equals"))
+                .dropWhile(it -> it.getMethodName().equals("equals"))
+                .limit(1)
+                .anyMatch(it ->
+                    it.getClassName().startsWith("java.util.Tree")
+                        && it.getMethodName().endsWith("All")));
   }
 
   /**
@@ -101,7 +117,8 @@ public final class RemadeConstants {
       if (next == null || hasOneIdentity(next) || !seen.add(next)) {
         continue;
       }
-      if ((i == 0 && isCompared) || classes.contains(";" + next.getClass().getName() + ";")) {
+      if ((i == 0 && isCompared)
+          || (classes.contains(";" + next.getClass().getName() + ";") && !isBlank(next))) {
         PerTaskState.current().remade.add(new Remade(next, field, place));
       }
       if (next instanceof JobInstance made) {
@@ -110,6 +127,18 @@ public final class RemadeConstants {
       }
       partsOf(next).limit(MAX_SEARCHED - found.size()).forEach(found::add);
     }
+  }
+
+  /** An array of zeros is there to be filled, and is no constant. */
+  private static boolean isBlank(@Nullable Object object) {
+    if (object == null || !object.getClass().isArray()) {
+      return object == null;
+    }
+    Class<?> element = object.getClass().getComponentType();
+    return element.isArray()
+        ? Arrays.stream((Object[]) object)
+            .allMatch(row -> row == null || (row.getClass() == element && isBlank(row)))
+        : Objects.deepEquals(Array.newInstance(element, Array.getLength(object)), object);
   }
 
   private static boolean hasOneIdentity(Object object) {
