@@ -176,10 +176,13 @@ final class KeptRoot implements LendableTask, Offering {
       status.explain(
           sum, isRenewedSeldom(), () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
     }
+    sum.setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()));
+    if (state instanceof Lending) {
+      status.keepSpentTime(sum);
+    }
     return sum.setSpanMicros(last.getSpanMicros())
         .setRecoveries(sum.getRecoveries() + holdersLost)
         .setWaits(last.getWaits())
-        .setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()))
         // A peer that has moved on may not have said so yet.
         .setPeersAtWork(Math.min(sum.getPeersAtWork(), services.standing().members().size()))
         .build();

@@ -23,6 +23,8 @@ final class RootStatus {
   private long totalMicros;
   private long changedMs;
   private long wholeMs;
+  private long spentMicros;
+  private long spentMs;
 
   /** A holder that takes over knows nothing of it, and tries the same task again. */
   private String lastTrouble = "";
@@ -64,6 +66,15 @@ final class RootStatus {
       }
     }
     sum.clearStall().setIsLagging(hearsSeldom);
+  }
+
+  /** A successor counts work again only as it finds it, but the time has been spent. */
+  void keepSpentTime(Progress.Builder sum) {
+    if (sum.getCpuMicros() >= spentMicros || clock.nowMs() - spentMs > Timings.REGAIN_MS) {
+      spentMicros = sum.getCpuMicros();
+      spentMs = clock.nowMs();
+    }
+    sum.setCpuMicros(spentMicros);
   }
 
   /** Work is between two peers for a moment at each hand-over, which is no new cause. */
