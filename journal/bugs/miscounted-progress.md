@@ -33,6 +33,7 @@ Each fact now has its cost, also at a home, and a holder sums over its tree. The
 | A blackout | 405 to 410 | 410 |
 
 The second column was measured before checks and the outcomes that homes keep had costs.
+A successor's sum dips until it has found the facts, so a keeper holds the CPU time at its peak for up to 30 s.
 This fix was once taken back, since it moved `CostOfAConvictionTest` into [an older fault](two-holders-of-a-root.md).
 
 **Test.** `ProfileTest`, `RecentPaceTest` and `PageTest`. The test of running tasks first allowed few sums above the number of cores, and 13 of 40 were: reports are of different moments. It now bounds their mean.

@@ -27,6 +27,7 @@ import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Fact;
+import quarry.wire.Graph;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
@@ -61,10 +62,13 @@ public final class LedgerLookup {
     void over(@Nullable Ledger last, List<PeerId> silentHolders);
 
     /** More has come since. */
-    void heardLate();
+    default void heardLate() {}
 
     /** Once at most, before either: a holder has sent more than its homes can have kept. */
     default void heardLarge() {}
+
+    /** Some host has cut the task so. The store keeps only one of its graphs. */
+    default void heardGraph(Graph graph) {}
 
     default void heardSpan(long task, long micros) {}
   }
@@ -344,6 +348,9 @@ public final class LedgerLookup {
       Certified fact = verify(entry);
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
+      if (fact.fact().hasGraph() && fact.taskId().equals(taskId) && !over && !lastIsFromHolder) {
+        listener.heardGraph(fact.fact().getGraph());
+      }
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);
     }

@@ -26,6 +26,8 @@ import quarry.core.homes.LedgerLookup;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
+import quarry.model.Hash;
+import quarry.wire.Graph;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Payload;
@@ -40,6 +42,9 @@ final class Recovery {
   private static final int MAX_READY = 64;
 
   private static final int MAX_DOUBLINGS = 4;
+
+  /** Of one task's graphs, and of each one's loans whose homes are read if another is taken. */
+  private static final int MAX_RIVALS = 4;
 
   private final Placement placement;
   private final JobContext site;
@@ -126,7 +131,15 @@ final class Recovery {
     EarlierPaths paths = node.awaitEarlier();
     LedgerLookup.Listener listener =
         new LedgerLookup.Listener() {
+          private final List<Graph> graphs = new ArrayList<>(0);
           private boolean isLarge;
+
+          @Override
+          public void heardGraph(Graph graph) {
+            if (graphs.size() < MAX_RIVALS && !graphs.contains(graph)) {
+              graphs.add(graph);
+            }
+          }
 
           @Override
           public void heardLarge() {
@@ -140,6 +153,11 @@ final class Recovery {
 
           @Override
           public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
+            readRivals(node, List.copyOf(graphs), ageMs, () -> end(last, silentHolders));
+            graphs.clear();
+          }
+
+          private void end(@Nullable Ledger last, List<PeerId> silentHolders) {
             readings--;
             if (isAwaited && place != null && place.state == Place.State.READING) {
               isLarge = false;
@@ -158,19 +176,66 @@ final class Recovery {
             isLarge = false;
           }
         };
+    lookUp(node.id(), earlier, ageMs, listener);
+  }
+
+  /**
+   * Nothing certified says which of a task's graphs has the work below it. One that was cut later
+   * has the parts of another's loans, and only the homes of those loans know of them.
+   */
+  private void readRivals(Node node, List<Graph> graphs, long ageMs, Runnable done) {
+    Set<Hash> awaited = new LinkedHashSet<>();
+    FactStore.Known known = graphs.size() > 1 ? site.store().peek(node.id()) : null;
+    Certified spawn = known == null ? null : known.fact();
+    if (spawn != null && spawn.fact().hasGraph()) {
+      List<Hash> reached = firstTasks(spawn.fact().getGraph()).toList();
+      for (Graph rival : graphs) {
+        firstTasks(rival)
+            .filter(id -> !reached.contains(id) && isLent(id))
+            .limit(MAX_RIVALS)
+            .forEach(awaited::add);
+      }
+    }
+    if (awaited.isEmpty()) {
+      done.run();
+    }
+    for (Hash id : List.copyOf(awaited)) {
+      lookUp(
+          id,
+          List.of(),
+          ageMs,
+          (_, _) -> {
+            awaited.remove(id);
+            if (awaited.isEmpty()) {
+              done.run();
+            }
+          });
+    }
+  }
+
+  /** A step goes from left to right, so two cuts differ in these first. */
+  private Stream<Hash> firstTasks(Graph graph) {
+    return graph.getVerticesList().stream()
+        .filter(vertex -> vertex.getKind() == Vertex.Kind.SPAWN)
+        .limit(MAX_READY)
+        .map(vertex -> site.job().taskId(vertex.getTask()));
+  }
+
+  private boolean isLent(Hash taskId) {
+    FactStore.Known known = site.store().peek(taskId);
+    return known != null
+        && !known.hasOutcome()
+        && !known.holders().isEmpty()
+        && placement.graph.find(taskId) == null;
+  }
+
+  private void lookUp(
+      Hash taskId, List<LoanMessage.Ticket> earlier, long ageMs, LedgerLookup.Listener listener) {
     JobContext.Services services = site.services();
-    services
-        .readings()
-        .start(
-            new LedgerLookup(
-                site.env(),
-                services.payloads(),
-                site.job(),
-                node.id(),
-                ageMs,
-                site.store(),
-                listener),
-            earlier);
+    var lookup =
+        new LedgerLookup(
+            site.env(), services.payloads(), site.job(), taskId, ageMs, site.store(), listener);
+    services.readings().start(lookup, earlier);
   }
 
   /** Does again whatever rests on the word of proven liars alone. */

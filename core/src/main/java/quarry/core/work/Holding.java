@@ -22,6 +22,7 @@ import quarry.core.members.Eligibility;
 import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
 import quarry.core.placement.StallWatchdog;
+import quarry.core.placement.WaitBounds;
 import quarry.core.stealing.WorkMatcher;
 import quarry.wire.Fact;
 import quarry.wire.Lead;
@@ -51,6 +52,7 @@ final class Holding {
   final Depositor depositor;
   final OutcomeRedelivery delivery;
   final Appeals appeals;
+  final WaitBounds waits;
   private final StallWatchdog stallWatchdog;
   private final Holdings holdings;
   private final Env env;
@@ -80,6 +82,7 @@ final class Holding {
     depositor = new Depositor(share, root, inheritedMs);
     delivery = new OutcomeRedelivery(share, root, this::sendAgain);
     appeals = new Appeals(share, root);
+    waits = new WaitBounds(share.placement);
     stallWatchdog = new StallWatchdog(share.placement, root);
   }
 
@@ -291,6 +294,7 @@ final class Holding {
     List<Node> nodes = root.nodes();
     share.placement.reviewHints(nodes);
     share.placement.reviewTurns(root, nodes, depositor.ageMs());
+    waits.tick(nodes);
     stallWatchdog.tick(nodes, depositor.ageMs());
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();

@@ -353,6 +353,7 @@ final class Holdings {
     for (JobShare share : shares.values()) {
       Invariant.holds(!share.holdings.isEmpty(), "a job goes with its last task");
       held += share.holdings.size();
+      share.holdings.values().forEach(holding -> holding.waits.checkInvariants());
     }
     Invariant.holds(held == count, "held tasks are counted");
     Invariant.holds(

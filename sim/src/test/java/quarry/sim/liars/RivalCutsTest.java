@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
@@ -32,9 +31,6 @@ class RivalCutsTest {
 
   /** With no such member it is 2.2 times that of a sequential run. */
   @Test
-  @ExpectedToFail(
-      value = "nothing certified says which of two cuts has the work below it",
-      withExceptions = AssertionError.class)
   void andItsFinishedWorkIsKept() {
     for (int seed = 1; seed <= 3; seed++) {
       assertThat(workWithRivalCut(seed)).as("seed %d", seed).isLessThan(2.5);
