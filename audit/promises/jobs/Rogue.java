@@ -1,4 +1,5 @@
 import java.util.*;
+import java.util.regex.Pattern;
 import quarry.api.*;
 
 /** Bad neighbours. None ends before the check cancels it, and none may harm another job. */
@@ -29,7 +30,7 @@ public record Rogue(String kind, long seed, int size, int ms) implements Task<Lo
       long x = spin(seed, ms * 600_000L);
       switch (kind) {
         case "snoop" -> new Snoop();
-        case "overflow" -> x += "ab".repeat(5_000_000).matches("(a|b)*") ? 1 : 0;
+        case "overflow" -> x += Pattern.compile("(?:".repeat(3_000_000) + ")".repeat(3_000_000)).flags();
         case "glutton" -> {
           long[][] held = new long[1 << 20][];
           for (int i = 0; i < held.length; i++) held[i] = new long[8192];
