@@ -14,7 +14,7 @@
 | Larger panels and splits | 401 | 2 | 2 |
 | And the votes on top, and [a poll for every verdict](refusals-make-a-small-side-large.md) | 280 | 0 | 0 |
 
-**What failed.** Drawing every panel without bids. A liar's flood of long checks then delayed jobs about 5 s more, so items far longer than the job's own still take bids.
+**What failed.** Drawing every panel without bids. A liar's flood of long checks then delayed jobs about 5 s more, so items far longer than the job's own still take bids, and panels of the old size.
 
 **Test.** `OutbreakTest`, which no longer excuses the failure or keeps faulty machines off the first panel, and `CountTest`.
 

@@ -8,7 +8,7 @@ A peer that passed a specimen on could lower its fuel, so that no run of it reac
 **Cause.** No signature covered any of these.
 
 **Fix.** An item now carries the lists of its facts. Each voter derives the new list, and signs its digest with whether it is screened itself. `Certified.verify` wants f + 1 such votes.
-In an outbreak, a peer neither asks nor checks until it has passed, and a host asks again if votes came before the news. A specimen's run is bounded by time alone.
+In an outbreak, a peer neither asks nor checks until it has passed, and a host asks again if votes came before the news. A specimen's run is bounded by time alone. A roll call's bound comes from the root's holder, so a voter allows at least twice its own longest item.
 
 The digest is the first sibling on the vote's Merkle path. So no message changes, and keepers, homes and clients of 0.4.0 verify the votes as before.
 A new field in the basis would have made them refuse every specimen. A signature by the host alone would let a liar add its own vote to a false fact, and then mark it.

@@ -272,6 +272,8 @@ public final class Certifier {
     if (disputes < MAX_DISPUTES && !env.trust().shuns(accused.owner(), job.researcher())) {
       PendingClaim pendingClaim = PendingClaim.ofDispute(job, item, found, over);
       pendingClaim.isSpecimen = isSpecimen;
+      pendingClaim.mayBeMadeUp =
+          item.getCpuMicros() / 1000 > SelfTest.longestItemMs(itemTimes.longestMs(job));
       pendingClaim.provenAgainst = votesProvenAgainst(pendingClaim);
       pendingClaim.record(accused, mask, vote);
       start(job, List.of(pendingClaim), VoteCollector.Purpose.DISPUTE, accused);

@@ -69,6 +69,9 @@ public final class PendingClaim {
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
 
+  /** Its item is far longer than the job's others. A liar can put such a one to every peer. */
+  boolean mayBeMadeUp;
+
   /** The votes of an earlier panel against this peer's answer, which a new one must outweigh. */
   int provenAgainst;
 

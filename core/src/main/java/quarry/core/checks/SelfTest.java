@@ -180,7 +180,7 @@ public final class SelfTest implements Certifier.Screening {
     Tried done = tried.get(name);
     SpecimenRun trial = running.get(name);
     if ((done != null && (done.result() == Result.PASSED || done.result() == Result.DIFFERED))
-        || (trial != null && trial.ranMs() > message.getRollCall().getLongestMs())) {
+        || (trial != null && trial.hasOutlasted(message.getRollCall().getLongestMs()))) {
       var passed =
           SpecimenMessage.Passed.newBuilder()
               .setJobId(Hash.from(message.getRollCall().getJobId()).bytes());

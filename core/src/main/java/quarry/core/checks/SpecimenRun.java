@@ -32,6 +32,7 @@ final class SpecimenRun implements Evaluation.Within {
   private final Env env;
   private final Scheduler scheduler;
   private final LoadedJobs library;
+  private final ItemTimes itemTimes;
   private final Job job;
   private final JobQueue jobQueue;
   private final Evaluation evaluation;
@@ -61,6 +62,7 @@ final class SpecimenRun implements Evaluation.Within {
     env = certifier.env;
     scheduler = certifier.scheduler;
     library = certifier.library;
+    itemTimes = certifier.itemTimes;
     this.job = job;
     startedMs = env.clock().nowMs();
     yieldsUntilMs = startedMs + (dueMs < maxMs && scheduler.idleSlots() > 0 ? dueMs : 0);
@@ -90,7 +92,12 @@ final class SpecimenRun implements Evaluation.Within {
         });
   }
 
-  long ranMs() {
+  /** That length may be a liar's word, so the job's items on this peer count too. */
+  boolean hasOutlasted(long longestMs) {
+    return ranMs() > Math.max(longestMs, 2 * itemTimes.longestMs(job));
+  }
+
+  private long ranMs() {
     QueuedStep turn = evaluation.turn;
     return evaluation.cpuMicros / 1000 + (turn == null ? 0 : turn.ranMs(env.clock().nowMs()));
   }

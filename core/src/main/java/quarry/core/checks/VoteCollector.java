@@ -541,7 +541,7 @@ final class VoteCollector {
       checkerSearch.drawFrom(checkerDraw);
       if (voterRounds.isResting()) {
         return false;
-      } else if (!mayBeMadeUp()) {
+      } else if (open().stream().noneMatch(it -> it.mayBeMadeUp)) {
         return checkerSearch.start(missing, wanted, null);
       }
     }
@@ -559,12 +559,6 @@ final class VoteCollector {
     boolean takesBids =
         openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && checkerDraw.isOfCrew());
     return checkerSearch.start(missing, wanted, takesBids ? ask : null);
-  }
-
-  /** A liar can put a long item to everyone, and all their panels would take the job's cores. */
-  private boolean mayBeMadeUp() {
-    return purpose == Purpose.DISPUTE
-        && micros / 1000 > SelfTest.longestItemMs(certifier.itemTimes.longestMs(job));
   }
 
   private void endCanvass() {

@@ -71,8 +71,7 @@ final class VoteCount {
     int least =
         nobodyLeft
             ? Conviction.panelSize(job.collusion(), trust)
-            : voteThreshold.panelFor(job, eligibility.members().size())
-                + Math.max(0, size(sides, 1) - 1);
+            : panelFor(pendingClaim) + Math.max(0, size(sides, 1) - 1);
     more += !nobodyLeft && leader.equals(pendingClaim.ownAnswer) ? pendingClaim.provenAgainst : 0;
     int needed = pendingClaim.isContested() ? Math.min(Facts.MAX_VOTES, least + more) : votesNeeded;
     if (votes.size() >= needed) {
@@ -93,6 +92,13 @@ final class VoteCount {
     return pendingClaim.unproven() >= (nobodyLeft ? 1 : Math.max(MAX_UNPROVEN, job.collusion() + 1))
         ? new Unproven()
         : new Lacking(needed - votes.size());
+  }
+
+  private int panelFor(PendingClaim pendingClaim) {
+    int gridSize = eligibility.members().size();
+    return pendingClaim.mayBeMadeUp
+        ? voteThreshold.cheapPanelFor(job, gridSize)
+        : voteThreshold.panelFor(job, gridSize);
   }
 
   /** A few liars who agree are outvoted long before they and other dissenters make a panel. */

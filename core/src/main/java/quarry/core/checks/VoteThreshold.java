@@ -13,6 +13,7 @@ public final class VoteThreshold {
    */
   private static final int PEERS_PER_PANELLIST = 3;
 
+  private static final int PEERS_PER_CHEAP_PANELLIST = 32;
   private static final int MAX_EXTRA_PANELLISTS = 2;
 
   /** So many who are outvoted fail a job, however large the grid is. */
@@ -59,6 +60,12 @@ public final class VoteThreshold {
   int panelFor(Job job, int gridSize) {
     int least = Conviction.panelSize(job.collusion(), env.trust());
     return Math.clamp(gridSize / PEERS_PER_PANELLIST, least, least + MAX_EXTRA_PANELLISTS);
+  }
+
+  /** For an item that a liar may have made up, to keep a small grid's cores busy with panels. */
+  int cheapPanelFor(Job job, int gridSize) {
+    return Conviction.panelSize(job.collusion(), env.trust())
+        + Math.min(MAX_EXTRA_PANELLISTS, gridSize / PEERS_PER_CHEAP_PANELLIST);
   }
 
   /**

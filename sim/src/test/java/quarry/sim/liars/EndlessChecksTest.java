@@ -72,7 +72,7 @@ class EndlessChecksTest {
     lieOnce(grid);
 
     grid.world().runFor(STEP_MS + 50_000);
-    assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(4);
+    assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(3);
     grid.world().runFor(STEP_MS);
     assertThat(grid.world().log().count("lies_proven")).isPositive();
   }

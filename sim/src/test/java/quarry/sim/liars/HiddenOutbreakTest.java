@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -16,17 +18,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.checks.DissentingVotes;
+import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Membership;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
+import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
@@ -36,6 +41,7 @@ import quarry.wire.Charter;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
+import quarry.wire.SpecimenMessage;
 import quarry.wire.StepReport;
 import quarry.wire.Submission;
 import quarry.wire.Vote;
@@ -214,6 +220,43 @@ class HiddenOutbreakTest extends Outbreaks {
     deafness.undo();
 
     assertRight();
+  }
+
+  /** Keepers that give no cores know the job's steps only from the root's holder. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCallThatUnderstatesTheStepsGetsNoPassFromAFaultyHost(long seed) {
+    firstSeed = seed;
+    Order order = withAFalseCertificate(2000, 0.5);
+    keepOneOtherFaultyMachine();
+    Set<Host> passers = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (message.getWork().getSpecimen().hasPassed()) {
+            passers.add(grid.hostOf(from));
+          }
+          return true;
+        });
+    showTheBugToASoundChecker();
+    awaitConvictions(1);
+    Host caller = grid.hosts().getFirst();
+    LieProof proof = Conviction.parse(caller.peer().work().lies().convictions().getFirst().proof());
+    Hash name =
+        Hasher.of("specimen name 1")
+            .add(Facts.hash(proof.getBasis()))
+            .add(proof.getAnswer())
+            .hash();
+    var call = SpecimenMessage.newBuilder().setBasis(name.bytes());
+    call.getRollCallBuilder().setJobId(order.chain().job().id().bytes()).setLongestMs(0);
+
+    for (int i = 0; i < 20; i++) {
+      grid.hosts()
+          .forEach(it -> WorkMessages.send(caller.machine().env(), it.machine().id(), call));
+      grid.world().runFor(500);
+    }
+
+    assertThat(passers).isNotEmpty().doesNotContainAnyElementsOf(pair);
   }
 
   @Test
