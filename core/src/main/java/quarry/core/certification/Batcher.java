@@ -371,8 +371,8 @@ public final class Batcher implements Prover {
   private boolean lacksOnlyScreenedVotes(Certified fact, OwnEvidence evidence) {
     int outbreaks = selfTest.outbreaksIn(jobQueue.job());
     return SignedNotes.areRequiredIn(jobQueue.job())
-        && SignedNotes.screeningsOf(fact.fact()) < outbreaks
+        && !SignedNotes.isScreened(jobQueue.job(), fact.fact(), outbreaks)
         && SignedNotes.areScreened(
-            evidence.facts().stream().map(Certified::fact).toList(), outbreaks);
+            jobQueue.job(), evidence.facts().stream().map(Certified::fact).toList(), outbreaks);
   }
 }

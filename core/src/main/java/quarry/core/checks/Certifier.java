@@ -139,7 +139,7 @@ public final class Certifier {
   Hash notesOn(Job job, CheckItem item) {
     int outbreaks = outbreaksIn(job);
     boolean isScreened =
-        !isScreeningDue(job) && SignedNotes.areScreened(item.getFactsList(), outbreaks);
+        !isScreeningDue(job) && SignedNotes.areScreened(job, item.getFactsList(), outbreaks);
     return SignedNotes.of(item).digest(isScreened ? outbreaks : 0);
   }
 

@@ -119,7 +119,7 @@ public final class Provenance {
   }
 
   private boolean isUnscreened(Job job, Fact fact) {
-    if (SignedNotes.screeningsOf(fact) >= outbreaks.applyAsInt(job)) {
+    if (SignedNotes.isScreened(job, fact, outbreaks.applyAsInt(job))) {
       return false;
     }
     onUnscreened.accept(job, fact);

@@ -41,12 +41,19 @@ public final class SignedNotes {
     return job.collusion() > 0 && !Runtimes.isOfProtocol4(job);
   }
 
-  public static int screeningsOf(Fact fact) {
-    return !fact.getScreened() ? 0 : fact.getRescreened() ? 2 : 1;
+  /**
+   * Of a verified fact. Its mark stands for the first outbreak, and only its votes tell of more.
+   */
+  public static boolean isScreened(Job job, Fact fact, int outbreaks) {
+    if (outbreaks <= 1) {
+      return outbreaks == 0 || fact.getScreened();
+    }
+    SignedNotes notes = new SignedNotes(fact.getVotersBelowList());
+    return areEnough(job, fact.getVotesList(), vote -> notes.areIn(vote, outbreaks));
   }
 
-  public static boolean areScreened(List<Fact> facts, int outbreaks) {
-    return facts.stream().allMatch(it -> screeningsOf(it) >= outbreaks);
+  public static boolean areScreened(Job job, List<Fact> facts, int outbreaks) {
+    return facts.stream().allMatch(it -> isScreened(job, it, outbreaks));
   }
 
   public Hash digest(int screenings) {
@@ -63,17 +70,15 @@ public final class SignedNotes {
         && (vote.getPath().startsWith(digest(screenings).bytes()) || areIn(vote, screenings + 1));
   }
 
-  /** Gives the fact these voters, and the marks that its votes allow. */
+  /** Gives the fact these voters, and the mark if its votes allow. */
   public void addTo(Job job, Fact.Builder fact) {
     fact.addAllVotersBelow(voters)
         .setScreened(areEnough(job, fact.getVotesList(), vote -> areIn(vote, 1)));
-    fact.setRescreened(
-        fact.getScreened() && areEnough(job, fact.getVotesList(), vote -> areIn(vote, 2)));
   }
 
-  /** Whether f + 1 of the fact's votes, if they are true, sign these voters and its marks. */
+  /** Whether f + 1 of the fact's votes, if they are true, sign these voters and its mark. */
   public boolean areSignedOn(Job job, Fact fact) {
-    return areEnough(job, fact.getVotesList(), vote -> areIn(vote, screeningsOf(fact)));
+    return areEnough(job, fact.getVotesList(), vote -> areIn(vote, fact.getScreened() ? 1 : 0));
   }
 
   private static boolean areEnough(Job job, List<Vote> votes, Predicate<Vote> counts) {

@@ -278,7 +278,7 @@ final class Quarantine {
 
   private List<Suspicion> uncalledLies(Held held) {
     // An outbreak has made the outcome void.
-    return SignedNotes.screeningsOf(held.outcome()) < selfTest.outbreaksIn(job)
+    return !SignedNotes.isScreened(job, held.outcome(), selfTest.outbreaksIn(job))
         ? List.of()
         : selfTest.suspicionsIn(job, disputes.specimens, held.stepMs()).stream()
             .filter(it -> !called.contains(it.name()))

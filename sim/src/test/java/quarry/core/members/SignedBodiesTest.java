@@ -73,7 +73,7 @@ class SignedBodiesTest {
             CheckItem.Step: 1 2 3
             CheckItem.Witness: 1 2 3
             Credential: 1 2 3
-            Fact: 1 2 3 4 6 7 8 9 10
+            Fact: 1 2 3 4 6 7 8 9
             Fact.Source: 1 2
             Fact.Voter: 1 2
             Failure: 1 2 3 4 5 6
