@@ -8,7 +8,7 @@
 
 **Fix.** The first two pay as they go, and stop at 512 MiB. A scanner pays for the token that it found.
 
-**Still open.** A scanner's failed matches. [Deeply shared lists](recursion-in-the-jdk.md) now pay.
+**Still open.** A scanner's failed matches, and the JDK's functions composed with themselves (`KnownDifferencesTest.deeplySharedPredicatesPayForTheirCalls`). [Deeply shared lists](recursion-in-the-jdk.md) now pay.
 
 **Test.** `JdkCallsTest` and `LimitsTest`.
 

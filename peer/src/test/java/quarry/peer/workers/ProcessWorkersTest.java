@@ -42,10 +42,10 @@ class ProcessWorkersTest {
           if (name.equals("spawn")) return Step.forward(new Job("spin", n));
           if (name.equals("fork")) return pair(new Job("idle", n), new Job("idle", n));
           if (name.equals("forks")) return pair(new Job("idle", n), new Job("fork", n));
-          if (name.equals("lists")) {
-            List<Object> a = List.of(1), b = List.of(1);
-            for (int i = 0; i < n; i++) { a = List.of(a, a); b = List.of(b, b); }
-            System.out.println(a.equals(b));
+          if (name.equals("tests")) {
+            var all = java.util.function.Predicate.isEqual(1);
+            for (int i = 0; i < n; i++) all = all.and(all);
+            System.out.println(all.test(1));
           }
           if (name.equals("collide")) {
             int[] calls = {0};
@@ -195,11 +195,11 @@ class ProcessWorkersTest {
   }
 
   @Test
-  void aCancelledComparisonOfSharedListsEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
-    Job lists = job("lists", 80);
+  void aCancelledCallOfSharedPredicatesEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
+    Job tests = job("tests", 80);
     Job innocent = job("spin", 3_000_000_000L);
     ProcessHandle worker = sharedWorker();
-    Workers.Step step = runFor(lists, worker);
+    Workers.Step step = runFor(tests, worker);
     CompletableFuture<StepReport> beside = start(innocent);
     step.cancel();
     assertThat(valueOf(await(beside))).isEqualTo(3_000_000_000L);
