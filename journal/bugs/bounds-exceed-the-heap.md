@@ -8,6 +8,8 @@ graphs that came from a ledger, the results of a check's steps, and the copies o
 **Fix.** `kernel/Heap` measures the real heap, and graphs, large frames and checks ask it first. Each may fill it further than those that only it can free: graphs to 60% or 64%, large messages to 75% and checks to 80%.
 A researcher leaves a quarter as much free as they hold, and one who holds under 4 MiB may go on to 84%. The memory that had no bound asks too, or is no longer copied.
 
+**A fault of the first fix.** A checker that refused a batch for room still sent its verdict, and put the honest host in debt (`FullHeapsTest`).
+
 **Rejected.** Fixed parts that add up to the heap would have left graphs too little for jobs that run today. A larger heap is the volunteer's memory. One shared count would still rest on estimates, and miss whatever nobody had thought of.
 
 **Test.** `SchedulerTest.valuesCountBesideAllElseInTheHeapAndLeaveOtherResearchersRoom`, `ManyWaitersTest.evenASmallGraphWaitsWhileTheHeapIsFull`, `FrameDecoderTest.soIsOneThatTheHeapHasNoRoomFor`, `JvmHeapTest`.

@@ -37,8 +37,8 @@ final class Evaluation implements QueuedStep.Errand {
     }
 
     /**
-     * Whether a join or a step's result may take so much more of this peer's heap. If not, nothing
-     * is found.
+     * Whether a join or a step's result may take so much more of this peer's heap. If not, the
+     * batch has been refused.
      */
     default boolean mayHold(long bytes) {
       return true;
@@ -71,6 +71,7 @@ final class Evaluation implements QueuedStep.Errand {
   private final Derivation derivation;
   private StepOrder order = StepOrder.getDefaultInstance();
   private long fuelLeft;
+  private boolean isRefused;
 
   /** Throws {@link Malformed} if the item is not sound. */
   Evaluation(Job job, CheckItem item, Signatures signatures, CopyRoom room, Within batch) {
@@ -84,7 +85,7 @@ final class Evaluation implements QueuedStep.Errand {
             (1 + Math.clamp(item.getCpuMicros(), 0, MAX_CLAIMED_MICROS))
                 * OwnEvidence.MAX_FUEL_PER_MICRO);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
-    derivation.limitCopies(room, batch::mayHold);
+    derivation.limitCopies(room, this::mayHold);
     Items.verify(job, item, signatures).forEach(derivation::know);
   }
 
@@ -100,7 +101,9 @@ final class Evaluation implements QueuedStep.Errand {
       next = derivation.advance();
     } catch (Derivation.TooLarge e) {
       trouble = "its joins need more memory than a checker had free";
-      batch.found(this, null);
+      if (!isRefused) {
+        batch.found(this, null);
+      }
       return;
     } catch (Malformed e) {
       // Only more than f liars can certify a graph that is none, or that copies without end.
@@ -167,15 +170,19 @@ final class Evaluation implements QueuedStep.Errand {
     fuelLeft -= report.getFuel();
     trouble = report.getTrouble();
     batch.ran(report.getCpuMicros());
-    if (fuelLeft < 0
-        || !(report.hasOutcome() || report.hasGraph())
-        || !batch.mayHold(weightOf(report))) {
+    if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {
       batch.found(this, null);
-    } else {
+    } else if (mayHold(weightOf(report))) {
       room.paidFor(report.getSerializedSize());
       derivation.stepped(report);
       advance();
     }
+  }
+
+  /** A verdict after a refusal would blame the host, and have it run the work again. */
+  private boolean mayHold(long bytes) {
+    isRefused = !batch.mayHold(bytes);
+    return !isRefused;
   }
 
   /** The derivation keeps what each step has made, and an item may name any number of steps. */
