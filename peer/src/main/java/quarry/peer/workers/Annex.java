@@ -50,6 +50,10 @@ final class Annex {
     return firstAwake() == null && fits(job);
   }
 
+  boolean isAnothers(Job job) {
+    return worker != null && !worker.isIdle() && !job.owner().equals(researcher);
+  }
+
   int freeMib() {
     return appetites.freeMiB(worker == null ? 0 : worker.needMiB(appetites));
   }

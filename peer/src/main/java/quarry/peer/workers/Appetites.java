@@ -85,6 +85,12 @@ final class Appetites {
     known.onTrial = true;
   }
 
+  /** Whether nothing has shown that it takes more than {@link #needMiB}. */
+  boolean isSureOf(Job job) {
+    Known known = jobs.get(job.id());
+    return known == null || !(known.onTrial || known.crowds);
+  }
+
   boolean isOnTrial(Job job) {
     Known known = jobs.get(job.id());
     return known != null && known.onTrial;

@@ -106,6 +106,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
                 _ ->
                     new WorkerPool(
                         sharedHeapMiB,
+                        appetites,
                         mib ->
                             launch(
                                 runtime,
@@ -181,12 +182,13 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   public boolean hasRoom(Job job) {
     // A begun task has its room already, and gives it up if another is ordered instead.
     boolean isBegun = begun != null && begun.job.id().equals(job.id());
-    return isBegun || fitsShared(job) || annex.hasRoom(job);
+    return isBegun
+        || (fitsShared(job) ? isAdmitted(job) : annex.hasRoom(job) || fitsBesideAnnex(job));
   }
 
   @Override
   public boolean takesRoom(Job job) {
-    return !fitsShared(job);
+    return !fitsShared(job) || !hasSpareWorker(job);
   }
 
   @Override
@@ -268,11 +270,34 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     // A keeper asks this about jobs that it cannot run, too.
     WorkerPool worker = shared.get(job.runtime());
     return !appetites.isLarge(job)
-        && (worker == null || appetites.needMiB(job) == 0 || worker.fits(job, appetites));
+        && (worker == null || appetites.needMiB(job) == 0 || worker.fits(job));
+  }
+
+  private boolean isAdmitted(Job job) {
+    WorkerPool pool = shared.get(job.runtime());
+    return pool == null || pool.admits(job);
+  }
+
+  private boolean hasSpareWorker(Job job) {
+    WorkerPool pool = shared.get(job.runtime());
+    return pool == null || !pool.isFull();
+  }
+
+  /**
+   * While another researcher has the annex, a step whose need is known runs in its own one's
+   * worker.
+   */
+  private boolean fitsBesideAnnex(Job job) {
+    WorkerPool pool = shared.get(job.runtime());
+    return pool != null
+        && annex.isAnothers(job)
+        && appetites.isSureOf(job)
+        && pool.fits(job)
+        && pool.admits(job);
   }
 
   private void place(RunningStep step) {
-    if (fitsShared(step.job) && step.deaths < DEATHS_BEFORE_TRIAL) {
+    if ((fitsShared(step.job) || fitsBesideAnnex(step.job)) && step.deaths < DEATHS_BEFORE_TRIAL) {
       sharedBy(step.job.runtime()).processFor(step.job).start(step);
     } else {
       annex.add(step);
@@ -281,11 +306,24 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   /** The caps of many researchers' workers add up to more, so the fullest gives up its steps. */
   private void keepToTwoHeaps() {
-    if (alive.stream().mapToLong(WorkerProcess::heapMiB).sum() > 2L * options.heapMiB()) {
-      shared.values().stream()
-          .flatMap(pool -> pool.processes().stream())
-          .max(Comparator.comparingInt(WorkerProcess::heapMiB))
-          .ifPresent(this::moveToAnnex);
+    List<WorkerProcess> pooled =
+        shared.values().stream()
+            .distinct()
+            .flatMap(pool -> pool.processes().stream())
+            .sorted(
+                Comparator.comparing(WorkerProcess::isIdle)
+                    .thenComparingInt(WorkerProcess::heapMiB)
+                    .reversed())
+            .toList();
+    long excessMiB =
+        alive.stream().mapToLong(WorkerProcess::heapMiB).sum()
+            + (long) WorkerPool.OVERHEAD_MIB * Math.max(0, pooled.size() - 2)
+            - 2L * options.heapMiB();
+    for (WorkerProcess worker : pooled) {
+      if (excessMiB > 0) {
+        excessMiB -= WorkerPool.OVERHEAD_MIB + worker.heapMiB();
+        moveToAnnex(worker);
+      }
     }
   }
 

@@ -21,7 +21,13 @@ final class WorkerPool {
   private static final int LEAST_HEAP_MIB = 256;
 
   /** About what a worker takes beside its heap. */
-  private static final int OVERHEAD_MIB = 96;
+  static final int OVERHEAD_MIB = 96;
+
+  /** The heap of one with a step counts for at least this, since it grows before it says so. */
+  private static final int USUAL_HEAP_MIB = 128;
+
+  /** However small the heap, one researcher's long step keeps nobody out. */
+  private static final int LEAST_AT_WORK = 2;
 
   /** After so many, an idle worker ends unless it was the last to be used. */
   private static final int FURTHER_IDLE_TICKS = 60;
@@ -36,6 +42,7 @@ final class WorkerPool {
   }
 
   private final int heapMiB;
+  private final Appetites appetites;
   private final IntFunction<WorkerProcess> launcher;
 
   /** The one used longest ago is first. */
@@ -53,16 +60,22 @@ final class WorkerPool {
   private boolean keptWarm;
 
   /** {@code launcher} starts a worker with a heap of so many MiB. */
-  WorkerPool(int heapMiB, IntFunction<WorkerProcess> launcher) {
+  WorkerPool(int heapMiB, Appetites appetites, IntFunction<WorkerProcess> launcher) {
+    this.appetites = appetites;
     this.heapMiB = heapMiB;
     this.launcher = launcher;
   }
 
   WorkerProcess processFor(Job job) {
     Tenant tenant = tenants.get(job.owner());
+    if (tenant != null && tenant.process.isIdle() && !fitsIn(tenant.process, job)) {
+      end(tenant.process);
+      tenant = null;
+    }
     if (tenant == null) {
-      endIdle(OVERHEAD_MIB, 0);
-      tenant = new Tenant(blank != null ? blank : launcher.apply(nextHeapMiB()));
+      endIdle(OVERHEAD_MIB + USUAL_HEAP_MIB, 0);
+      int mib = appetites.fitsHeapOf(nextHeapMiB(), job, 0) ? nextHeapMiB() : heapMiB;
+      tenant = new Tenant(blank != null ? blank : launcher.apply(mib));
       blank = null;
     }
     tenant.idleTicks = 0;
@@ -74,7 +87,7 @@ final class WorkerPool {
   void prepare(Job job) {
     if (tenants.isEmpty()
         || tenants.containsKey(job.owner())
-        || takenMiB() + OVERHEAD_MIB <= heapMiB) {
+        || takenMiB() + OVERHEAD_MIB + USUAL_HEAP_MIB <= heapMiB) {
       processFor(job).prepare(job);
     }
   }
@@ -88,12 +101,30 @@ final class WorkerPool {
   }
 
   /** Whether a step that declares its need fits in its researcher's worker. */
-  boolean fits(Job job, Appetites appetites) {
+  boolean fits(Job job) {
     Tenant tenant = tenants.get(job.owner());
     WorkerProcess its = tenant == null ? blank : tenant.process;
     int neededMiB = processes().stream().mapToInt(it -> it.needMiB(appetites)).sum();
     return appetites.fitsHeapOf(heapMiB, job, neededMiB)
-        && (its == null || appetites.fitsHeapOf(its.maxHeapMiB, job, its.needMiB(appetites)));
+        && (its == null || (tenant != null && its.isIdle()) || fitsIn(its, job));
+  }
+
+  /** Whether the job's researcher has a worker at work, or there is memory for one more such. */
+  boolean admits(Job job) {
+    Tenant own = tenants.get(job.owner());
+    return (own != null && !own.process.isIdle()) || !isFull();
+  }
+
+  boolean isFull() {
+    int busy = 0;
+    int busyMiB = USUAL_HEAP_MIB;
+    for (Tenant tenant : tenants.values()) {
+      if (!tenant.process.isIdle()) {
+        busy++;
+        busyMiB += weightMiB(tenant.process);
+      }
+    }
+    return busy >= LEAST_AT_WORK && busyMiB > heapMiB;
   }
 
   void warm() {
@@ -170,6 +201,14 @@ final class WorkerPool {
   }
 
   private int takenMiB() {
-    return processes().stream().mapToInt(it -> OVERHEAD_MIB + it.heapMiB()).sum();
+    return processes().stream().mapToInt(WorkerPool::weightMiB).sum();
+  }
+
+  private static int weightMiB(WorkerProcess process) {
+    return OVERHEAD_MIB + Math.max(process.heapMiB(), process.isIdle() ? 0 : USUAL_HEAP_MIB);
+  }
+
+  private boolean fitsIn(WorkerProcess process, Job job) {
+    return appetites.fitsHeapOf(process.maxHeapMiB, job, process.needMiB(appetites));
   }
 }

@@ -3,6 +3,7 @@ package quarry.peer.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.job.Job;
+import quarry.core.kernel.Workers;
 import quarry.runtime.job.JobPackage;
 
 /** No process ever has the code of two researchers. */
@@ -38,15 +40,36 @@ class ResearchersApartTest {
     }
   }
 
-  @Test
-  void anEndlessStepHoldsUpNoOtherResearcher() throws Exception {
-    try (LonePeer peer = new LonePeer(folder, 173)) {
-      Job endless = peer.job(fib(60));
+  @ParameterizedTest
+  @CsvSource({"173, 0", "174, 20"})
+  void anEndlessStepHoldsUpNoOtherResearcher(int heapMiB, int declaredMiB) throws Exception {
+    try (LonePeer peer = new LonePeer(folder, heapMiB)) {
+      Job endless = peer.job(fib(60), declaredMiB);
       peer.workers.run(endless, LonePeer.root(endless), _ -> {}).setPaused(true);
       peer.researcher = LonePeer.researcher(1);
 
-      assertThat(peer.valueOf(peer.await(peer.solve(peer.job(fib(10)))))).isEqualTo(55L);
+      Job tiny = peer.job(fib(10), declaredMiB);
+      assertThat(peer.workers.hasRoom(tiny)).isTrue();
+      assertThat(peer.valueOf(peer.await(peer.solve(tiny)))).isEqualTo(55L);
       assertThat(peer.processes()).hasSize(2);
+    }
+  }
+
+  @Test
+  void onlyAsManyResearchersWorkAtOnceAsTheMemoryHolds() throws Exception {
+    try (LonePeer peer = new LonePeer(folder, 513)) {
+      List<Workers.Step> steps = new ArrayList<>();
+      JobPackage endless = fib(60);
+      Job job = peer.job(endless);
+      while (steps.size() < 5 && peer.workers.hasRoom(job)) {
+        steps.add(peer.workers.run(job, LonePeer.root(job), _ -> {}));
+        peer.researcher = LonePeer.researcher(steps.size());
+        job = peer.job(endless);
+      }
+      assertThat(steps).hasSize(2);
+      assertThat(peer.workers.takesRoom(job)).as("it has room kept for it").isTrue();
+      steps.getFirst().cancel();
+      assertThat(peer.workers.hasRoom(job)).isTrue();
     }
   }
 
