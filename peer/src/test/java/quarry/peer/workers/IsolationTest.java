@@ -31,9 +31,9 @@ import quarry.wire.StepReport;
 class IsolationTest {
   private static final String STUCK =
       """
-      List<Object> a = List.of(1), b = List.of(1);
-      for (int i = 0; i < n; i++) { a = List.of(a, a); b = List.of(b, b); }
-      return a.equals(b);
+      var all = java.util.function.Predicate.isEqual(1);
+      for (int i = 0; i < n; i++) all = all.and(all);
+      return all.test(1);
       """;
 
   @TempDir Path folder;
@@ -126,10 +126,11 @@ class IsolationTest {
     Job job =
         job(
             """
-            List<Object> deep = List.of(1), quick = deep;
-            for (int i = 0; i < 80; i++) { deep = List.of(deep, deep); if (i == 23) quick = deep; }
-            Stream<Object> rest = Stream.concat(Stream.of((Object) quick), new Empty());
-            return Stream.concat(Stream.of((Object) deep), rest).unordered().distinct().count();
+            var first = java.util.function.Predicate.isEqual(1);
+            java.util.function.Predicate<Object> deep = first.or(first.negate()), quick = deep;
+            for (int i = 0; i < 80; i++) { deep = deep.and(deep); if (i == 23) quick = deep; }
+            Stream<Object> rest = Stream.concat(Stream.of((Object) 2), new Empty());
+            return Stream.concat(Stream.of((Object) 1), rest).unordered().filter(first.and(deep).or(quick)).count();
             """,
             emptyStream());
     begin(job).cancel();
