@@ -6,7 +6,7 @@
 
 **Cause.** Each job held the upper part of its graph, and none had room for the rest.
 
-**Fix.** A job that lacks memory and has stood still for a minute drops its graphs, if another such job on that peer wins a lot. It gets little room there while the winner has any.
+**Fix.** A job that lacks memory and has stood still for a minute drops its graphs, if another such job on that peer wins a lot. It gets little room there until the winner has left, or has lacked nothing for ten minutes.
 The lot changes every five minutes. With the oldest first, one job that fits nowhere would stop all later ones.
 
 **Test.** `LargeGraphsTest.jobsThatFitOnlyOneAtATimeAllEnd`.

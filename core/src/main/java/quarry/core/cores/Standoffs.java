@@ -55,6 +55,7 @@ public final class Standoffs {
   boolean bars(JobQueue account, long bytes) {
     JobQueue winner = winners.isEmpty() ? null : accounts.get(winners.get(account.job.id()));
     return winner != null
+        && isShort(winner)
         && winner.heapBytes.getAsLong() > 0
         && account.heapBytes.getAsLong() + bytes > LITTLE_BYTES;
   }

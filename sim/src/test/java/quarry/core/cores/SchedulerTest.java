@@ -117,6 +117,19 @@ class SchedulerTest {
     assertThat(scheduler.hasRoomForGraph(open(3, 0), 500_000)).isTrue();
   }
 
+  @Test
+  void aJobThatGaveWayGrowsAgainOnceTheOtherHasLongHadEnough() {
+    List<JobQueue> both = List.of(large, open(2, 0));
+    both.forEach(this::fillWithValues);
+    JobQueue loser =
+        both.stream().filter(scheduler.standoffs()::givesWay).findFirst().orElseThrow();
+    both.forEach(it -> it.weighBy(() -> 0, () -> 1));
+    usedBytes.set(0);
+    assertThat(scheduler.hasRoomForGraph(loser, 30 << 20)).isFalse();
+    script.pass(Timings.LAST_RETRY_MS + 1);
+    assertThat(scheduler.hasRoomForGraph(loser, 30 << 20)).isTrue();
+  }
+
   private long fillWithValues(JobQueue account) {
     AtomicLong bytes = new AtomicLong();
     account.weighBy(() -> 0, bytes::get);

@@ -242,7 +242,8 @@ class ManyWaitersTest {
    * Certifies each smaller graph that the holder comes to ask for, until it can claim an outcome.
    */
   private Outcome foldedOutcome() {
-    for (int i = 0; i < 30 && !top.sound().fact().hasOutcome(); i++) {
+    // One check takes the facts of about a thousand rows.
+    for (int i = 0; i < 5 + rowCount / 1000 && !top.sound().fact().hasOutcome(); i++) {
       finishAll();
       script.pass(10_000);
       graph.resumeJoins();

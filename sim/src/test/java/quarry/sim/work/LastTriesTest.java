@@ -2,15 +2,22 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.model.Attempts;
+import quarry.model.Join;
+import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.wire.Graph;
+import quarry.wire.StepReport;
+import quarry.wire.Vertex;
 
 /** Jobs whose leaves need 4 GiB. All times are simulated. */
 class LastTriesTest {
@@ -42,6 +49,41 @@ class LastTriesTest {
     grid.hosts().subList(1, 8).forEach(it -> it.machine().heap().setMib(8192));
     assertThat(grid.finish(1_800_000)).isTrue();
     assertThat(grid.report("last tries").violations()).isEmpty();
+  }
+
+  @Test
+  void deathsThatAreNotTheTasksDoingNeverFailIt() {
+    Grid grid = Grid.fast(1, Fleet.uniform(4));
+    StepReport death = StepReport.newBuilder().setTrouble("killed").build();
+    grid.forEveryHost(host ->
+        Misconduct.changeReports(host, it -> grid.world().nowMs() < 1_000_000 ? death : it));
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 2, 50), 1);
+    assertThat(grid.finish(1_800_000)).isTrue();
+    assertThat(grid.report("last tries").violations()).isEmpty();
+  }
+
+  @Test
+  void aResumedJobDoesNotInheritTheFailure() {
+    Grid grid = hungry(8, 2048);
+    Researcher researcher = grid.newResearcher(0);
+    Order failed = researcher.submit(JobSpec.of(Shape.BINARY, 3, 200), 1);
+    assertThat(grid.world().runUntil(failed::isClosed, 900_000)).isTrue();
+    grid.hosts().forEach(it -> it.machine().heap().setMib(8192));
+    Order resumed = researcher.needing(4096).resume(failed, 1, true);
+    assertThat(grid.world().runUntil(resumed::isClosed, 60_000)).isTrue();
+    assertThat(resumed.chain().outcome().hasValue()).isTrue();
+  }
+
+  @Test
+  void noAttemptMakesAValueOfItEvenBehindAnotherFailure() {
+    Graph.Builder graph = Graph.newBuilder();
+    for (String kind : List.of("java.lang.Error", Attempts.NO_MEMORY)) {
+      graph.addVerticesBuilder().getOutcomeBuilder().getFailureBuilder().setKind(kind);
+    }
+    graph.addVerticesBuilder().setKind(Vertex.Kind.ANY).addInputs(0).addInputs(1);
+    graph.addVerticesBuilder().setKind(Vertex.Kind.ATTEMPT).addInputs(2);
+    assertThat(new Join(graph.build(), (_, _) -> {}).result().getFailure().getKind())
+        .isEqualTo(Attempts.NO_MEMORY);
   }
 
   private static Grid hungry(int peers, int heapMib) {
