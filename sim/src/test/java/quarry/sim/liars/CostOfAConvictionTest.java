@@ -42,8 +42,35 @@ class CostOfAConvictionTest {
     assertCost(Shape.BINARY, 1, 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "panels of six take about 1% more: journal/bugs/a-bug-fails-a-sound-job.md",
+      withExceptions = AssertionError.class)
+  void allTheirExtraWorkIsUnderATwentiethOfAJob() {
+    assertATwentieth(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "panels of six take about 1% more: journal/bugs/a-bug-fails-a-sound-job.md",
+      withExceptions = AssertionError.class)
+  void alsoBesideARedo() {
+    assertATwentieth(1);
+  }
+
+  private static void assertATwentieth(int lostPeers) {
+    for (long seed = 1; seed <= 12; seed++) {
+      assertCost(seed, Shape.WIDE_ROUNDS, lostPeers, lostPeers, 0, 1.0 / 20);
+    }
+  }
+
   private static void assertCost(Shape shape, int lostPeers, int redos) {
-    Grid grid = Grid.fast(1, Fleet.uniform(PEERS));
+    assertCost(1, shape, lostPeers, redos, 1.0 / 30, 1.0 / 15);
+  }
+
+  private static void assertCost(
+      long seed, Shape shape, int lostPeers, int redos, double backupShare, double extraShare) {
+    Grid grid = Grid.fast(seed, Fleet.uniform(PEERS));
     List<Host> liars = grid.hosts().subList(PEERS - LIARS, PEERS);
     for (int i = 0; i < LIARS; i++) {
       Cast.alone(liars.get(i), Lie.ALWAYS_WRONG, 60_000 + 70_000L * i);
@@ -60,10 +87,10 @@ class CostOfAConvictionTest {
     long onceUs = 2 * order.answer().cpuUs();
     long discreditedUs = order.books().discreditedUs();
     // A redo has backups of its own.
-    long redoUs = onceUs + onceUs / 30;
+    long redoUs = onceUs + (long) (onceUs * backupShare);
     assertThat(discreditedUs).isLessThan(redos * redoUs + onceUs / 100);
     assertThat(totals.extraUs() + totals.abandonedUs())
         .as("with panels, specimens and backups")
-        .isLessThan(redos * onceUs + onceUs / 15);
+        .isLessThan(redos * onceUs + (long) (onceUs * extraShare));
   }
 }
