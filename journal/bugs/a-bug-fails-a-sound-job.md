@@ -12,7 +12,7 @@
 |---|---|---|---|
 | Before | 408 | 15 | 4 |
 | Larger panels and splits | 401 | 2 | 2 |
-| And the votes on top, and [a poll for every verdict](refusals-make-a-small-side-large.md) | 280 | 0 | 0 |
+| And the votes on top, and [a poll for every verdict](refusals-make-a-small-side-large.md) | 412 | 0 | 0 |
 
 **What failed.** Drawing every panel without bids. A liar's flood of long checks then delayed jobs about 5 s more, so items far longer than the job's own still take bids, and panels of the old size.
 

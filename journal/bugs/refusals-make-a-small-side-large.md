@@ -16,7 +16,7 @@ After a split of two minutes, an honest member was shunned in 9 of 10 seeds. [Th
 **What failed.** Polling only after a silence: a side of four drew no silent peer while its list was shrinking, in 1 of 401 jobs.
 Letting the small side certify its value with no conviction was rejected on paper, since that value would then win unseen.
 
-**Test.** `SmallSidesTest`, with four and eight machines and splits of 40 and 120 s. It now demands the right value too.
+**Test.** `SmallSidesTest`, with four and eight machines and splits of 40 and 120 s. It now demands the right value too, which 120 of 120 grids gave.
 
 **Cost.** 24 small messages and a round trip for each verdict of a panel. If over half of a grid goes at once, a job with a dispute waits for 15 minutes.
 
