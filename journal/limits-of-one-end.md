@@ -15,12 +15,13 @@ A drive that goes back to an image [looks like one that was switched off](bugs/t
 
 ## Eleven seats by default
 
-A job now gets eleven keepers whenever eleven always-on members offer a seat, as in a grid with the dozen that the manual advises. With 2% of liars among them, the committees that could give two ends fall from 1.0% to 0.12%.
+A job now gets eleven keepers whenever eleven always-on members offer a seat, and the grid lists 22 members. With 2% of liars among them, the committees that could give two ends fall from 1.0% to 0.12%.
 `SeatsTest.elevenVouchedMembersMakeACommitteeThatWithstandsTwoLiars` tests it.
 
 | Other option | Why not |
 |---|---|
 | Eleven seats from anyone | With eight vouched and three steady, of whom 29% lie, about 6% of committees have three liars. That is worse than eight seats |
+| Eleven seats with few other members | Tried. A model testing real processes lost three pairs of a dozen, 30 s apart, and stranded a job that eight seats finish |
 | Nine or ten seats with a quorum of six or seven | They would withstand two liars, but 0.4.0 cannot verify such a record |
 | Six votes of eight for a cancellation | Two liars could still decide a hand-over beside the value, and the heirs would cancel. With six for hand-overs too, three closed lids would stop all repair |
 

@@ -73,8 +73,12 @@ final class FirstCommitteeSearch {
     candidates = KeeperContext.peers(closest);
     List<Member> alwaysOn = closest.stream().filter(Member::isAlwaysOn).toList();
     FaultTolerance wide = faultTolerance.widened();
+    // The larger quorum must not strand jobs in a small grid, so each seat needs an heir.
     boolean widens =
-        request.getMayWiden() && !wide.equals(faultTolerance) && alwaysOn.size() >= wide.size();
+        request.getMayWiden()
+            && !wide.equals(faultTolerance)
+            && alwaysOn.size() >= wide.size()
+            && keeperContext.closest(request.getPlace(), 2 * wide.size()).size() == 2 * wide.size();
     vouched = widens ? KeeperContext.peers(alwaysOn) : List.of();
     wanted =
         faultTolerance.size()

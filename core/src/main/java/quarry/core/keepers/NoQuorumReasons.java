@@ -29,7 +29,7 @@ final class NoQuorumReasons {
       boolean isCancelling) {
     Committee committee = chain.committee();
     FaultTolerance shape = committee.shape();
-    int needed = shape.withoutSpare().size();
+    int needed = FaultTolerance.of(keeperContext.charter(), chain.job().collusion()).size();
     StringBuilder text =
         new StringBuilder(
             isCancelling

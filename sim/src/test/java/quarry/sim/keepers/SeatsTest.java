@@ -21,10 +21,19 @@ import quarry.sim.jobs.Shape;
 class SeatsTest {
   private static final int ALWAYS_ON = 12;
 
-  @ParameterizedTest(name = "{0} are vouched for, and {1} of them have just gone")
-  @CsvSource({"11, 0, 2", "12, 1, 2", "16, 0, 2", "12, 2, 1", "10, 0, 1"})
-  void elevenVouchedMembersMakeACommitteeThatWithstandsTwoLiars(int vouched, int gone, int liars) {
-    Grid grid = Grid.fast(1, Fleet.uniform(16), peer -> peer < vouched).start();
+  @ParameterizedTest(name = "of {0}, {1} are vouched for, and {2} of those have just gone")
+  @CsvSource({
+    "24, 11, 0, 2",
+    "24, 12, 1, 2",
+    "22, 22, 0, 2",
+    "24, 12, 2, 1",
+    "24, 10, 0, 1",
+    "12, 12, 0, 1",
+    "21, 12, 0, 1"
+  })
+  void elevenVouchedMembersMakeACommitteeThatWithstandsTwoLiars(
+      int members, int vouched, int gone, int liars) {
+    Grid grid = Grid.fast(1, Fleet.uniform(members), peer -> peer < vouched).start();
     grid.hosts().subList(vouched - gone, vouched).forEach(host -> host.destroy(false));
     Order job = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4, 100), 1);
     assertThat(grid.finish(60_000)).isTrue();
