@@ -132,4 +132,4 @@ A soak of two hours then ran on 780b2913. All 9,629 jobs ended as they should, a
 | compiler | 205–365 | 196–343 | 186–354 | 180–338 |
 
 - The young generation was a wrong guess for the worker, which grew as before and levelled off by itself. Its cache of input files kept those of ended jobs, up to 257 MiB. They now go with the job's classes, which has a test but no soak.
-- **The peer still grows,** by about 7 KB a job. It keeps each result for 30 days, which is the likely reason. That was not traced.
+- **The peer still grows,** by about 7 KB a job. In a histogram after 200 more jobs, its heap had grown by 4 KB for each. Most of that was the cache of checked signatures, which is bounded. The rest was what a keeper holds for each result until it expires.

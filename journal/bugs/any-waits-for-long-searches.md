@@ -22,7 +22,7 @@ Throwing such a step away unless it gives an outcome was written next, and dropp
 **Fix.** `Trials` keeps the step, but what it spawns takes the tried task's place in the run queue, and a call that it has begun is not carried on. So the core goes back to the left.
 A trial inside one long call is given up after 1.6 s. The gap grows by a second with each trial, so an hour brings some 85 to a holder, and the graph stays small.
 
-On four real peers of a busy machine, in single runs, the true task among eight endless searches ended the job in 16 s. The job of 100,000 tasks, written anew, took 19 s. The ring was not run again.
+On four real peers of a busy machine, in single runs, the true task among eight endless searches ended the job in 16 s. The job of 100,000 tasks, written anew, took 19 s.
 
 **That left a job that never ended.** A trial only joined the run queue, so it got no core if each search was one long call. No task had a second trial, and a holder's own idle cores took no speculative task.
 A trial now takes turns with a step of its job that has run for 3 s. One that was given up is repeated for twice as long, and each try counts as a level of depth.
@@ -33,6 +33,8 @@ The gap grows by a tenth of a second, but comes to be at least nine times the tr
 | a true call of 10 ms among seven endless ones, in each place | four of eight had no end in 600 | at most 21 |
 | the same with a true call of 3 s | four of eight had no end in 600 | at most 80 |
 | one of 64 long searches is true at once, in eight places | 26 to 383 | 16 to 85 |
+
+The ring, written anew, ended in six tries of six on four real peers, after 10 to 16 s.
 
 **Limits.** Trials get about a tenth of one core of each holder, and at most some 270 come in an hour. Only inputs whose `true` ends the outermost search get them.
 

@@ -10,4 +10,4 @@
 
 **Test.** `AdmissionTest.stalledHandshakesKeepNoMemberOut`.
 
-**Cost.** None. A flooder who sends a byte still keeps out those who share its address.
+**Cost.** None. Under that flood, on a busy machine, one command of five still failed. A flooder who sends a byte still keeps out those who share its address.
