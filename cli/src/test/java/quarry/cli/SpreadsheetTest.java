@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpreadsheetTest {
   private static final Path FILE = Path.of("t.csv");
@@ -70,6 +71,14 @@ class SpreadsheetTest {
       })
   void aTableWithOneReadingIsRead(String lines, String expected) throws IOException {
     assertThat(doses(lines.replace('/', '\n'))).containsExactly(expected.split("/", -1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it has the very shape of two columns of whole numbers",
+      withExceptions = AssertionError.class)
+  void aCaptionWithNoUnitIsNotTakenForTwoTitles() {
+    assertThatThrownBy(() -> doses("Dose,daily\n2,5\n")).hasMessageContaining("two ways");
   }
 
   @Test

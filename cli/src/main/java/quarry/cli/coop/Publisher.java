@@ -84,10 +84,12 @@ record Publisher(GridOptions grid, Output output) {
             return connection.call(trial, GridPoll.ANSWER_TIME).getRefused();
           }
         };
-    int ahead =
-        Collections.frequency(GridPoll.ask(peers, refusal).values(), Publications.DATED_AHEAD);
-    if (ahead > 0 && 2 * ahead >= peers.size()) {
-      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + Publications.DATED_AHEAD);
+    Map<Contact, String> refusals = GridPoll.ask(peers, refusal);
+    for (String fault : List.of(Publications.DATED_AHEAD, Publications.DATED_BEHIND)) {
+      int count = Collections.frequency(refusals.values(), fault);
+      if (count > 0 && 2 * count >= peers.size()) {
+        throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + fault);
+      }
     }
   }
 

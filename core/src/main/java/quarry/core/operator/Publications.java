@@ -40,11 +40,14 @@ import quarry.wire.RenewalShard;
 public final class Publications {
   public static final String DATED_AHEAD =
       "it is dated ahead of the peers' clocks; check this machine's date";
+  public static final String DATED_BEHIND =
+      "it is dated behind the peers' clocks, so their turns would come too soon; check this machine's date";
 
   private static final long FIRST_REPAIR_MS = 5000;
   private static final long LONGEST_REPAIR_MS = 600_000;
   private static final int UPDATED_SOURCES = 4;
   private static final long MAX_AHEAD_MS = 60_000;
+  private static final long MAX_BEHIND_MS = 600_000;
   private static final String MISSED_TOPIC = "MISSED_RENEWALS";
   private static final int MAX_MISSED = 4;
   private static final long MISSED_FOR_MS = Duration.ofDays(400).toMillis();
@@ -184,6 +187,11 @@ public final class Publications {
       // before the signature, so that an unsigned one can try the date.
       var body = Edition.parse(Publication.Body.parser(), upload.getPublication().getBody());
       Malformed.unless(body.getPublishedMs() <= env.clock().wallMs() + MAX_AHEAD_MS, DATED_AHEAD);
+      // A signed one may be old because its upload is slow.
+      Malformed.unless(
+          !upload.getPublication().getSignature().isEmpty()
+              || body.getPublishedMs() >= env.clock().wallMs() - MAX_BEHIND_MS,
+          DATED_BEHIND);
       Edition edition = Edition.verify(upload.getPublication(), env.trust());
       if (edition == null) {
         throw new Malformed("the charter names another key than the one that signed this");

@@ -141,6 +141,15 @@ class PublicationsTest {
   }
 
   @Test
+  void theTrialOfADateAlsoTellsOfYesterday() {
+    grid.start();
+    long nowMs = seed().machine().env().clock().wallMs();
+    var unsigned = release(nowMs - 86_400_000, nameReleaseKey()).toBuilder();
+    unsigned.getPublicationBuilder().clearSignature();
+    assertThat(upload(unsigned.build()).getRefused()).contains("dated behind");
+  }
+
+  @Test
   void aPublicationFromTomorrowShutsOutNoOther() {
     grid.start();
     SigningKey key = nameReleaseKey();
