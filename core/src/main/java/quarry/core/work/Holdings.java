@@ -14,8 +14,10 @@ import quarry.core.cores.LoadedJobs;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Invariant;
+import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.placement.JobContext;
 import quarry.core.stealing.Demand;
@@ -51,6 +53,10 @@ final class Holdings {
   final ResultOutbox results;
   final LendersCredit credit;
   private final LoanUsage borrowed;
+
+  /** Each may cost a dial to a peer of the lender's choice. A lender that is ignored asks again. */
+  private final ByteQuota takeOvers;
+
   private int count;
 
   Holdings(JobContext.Services services, LoadedJobs loadedJobs, Function<Job, JobShare> newShare) {
@@ -61,6 +67,7 @@ final class Holdings {
     results = new ResultOutbox(env);
     credit = new LendersCredit(env.clock());
     borrowed = new LoanUsage(credit);
+    takeOvers = new ByteQuota(env.clock(), MAX_EARLIER, Timings.TICK_MS);
     env.monitor()
         .watchInvariants(
             this::checkInvariants,
@@ -119,7 +126,9 @@ final class Holdings {
       heedUnserved(held, lend);
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
+          && !takeOvers.isSpent(lender.owner())
           && held.claims.mayMerge(lender.owner(), lend.getTicket())) {
+        takeOvers.charge(lender.owner(), lend.getEarlierCount());
         merge(held, lend.getEarlierList());
       }
       return;

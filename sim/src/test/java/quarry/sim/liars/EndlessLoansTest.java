@@ -1,5 +1,6 @@
 package quarry.sim.liars;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -50,6 +51,18 @@ class EndlessLoansTest {
     Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 640, 2000), 1);
     order.whenSaved(() -> job = order.chain().job());
     assertThat(grid.world().runUntil(order::isClosed, 800_000)).as("twice its usual time").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing shows that a job needs a task",
+      withExceptions = AssertionError.class)
+  void theyDoNotKeepAnIdleGridBusyWhileTheJobRuns() {
+    Grid grid = withLiar(1);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 400, 500).withDepth(200), 1);
+    order.whenSaved(() -> job = order.chain().job());
+    grid.world().runUntil(order::isClosed, 200_000);
+    assertThat(order.workOverSequential()).isLessThan(3);
   }
 
   @Test

@@ -180,6 +180,7 @@ class ProfileTest {
     assertThat(counts.stream().mapToLong(it -> it).average().orElseThrow())
         .as("%s", counts)
         .isBetween(0.5 * cores, 1.1 * cores);
+    assertThat(counts).allMatch(count -> count <= 1.5 * cores);
   }
 
   private static JobStatus read(Grid grid, Order order, Host via) {

@@ -2,6 +2,7 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ import quarry.wire.Progress;
 class WaitReasonsTest {
   private Grid grid = new Grid(1, Fleet.uniform(8));
 
+  /** One for each reading that gave one. */
+  private final List<String> given = new ArrayList<>();
+
   @Test
   void aLoneJobOfLongTasksBlamesNothingElse() {
     grid.start();
@@ -33,6 +37,7 @@ class WaitReasonsTest {
     assertThat(reasons(order, 600))
         .contains("long tasks are running")
         .allMatch(reason -> reason.matches(".*(long task|check|changing hands|figures may lag).*"));
+    assertThat(given).filteredOn(it -> it.contains("may lag")).hasSizeLessThan(given.size() / 5);
     assertThat(order.isClosed()).isTrue();
   }
 
@@ -127,6 +132,7 @@ class WaitReasonsTest {
                 assertThat(stillMs).isLessThanOrEqualTo(5000);
               } else {
                 reasons.add(progress.getWaitReason());
+                given.add(progress.getWaitReason());
                 firstSeenMs.clear();
               }
             }
