@@ -12,6 +12,8 @@ Each row has the changes above it too, on seeds 1 to 8.
 | No deadline allows for over 60 s, so copies filled every core, and pushed out holders whose checks were under way | While f + 1 members are at work on a step of over a minute, one is honest, and the next backup waits ten minutes. A holder that is being checked is not pushed out first | 1,530 to 2,370 |
 | During the checks the task was backed up again, or taken back as a standstill | Both wait for thirty minutes, if the holders say that their step was long | 1,200 to 1,800 |
 
+The first fix made `status` say that nothing was being done: it followed the newest loan, while the oldest was being checked. It now follows that one.
+
 **Test.** `VeryLongStepsTest`, on 16 seeds.
 
 **Cost.** If a task's first holder lies and its backup is very slow, a third run starts after ten minutes, and not after one.

@@ -35,7 +35,7 @@ public final class Reports {
         }
         continue;
       } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {
-        loans.add(Map.entry(node, place.loans.all().getLast()));
+        loans.add(Map.entry(node, leading(place)));
       }
       if (place.state == Place.State.READY || (place.turn != null && place.turn.isDisplaced())) {
         sum.setReady(sum.getReady() + 1);
@@ -88,6 +88,14 @@ public final class Reports {
           .setDepth(task.getDepth())
           .setProgress(trimmed(below, levels));
     }
+  }
+
+  /** The newest loan, unless an older one has given the outcome. */
+  private static Loan leading(Place place) {
+    return place.loans.all().reversed().stream()
+        .filter(loan -> place.node.outcome() != null && loan.isChecking())
+        .findFirst()
+        .orElse(place.loans.all().getLast());
   }
 
   private static void addWork(Progress.Builder sum, Progress below) {

@@ -1,6 +1,5 @@
 package quarry.sim.liars;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -59,7 +59,8 @@ class EndlessLoansTest {
       withExceptions = AssertionError.class)
   void theyDoNotKeepAnIdleGridBusyWhileTheJobRuns() {
     Grid grid = withLiar(1);
-    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 400, 500).withDepth(200), 1);
+    Order order =
+        grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 400, 500).withDepth(200), 1);
     order.whenSaved(() -> job = order.chain().job());
     grid.world().runUntil(order::isClosed, 200_000);
     assertThat(order.workOverSequential()).isLessThan(3);
