@@ -19,7 +19,7 @@ So the job gets a share, whatever else is lent in its name. The one thing that a
 - A loan lists the last 64 members through whom it has come, in four bytes each. The holder adds its lender, so a liar cannot remove its own name.
 - The root's holder finds its job crowded out if, for ten seconds and three steps, it has ready tasks and the boards count over 2(f + 1) cores for each of its running steps. Terms carry that flag down for five minutes.
 - A flagged holder with spare tasks appeals each second to the last 16 peers that granted one, and to a stranger of the crew at gaps of 1 to 16 s.
-- A busy peer grants one loan if some member is in the lists of all its work in that job, and not in the appeal's. It has one such guest for each core, whose first steps get at most three quarters of the time.
+- A busy peer grants one loan if some member is in the lists of all its work in that job, and not in the appeal's. It has one such guest for each core that the job has there, whose first steps get at most three quarters of the time.
 
 Appeals at all times would split the loans of every full grid. They begin only when the root's holder sees cores that it cannot explain.
 

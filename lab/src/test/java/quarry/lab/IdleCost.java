@@ -1,6 +1,5 @@
 package quarry.lab;
 
-import quarry.core.kernel.Heap;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,6 +24,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Heap;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.members.Rosters;
@@ -73,7 +73,17 @@ final class IdleCost implements Receiver {
     SqliteDisk disk = new SqliteDisk(profile.folder(), 1 << 30, loop, metrics);
     SplittableRandom random = new SplittableRandom(1);
     Env env =
-        new Env(host.signer(), host.trust(), loop, network, disk, null, null, Heap.ENDLESS, random, metrics);
+        new Env(
+            host.signer(),
+            host.trust(),
+            loop,
+            network,
+            disk,
+            null,
+            null,
+            Heap.ENDLESS,
+            random,
+            metrics);
     membership = new Membership(env, rosters);
     loop.execute(() -> {
       membership.start(presence, List.of());

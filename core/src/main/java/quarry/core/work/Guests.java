@@ -1,5 +1,6 @@
 package quarry.core.work;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +52,10 @@ final class Guests {
     int slots = share.site.services().scheduler().slots().count();
     settleUp(Math.max(1, slots));
     long nowMs = clock.nowMs();
-    if (guests.size() >= slots
+    // A guest takes a core only from its own job, which may rightly have none here.
+    if (guests.size()
+            >= Collections.frequency(
+                share.site.services().scheduler().slots().running(), share.site.account())
         || nowMs < Math.max(paidOffMs, invitedUntilMs)
         || lenders(earlier, appellant).containsAll(commonLenders())) {
       return false;

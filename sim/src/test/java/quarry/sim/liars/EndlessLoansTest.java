@@ -66,6 +66,20 @@ class EndlessLoansTest {
     assertThat(order.workOverSequential()).isLessThan(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aJobThatYieldsToAHigherPriorityTakesNoCoresBack(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(8)).start();
+    Researcher researcher = grid.newResearcher(0);
+    Order low = researcher.submit(JobSpec.of(Shape.BINARY, 1 << 16, 100), 1);
+    grid.world().runFor(10_000);
+    UrgentJobs.submit(researcher, JobSpec.of(Shape.BINARY, 1 << 16, 100).withSalt(1), _ -> {});
+    grid.world().runFor(15_000);
+    long before = low.books().totals().runs();
+    grid.world().runFor(60_000);
+    assertThat(low.books().totals().runs() - before).as("of 4,800 runs").isLessThan(240);
+  }
+
   @Test
   void aJobThatFillsTheGridItselfMakesNoAppeals() {
     Grid grid = new Grid(1, Fleet.uniform(8)).start();
