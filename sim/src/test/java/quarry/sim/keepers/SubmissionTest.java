@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -200,6 +201,30 @@ class SubmissionTest {
 
     bench.finish(first.id());
     bench.world.runFor(mine.retryAfterMs());
+    bench.save();
+  }
+
+  @Test
+  void aBurstThroughManyGatewaysIsHeldToTheLimitsFromTheStart() {
+    KeeperLimits.Load few = new KeeperLimits.Load(5, 1000, 1 << 30);
+    Bench bench = new Bench(1, 12, new KeeperLimits(few, few)).start();
+    List<Bench.Attempt> attempts = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      attempts.add(bench.begin(bench.client(bench.stations.get(i % 12)), bench.draft()));
+    }
+    bench.world.runFor(10_000);
+    assertThat(attempts)
+        .allMatch(it ->
+            it.ticket == null
+                ? it.reply instanceof Submitted.Busy
+                : it.reply instanceof Submitted.Saved);
+    assertThat(bench.stations).allMatch(station -> station.keepers.seats().size() <= 10);
+    attempts.removeIf(attempt -> attempt.ticket == null);
+    assertThat(attempts).isNotEmpty();
+    for (Bench.Attempt attempt : attempts) {
+      bench.finish(bench.ticketOf(attempt).id());
+      bench.assertAnswer(bench.ticketOf(attempt).id());
+    }
     bench.save();
   }
 
