@@ -132,7 +132,7 @@ The rows' commands were run by a throwaway script, and only some keys of each re
 - **The yardstick moves more than the builds do.** The same plain programs took 665 s and 806 s, so neither 0.469 nor 0.451 says that the target is near.
 - 5e2712130 used 10 to 16% more CPU than 5a264f57c, and its plain programs 10% more in all. That suggests a slower VM, but no pair tells it apart from a cost of the rule.
 - Against 0.3.0, in three pairs, the wavefront takes 28 to 32% less time, merge sort 23 to 26% less, and the captured array 3 to 12% less. The other two data jobs are level. So are the searches, in one pair, but for `Reversi`, which took 9% longer.
-- **`Lattice 20 32 50000000 1` takes 99 s in both, and took 10.7 s in 0.2.0,** with the same source and answer. It was not traced.
+- **`Lattice 20 32 50000000 1` takes 99 s in both, and took 10.7 s in 0.2.0,** with the same source and answer. It was [traced later](bugs/long-shared-tasks-leave-rounds.md).
 - `Carry` took 17.5 and 10.8 s on one grid, beside a Maven build and five plain solvers, and 4.6 to 7.1 s on the other two. All are in the table.
 - The plain solvers ran beside each other and the metering. They give the answers of `Tsp`, `Score` and `Perft`. Those of the other searches and the data jobs are from `quarry run` at 4625eecf.
 
