@@ -14,6 +14,7 @@ After a split of two minutes, an honest member was shunned in 9 of 10 seeds. [Th
 **Fix.** A verdict waits for a poll that reaches half the grid (`GridReach`). A panel that is cut off is dismissed, and a new one sits 10 s after the grid is back. Panels are drawn afresh, and counted by the grid's present size.
 
 **What failed.** Polling only after a silence: a side of four drew no silent peer while its list was shrinking, in 1 of 401 jobs.
+Counting peers that had shut down as cut off: a model testing this fix found that one liar then stalled new jobs. Listed peers that say goodbye no longer count.
 Letting the small side certify its value with no conviction was rejected on paper, since that value would then win unseen.
 
 **Test.** `SmallSidesTest`, with four and eight machines and splits of 40 and 120 s. It now demands the right value too, which 120 of 120 grids gave.

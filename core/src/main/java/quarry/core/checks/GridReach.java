@@ -27,6 +27,9 @@ final class GridReach {
   /** After a split, the list takes so long to have everyone again. */
   private static final long RETURN_MS = 10_000;
 
+  /** Leavers are dear to count, so that waits until the size has changed by one part in so many. */
+  private static final int SIZE_PER_RECOUNT = 32;
+
   private static final int COUNTS_PER_MINUTE = 12;
 
   /** A side with a fifth of the grid passes one poll in a thousand. */
@@ -50,6 +53,13 @@ final class GridReach {
   /** The grid's largest size in each of the last minutes. */
   private final int[] peaks = new int[PEAK_MINUTES + 1];
 
+  /**
+   * The same with those who had said goodbye. They are not cut off, so the peak is without them.
+   */
+  private final int[] peaksWithLeavers = new int[PEAK_MINUTES + 1];
+
+  private int leavers;
+  private int sizeAtLeavers;
   private long counts;
   private @Nullable Poll poll;
   private long reachedMs = Long.MIN_VALUE;
@@ -64,6 +74,7 @@ final class GridReach {
 
   void count() {
     peaks[minute()] = Math.max(peaks[minute()], members.size());
+    peaksWithLeavers[minute()] = Math.max(peaksWithLeavers[minute()], members.size() + leavers());
     cutOffMs = hasHalved() ? env.clock().nowMs() + RETURN_MS : cutOffMs;
   }
 
@@ -126,6 +137,7 @@ final class GridReach {
   private void age() {
     if (++counts % COUNTS_PER_MINUTE == 0) {
       peaks[minute()] = 0;
+      peaksWithLeavers[minute()] = 0;
     }
     count();
   }
@@ -135,6 +147,15 @@ final class GridReach {
   }
 
   private int peak() {
-    return Arrays.stream(peaks).reduce(members.size(), Math::max);
+    int stayers = Arrays.stream(peaksWithLeavers).max().orElseThrow() - leavers();
+    return Math.max(members.size(), Math.min(Arrays.stream(peaks).max().orElseThrow(), stayers));
+  }
+
+  private int leavers() {
+    if (Math.abs(members.size() - sizeAtLeavers) > sizeAtLeavers / SIZE_PER_RECOUNT) {
+      sizeAtLeavers = members.size();
+      leavers = members.shutDown();
+    }
+    return leavers;
   }
 }

@@ -51,6 +51,11 @@ public interface Members {
     return List.of();
   }
 
+  /** How many of the {@link #offline} have said goodbye. It takes time in step with the list. */
+  default int shutDown() {
+    return 0;
+  }
+
   /** Those of the {@link #offline} that have handed everything over, and left for good. */
   default List<Member> gone() {
     return List.of();

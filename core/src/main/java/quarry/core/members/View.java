@@ -85,6 +85,11 @@ record View(
     return listed(it -> it.kind == Listing.Kind.GONE);
   }
 
+  @Override
+  public int shutDown() {
+    return listed(it -> it.kind == Listing.Kind.LEFT).size();
+  }
+
   private List<Member> listed(Predicate<Listing> wanted) {
     List<Member> found = new ArrayList<>();
     list.roster()

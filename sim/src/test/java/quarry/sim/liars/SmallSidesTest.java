@@ -94,6 +94,23 @@ class SmallSidesTest {
     norDoFourThatAreCutOffOnceTheOthersHaveRefusedToCheck(1_200_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void thoseWhoHaveShutDownInGoodOrderAreNotWaitedFor(long seed) {
+    grid = Grid.fast(seed, Fleet.uniform(17));
+    Cast.alone(grid.hosts().get(7), Lie.ALWAYS_WRONG, 0);
+    grid.start().world().runFor(10_000);
+    for (Host leaver : grid.hosts().subList(8, 17)) {
+      new Faults(grid).shutDown(leaver, 3_600_000);
+      grid.world().runFor(5000);
+    }
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 96, 500), 1, grid.hosts().subList(0, 3));
+
+    assertThat(grid.finish(90_000)).isTrue();
+    assertThat(grid.world().log().count("lies_proven")).isPositive();
+    assertThat(grid.report("shrunk").violations()).isEmpty();
+  }
+
   /** A sound and a faulty machine differ. Until the undoing, no third hears of any check. */
   private SimNetwork.Undo dispute(long seed, int faultyMachines) {
     saveWithNoCores(seed, faultyMachines);
