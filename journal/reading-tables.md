@@ -8,9 +8,9 @@ A table does not say which separator it has, or how many titles stand above its 
 - Under a title that is taken for the header, the true header is a row, which a column of numbers or enums refuses. So for such a column, a later candidate counts only if it has numbers below it. A column of Y and N is then no rival to `n`.
 - A rarer separator in the header is a rival even if it names nothing. `Dose, mg;Patient` and `dose;note, long` have the same shape, and only the rarity of semicolons in text tells them apart.
 - A later row that has the only read name in the same column is data. Both readings give the same tasks for the rows below it, so a wrong guess adds rows and changes no value. A number in the first row, or an empty row above the later one, still makes it a refusal. A roster stays strict, since a row there is an invitation.
-- A later row is data too if it has a number in a column where all rows have one, unless that could be a year.
-- `Dose,mg` over `2,5` has the very shape of `rate,seed` over `2,5`, so only signs can tell them apart. If every row could be one fraction, these are a refusal: a space or a unit after the header's comma, a row with no comma, and decimals such as `5` beside `05`. Whole numbers need a capitalised title and a unit, since `n,ms` is a common header. `Dose,daily` over `2,5` has no sign, and is two columns.
-- `20.000` is doubtful if no cell has a point that can only be decimal, and its column also has a bare `500`. For whole numbers in one column or between tabs, the second is not needed. `1.000` over `2.000` for a `double` has no sign.
+- A later row is data too if it has a number in an unread column where all rows have one, unless that could be a year.
+- `Dose,mg` over `2,5` has the very shape of `rate,seed` over `2,5`, so only signs can tell them apart. If every row could be one fraction, these are a refusal: a space or a unit after the header's comma, a row with no comma, and decimals such as `5` beside `05`. Whole numbers need a capitalised title and a unit, since `n,ms` is a common header. One letter is a unit only after its quantity, as in `Time,s`: taking any refused `Seed,N`. `Dose,daily` over `2,5` has no sign, and is two columns.
+- `20.000` is doubtful if its column has a bare `500`, and no point that can only be decimal. For whole numbers in one column or between tabs, it is enough that the table has no such point. `1.000` over `2.000` for a `double` has no sign.
 
 Rejected:
 

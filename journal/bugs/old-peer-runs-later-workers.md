@@ -10,4 +10,4 @@
 
 **Test.** `UpdateTest.aPeerThatGoesBackRunsNoWorkerOfALaterRelease`.
 
-**Cost.** None.
+**Cost.** The `leave` of 0.4.0 leaves those files behind, so `join` passes over them (`theWorkersFilesThatAnOlderLeaveMissesDoNotBarAJoin`).

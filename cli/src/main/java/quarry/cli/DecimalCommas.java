@@ -14,6 +14,12 @@ final class DecimalCommas {
   private static final Pattern UNIT = Pattern.compile(BASE_UNIT + "(/" + BASE_UNIT + "){0,2}");
   private static final Pattern CAPTION = Pattern.compile("\\p{Lu}\\p{Ll}.*");
 
+  /** After any other word, one letter is more likely a variable. */
+  private static final Pattern WITH_ITS_LETTER =
+      Pattern.compile(
+          "(Time|Duration|Period),[shd]|(Mass|Weight|Dose),g|(Length|Distance|Height|Width|Depth|Radius),m"
+              + "|Volume,[lL]|Temp(erature)?,K|Force,N|Voltage,V|Current,A|Power,W|Energy,J");
+
   private DecimalCommas() {}
 
   /** Whole numbers and a module's arguments need a plainer sign, as "n,ms" is common there. */
@@ -21,9 +27,10 @@ final class DecimalCommas {
     String second = CsvLine.trimmed(titles.get(1));
     boolean takesFractions = cells == Cells.TEXT || cells == Cells.WITH_COMMAS;
     return (cells != Cells.PLAIN && titles.get(1).startsWith(" "))
-        || (UNIT.matcher(second).matches()
-            && (CAPTION.matcher(titles.getFirst()).matches()
-                || (takesFractions && !second.matches("[a-zA-Z]"))));
+        || (second.matches("[a-zA-Z]")
+            ? WITH_ITS_LETTER.matcher(CsvLine.trimmed(titles.getFirst()) + "," + second).matches()
+            : UNIT.matcher(second).matches()
+                && (takesFractions || CAPTION.matcher(titles.getFirst()).matches()));
   }
 
   static boolean isOneFraction(CsvLine row) {

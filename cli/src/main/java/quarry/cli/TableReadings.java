@@ -101,7 +101,7 @@ final class TableReadings {
         } else if (fit.compareTo(Fit.RAGGED) >= 0
             && !isRuledOutByTypes(other, chosen, cellsUnder)
             && (readsOthers || !isHarmlessAsARow(other, chosen, isColumn))
-            && !isNumberedAsARow(other, chosen)) {
+            && !isNumberedAsARow(other, chosen, isColumn)) {
           throw ambiguous(chosen, other);
         }
       } else if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
@@ -188,13 +188,15 @@ final class TableReadings {
                 it.separator() == later.separator() && it.headerLine() == later.headerLine() - 1);
   }
 
-  /** Whether it has a number where all rows have one. A year may be a column's title. */
-  private boolean isNumberedAsARow(Layout later, Layout first) throws IOException {
+  /** Whether it has a number in an unread column of numbers. A year may be a column's title. */
+  private boolean isNumberedAsARow(Layout later, Layout first, Predicate<String> isColumn)
+      throws IOException {
     if (later.separator() != first.separator() || hasNumber(first) || fit(first) != Fit.FULL) {
       return false;
     }
     for (int i : places(later, it -> isNumber(it) && !YEAR.matcher(it.strip()).matches())) {
-      if (!hasRow(first, row -> i >= row.width() || !isNumber(row.cells().get(i)))) {
+      if (!places(first, isColumn).contains(i)
+          && !hasRow(first, row -> i >= row.width() || !isNumber(row.cells().get(i)))) {
         return true;
       }
     }

@@ -220,6 +220,36 @@ class CommandOrdersTest {
     await("that outlasts a restart", () -> isRenewedAt(1, members.get("m0")));
   }
 
+  @Test
+  void andTheCopyLearnsItBeforeItRotates() throws Exception {
+    runOnly(List.of(0));
+    renew("m0", "--force");
+    restore(backups.getFirst());
+    runOnly(List.of(1, 2));
+    renew("m1");
+    heal();
+    await("m0 is renewed", () -> isRenewedAt(1, members.get("m0")));
+    rotate();
+    assertThat(Cooperative.open(folder).member("m0").orElseThrow().getExpiresMs())
+        .isGreaterThan(members.get("m0").identity().expiresMs());
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void aShortInvitationWithdrawsNoRenewal() throws Exception {
+    renew("m0");
+    Cooperative.open(folder).invite("m0", "main", true, Instant.now());
+    renew("m1");
+    assertThat(isRenewedAt(0, members.get("m0"))).isTrue();
+  }
+
+  @Test
+  void norDoesItKeepTheNextFromTheFirstMachine() throws Exception {
+    Cooperative.open(folder).invite("m0", "main", true, Instant.now().plusSeconds(3600));
+    renew("m0", "--valid=50d");
+    assertThat(isRenewedAt(0, members.get("m0"))).isTrue();
+  }
+
   private boolean isRenewedAt(int peer, Profile member) {
     try {
       var found = ClientConnection.renewalAt(member, addresses.get(peer), Duration.ofSeconds(5));

@@ -136,6 +136,7 @@ class SweepTest {
         "String word | word.length() | word,kind/the,article/word,noun/go,verb | the,article,3,/word,noun,4,/go,verb,2,",
         "String n | n.length() | N,Stands for/n,ploidy/mu,mean | n,ploidy,1,/mu,mean,2,",
         "String text | text.length() | id,text,kind/1,hi,text/2,a.png,image | 1,hi,text,2,/2,a.png,image,5,",
+        "int seed | seed | Seed,N/1,100 | 1,100,1,",
         "int n | n | n,ms/10,250/20,500 | 10,250,10,/20,500,20,",
         "double x | x | x,id/1,001/2,012 | 1,001,1.0,/2,012,2.0,",
         "double x | x | x/1.000/2.500 | 1.000,1.0,/2.500,2.5,",
@@ -186,6 +187,9 @@ class SweepTest {
         "String x | X,batch 7/X,note/Ann,a | two ways",
         "int x | x/1.000/20.000 | 1.000 in line 2, which may be 1000 or 1",
         "double x | x/500/1.500 | 1.500 in line 3, which may be 1500 or 1.5",
+        "double x | x/5000/10.000 | which may be 10000 or 10",
+        "int x | x,label/500,1.1/1.000,1.2 | which may be 1000 or 1",
+        "String x | Absorbance by,X/x,450/A,17 | two ways",
         "int x | X,trial/2024,x/1,2 | two ways",
         "int x | X,trial/id,x/1,a | must be a whole number"
       })

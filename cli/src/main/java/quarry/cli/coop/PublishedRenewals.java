@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,7 @@ import quarry.core.blobs.Chunks;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.operator.Edition;
+import quarry.core.operator.Publications;
 import quarry.core.operator.Topic;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -52,7 +54,9 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
   /** Takes the grid's latest into the folder. */
   Learnt learn(List<Contact> peers, boolean force) throws IOException {
     Profile profile = grid.profile(output);
-    Map<Contact, Optional<Edition>> editions = GridPoll.ask(peers, it -> editionAt(profile, it));
+    Map<Contact, List<Edition>> held = GridPoll.ask(peers, it -> editionsAt(profile, it));
+    Map<Contact, Optional<Edition>> editions = new LinkedHashMap<>();
+    held.forEach((peer, its) -> editions.put(peer, its.stream().findFirst()));
     if (editions.isEmpty()) {
       doWithout(
           "no peer tells which renewals the grid has, as those of 0.4.0 cannot. Upgrade one",
@@ -79,14 +83,32 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
           force);
       return new Learnt(true, List.of());
     }
-    return new Learnt(true, edition.lineageMs());
+    List<Edition> learnt = new ArrayList<>(List.of(edition));
+    for (Edition missed :
+        held.values().stream()
+            .flatMap(List::stream)
+            .filter(edition::hasMissed)
+            .distinct()
+            .limit(Publications.MAX_MISSED)
+            .toList()) {
+      List<Contact> sources =
+          held.entrySet().stream()
+              .filter(it -> it.getValue().contains(missed))
+              .map(Map.Entry::getKey)
+              .toList();
+      // One that nobody serves now stays with the peers, as missed.
+      if (takeIn(missed, sources)) {
+        learnt.add(missed);
+      }
+    }
+    return new Learnt(true, Edition.lineageMs(learnt));
   }
 
   /** Everyone's, since some may have slept through an earlier edition. */
   void publish(Duration over, Learnt learnt) throws IOException {
     var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
     body.getIncludedBuilder().addAllEditionsMs(learnt.editionsMs());
-    List<Chunks.Split> files = shards(cooperative.certificatesInForce());
+    List<Chunks.Split> files = shards(cooperative.longestCertificates());
     Hash edition =
         new Publisher(grid, output).publish(Topic.RENEWALS, cooperative.rootKey(), body, files);
     cooperative.learnRenewals(edition, List.of());
@@ -102,14 +124,23 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
     }
   }
 
-  private Optional<Edition> editionAt(Profile profile, Contact peer) throws IOException {
+  /** The peer's latest, and then those that this has missed. */
+  private List<Edition> editionsAt(Profile profile, Contact peer) throws IOException {
     try (var connection = ClientConnection.open(profile, peer, GridPoll.ANSWER_TIME)) {
-      ByteString news = get(connection, ByteString.EMPTY, GridPoll.ANSWER_TIME);
       Trust trust = profile.trust();
       trust.update(cooperative.charter());
-      return news.isEmpty()
-          ? Optional.empty()
-          : Optional.ofNullable(Edition.verify(Publication.parseFrom(news), trust));
+      List<Edition> editions = new ArrayList<>();
+      for (int i = 0; i <= Publications.MAX_MISSED; i++) {
+        ByteString news =
+            get(connection, GetRenewals.newBuilder().setMissed(i), GridPoll.ANSWER_TIME);
+        Edition edition =
+            news.isEmpty() ? null : Edition.verify(Publication.parseFrom(news), trust);
+        if (edition == null) {
+          break;
+        }
+        editions.add(edition);
+      }
+      return editions;
     } catch (Malformed e) {
       throw new IOException("the peer sent no sound publication", e);
     }
@@ -139,7 +170,8 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
       for (Blob file : edition.body().getFilesList()) {
         ByteString shard = ByteString.EMPTY;
         for (ByteString hash : file.getChunkHashesList()) {
-          ByteString chunk = get(connection, hash, FETCH_TIME);
+          ByteString chunk =
+              get(connection, GetRenewals.newBuilder().setChunkHash(hash), FETCH_TIME);
           if (!Chunks.hash(chunk).bytes().equals(hash)) {
             throw new IOException("the peer sent a false chunk");
           }
@@ -151,10 +183,9 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
     return published;
   }
 
-  private static ByteString get(ClientConnection peer, ByteString chunk, Duration time)
+  private static ByteString get(ClientConnection peer, GetRenewals.Builder wanted, Duration time)
       throws IOException {
-    var request =
-        ClientRequest.newBuilder().setGetRenewals(GetRenewals.newBuilder().setChunkHash(chunk));
+    var request = ClientRequest.newBuilder().setGetRenewals(wanted);
     ClientReply reply = peer.call(request.build(), time);
     if (!reply.hasChunk()) {
       throw new IOException(reply.getRefused());

@@ -19,6 +19,7 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Units;
+import quarry.core.identity.Certificates;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Terms;
 import quarry.wire.MemberCertificate;
@@ -99,7 +100,7 @@ public final class RenewCommand implements Callable<Integer> {
       } else if (given != null) {
         Terms terms = given.applyTo(member.getName(), Terms.of(member));
         // A machine takes only a certificate that lasts longer than its own.
-        Instant least = Instant.ofEpochMilli(member.getExpiresMs() + 1);
+        Instant least = Instant.ofEpochMilli(Certificates.rankMs(member) + 1);
         renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
         if (renewed.getLast().withdrawsFrom(Terms.of(member))) {
           losingRights.add(member.getName());

@@ -16,17 +16,18 @@ import quarry.runtime.job.Sweep;
 final class ThousandsPoints {
   private static final Pattern GROUPED = Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
   private static final Pattern WITH_POINT = Pattern.compile("[-+]?\\d*+\\.\\d++([eE][-+]?\\d+)?");
-  private static final Pattern SMALL = Pattern.compile("[-+]?[1-9]\\d{0,2}");
+  private static final Pattern SMALL = Pattern.compile("[-+]?\\d{1,4}");
 
   private ThousandsPoints() {}
 
   /**
    * A program that pads its decimals with zeros pads them all, and seldom those of whole numbers.
-   * One point that can only be decimal settles it for the table.
+   * One point that can only be decimal settles it for its column.
    */
   static void requireNone(
       Path file, List<Cells> columns, char separator, Iterator<Sweep.Row> rows) {
     BitSet isWhole = new BitSet();
+    BitSet hasFraction = new BitSet();
     Map<Integer, Sweep.Row> padded = new TreeMap<>();
     boolean hasCommas = separator == ',' && columns.size() > 1;
     while (rows.hasNext()) {
@@ -40,7 +41,7 @@ final class ThousandsPoints {
             padded.putIfAbsent(i, row);
           }
         } else if (WITH_POINT.matcher(cell).matches()) {
-          return;
+          hasFraction.set(i);
         }
       }
     }
@@ -49,9 +50,9 @@ final class ThousandsPoints {
           switch (columns.get(i)) {
             case UNREAD, TEXT -> false;
             case WITH_COMMAS -> isWhole.get(i);
-            case PLAIN -> isWhole.get(i) || !hasCommas;
+            case PLAIN -> isWhole.get(i) || (!hasCommas && hasFraction.isEmpty());
           };
-      if (isDoubtful) {
+      if (isDoubtful && !hasFraction.get(i)) {
         throw refusal(file, row.number(), row.cells().get(i).strip());
       }
     });

@@ -129,6 +129,31 @@ public final class Cooperative {
     return state.getMembersList().stream().filter(it -> isInForce(it.getBody())).toList();
   }
 
+  /**
+   * Each member's longest, with no right that the latest lacks. A short invitation must not
+   * withdraw a renewal that a sleeping machine has yet to take.
+   */
+  public List<MemberCertificate> longestCertificates() {
+    Map<String, MemberCertificate> latest = membersByName();
+    Map<String, MemberCertificate> longest = membersByName();
+    for (MemberCertificate.Body earlier : outstanding()) {
+      MemberCertificate.Body last = requireNonNull(latest.get(earlier.getName())).getBody();
+      long untilMs = requireNonNull(longest.get(earlier.getName())).getBody().getExpiresMs();
+      if (earlier.getOwnerKey().equals(last.getOwnerKey()) && earlier.getExpiresMs() > untilMs) {
+        Terms terms = Terms.of(earlier).withinRightsOf(Terms.of(last));
+        var body =
+            earlier.toBuilder()
+                .setMaySubmit(terms.maySubmit())
+                .setAlwaysOn(terms.alwaysOn())
+                .setMachines(terms.machines())
+                .clearSuccessions()
+                .addAllSuccessions(charter().getBody().getSuccessionsList());
+        longest.put(earlier.getName(), Certificates.member(root, body.build()));
+      }
+    }
+    return longest.values().stream().filter(it -> isInForce(it.getBody())).toList();
+  }
+
   private boolean isInForce(MemberCertificate.Body member) {
     return !isRevoked(member.getOwnerKey()) && member.getExpiresMs() > System.currentTimeMillis();
   }

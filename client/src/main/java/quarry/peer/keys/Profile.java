@@ -113,6 +113,12 @@ public final class Profile {
     if (Files.isRegularFile(folder.resolve("service/options-1.txt"))) {
       names.remove("service");
     }
+    // The `leave` of 0.4.0 does not know the files that describe later workers.
+    String[] workers = folder.resolve("releases").toFile().list();
+    if (workers != null
+        && Stream.of(workers).allMatch(it -> it.matches("[a-z]+-[\\d.]+\\.start"))) {
+      names.remove("releases");
+    }
     if (!names.isEmpty()) {
       throw new IOException(
           "%s holds other files, such as %s, and a profile needs a folder of its own. Move them away, or name a new folder with --profile"

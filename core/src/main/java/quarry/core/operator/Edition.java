@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,16 +82,21 @@ public record Edition(Topic topic, ByteString key, Hash id, Publication.Body bod
     return fromMs + (long) ((double) spreadMs * StrictMath.cbrt(place));
   }
 
-  /** What an edition includes that takes this one in. */
-  public List<Long> lineageMs() {
-    return Stream.concat(
-            Stream.of(body.getPublishedMs()), body.getIncluded().getEditionsMsList().stream())
+  /** What an edition includes that takes these in. */
+  public static List<Long> lineageMs(List<Edition> editions) {
+    return editions.stream()
+        .flatMap(it ->
+            Stream.concat(
+                Stream.of(it.body.getPublishedMs()),
+                it.body.getIncluded().getEditionsMsList().stream()))
+        .distinct()
+        .sorted(Comparator.reverseOrder())
         .limit(MAX_INCLUDED)
         .toList();
   }
 
   /** Whether it has replaced that one, though its operator did not know of it. */
-  boolean hasMissed(Edition other) {
+  public boolean hasMissed(Edition other) {
     long otherMs = other.body.getPublishedMs();
     List<Long> included = body.getIncluded().getEditionsMsList();
     return topic == Topic.RENEWALS

@@ -49,7 +49,7 @@ public final class Publications {
   private static final long MAX_AHEAD_MS = 60_000;
   private static final long MAX_BEHIND_MS = 600_000;
   private static final String MISSED_TOPIC = "MISSED_RENEWALS";
-  private static final int MAX_MISSED = 4;
+  public static final int MAX_MISSED = 4;
   private static final long MISSED_FOR_MS = Duration.ofDays(400).toMillis();
 
   /** An edition, and the files of it that this peer holds for others. */
@@ -75,6 +75,8 @@ public final class Publications {
 
   /** Editions that any member says were missed, by date. */
   private final NavigableMap<Long, Edition> saidToBeMissed = new TreeMap<>();
+
+  private final Map<Hash, ByteString> missedNews = new LinkedHashMap<>();
 
   /** Those that the current renewals did miss. They are served beside it. */
   private final List<Kept> missed = new ArrayList<>();
@@ -148,15 +150,23 @@ public final class Publications {
           }
         };
     Edition edition = latest(Topic.RENEWALS).orElse(null);
-    if (edition == null || request.getChunkHash().isEmpty()) {
-      answer.accept(edition == null ? ByteString.EMPTY : renewals);
+    int number = request.getMissed();
+    if (edition == null || number < 0 || number > missed.size()) {
+      answer.accept(ByteString.EMPTY);
+      return;
+    } else if (request.getChunkHash().isEmpty()) {
+      answer.accept(number == 0 ? renewals : missedNews.get(missed.get(number - 1).edition.id()));
       return;
     }
-    for (Blob file : edition.body().getFilesList()) {
-      int chunk = file.getChunkHashesList().indexOf(request.getChunkHash());
-      if (chunk >= 0) {
-        readChunk(edition, file, chunk, answer);
-        return;
+    List<Edition> editions = new ArrayList<>(List.of(edition));
+    missed.forEach(it -> editions.add(it.edition));
+    for (Edition one : editions) {
+      for (Blob file : one.body().getFilesList()) {
+        int chunk = file.getChunkHashesList().indexOf(request.getChunkHash());
+        if (chunk >= 0) {
+          readChunk(one, file, chunk, answer);
+          return;
+        }
       }
     }
     answer.accept(null);
@@ -327,6 +337,7 @@ public final class Publications {
     long publishedMs = edition.body().getPublishedMs();
     if (publishedMs + MISSED_FOR_MS > env.clock().wallMs()) {
       saidToBeMissed.put(publishedMs, edition);
+      missedNews.put(id, news);
       keepMissed();
     }
     return new Bulletins.Verdict(id, 1, publishedMs + MISSED_FOR_MS);

@@ -306,4 +306,11 @@ class UpdateTest {
         .as("release 0.4.0 starts any such file")
         .noneMatch(it -> it.endsWith(".worker"));
   }
+
+  @Test
+  void theWorkersFilesThatAnOlderLeaveMissesDoNotBarAJoin() throws Exception {
+    KeptWorkers.save(releases(), "java-1", _ -> new ProcessBuilder("java"));
+    assertThat(join(Cooperative.create(dir, "test", _ -> {}), 100).identity().ownerName())
+        .isEqualTo("ada");
+  }
 }
