@@ -15,7 +15,7 @@ So the same scenario was run with a far commoner bug, as `new RareBug(0.2, 12, 2
 
 The wrong job, seed 74, had two false runs in all, so one checked the other and no sound machine ever differed. That is [the floor](bugs-in-large-jobs.md), which both builds have.
 This scenario has no crash, split or second liar, so it cannot show what the fixes gain. The directed tests do: `HiddenOutbreakTest`'s cases of a late panel, a late check, a decoy, a rival job and an earlier outbreak failed in 18 of 18 runs before them.
-In `OutbreakTest`'s sweeps, [false failures](bugs/a-bug-fails-a-sound-job.md) went from 15 of 408 to none of 412.
+In `OutbreakTest`'s sweeps, [false failures](bugs/a-bug-fails-a-sound-job.md) went from 15 of 408 to none of 412. A later run had none of 411, but one job with tasks of 150 s took 6.8 times its work, where the test allows 6.5. That was not traced.
 
 ## Goodput
 
