@@ -15,3 +15,6 @@ If two keepers were cut off, the client left a gateway that had six receipts jus
 **Cost.** Ten small questions a second for each segment under way. A gateway may send a segment b + 1 times.
 
 **What stays.** A split that lasts can still make the answer late, or "no answer". It [cannot be "busy"](../busy-after-signing.md).
+
+The liar line of the promise check has not passed since. Three runs shared 32 cores with other tests, at loads of 35 to 190. Seed 32404 had one late answer, of 12.2 s, and in a second run two, of 10.8 and 16.0 s.
+Seed 19932 had about 16, of up to 45 s. The last two runs were stopped before their verdicts, and none of these answers was traced.
