@@ -334,49 +334,86 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Of release 0.4.0
 
+- [A bug on a few machines failed a sound job as unrepeatable](a-bug-fails-a-sound-job.md)
 - [A true task of an `any` hid another's write (open for outer readers)](any-hides-a-write.md)
+- [Appeals gave cores to a job of a lower priority](appeals-pass-a-priority.md)
 - [An argument ran another constructor, or lost a letter](argument-picks-another-constructor.md)
 - [An array as a C state was cut to one element](array-state-is-cut.md)
+- [An attempt dropped the writes of a task that threw](attempt-loses-writes.md)
 - [A sound backup was set aside as damaged](backup-beside-a-later-log.md)
 - [`bestMove` gave the last move for the first](best-move-after-a-cycle.md)
+- [A peer's bounds added up to more than its heap](bounds-exceed-the-heap.md)
+- [C states and numbers were cut without a word](c-states-and-longs-are-cut.md)
+- [A cancelled job's profile had less work than `status` had shown](cancelled-account-below-status.md)
+- [A table that travelled found a key that it had lost](changed-key-is-found-again.md)
+- [A result's static object became its neighbour](constant-becomes-its-neighbour.md)
 - [A value that a constructor made became another value](constructors-handles.md)
+- [A result was refused though the reader declared its classes](declared-class-is-not-enough.md)
+- [A dedicated peer's workers starved on busy cores](dedicated-workers-starve.md)
 - [One deep row made a whole sweep unreadable](deep-row-hides-a-sweep.md)
+- [A false value won while its panel still sat](disputes-lapse.md)
 - [False parts were shown as certified during a dispute](doubted-parts-are-shown.md)
+- [Each `renew` drew everyone's turn again](each-renewal-redraws-the-turns.md)
+- [A checker that claimed to be free checked a quarter more](eager-checker.md)
 - [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
 - [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
-- [Shared tasks with equal hash sets are not shared (open)](equal-hash-sets-are-not-shared.md)
+- [Shared tasks with equal hash sets were not shared](equal-hash-sets-are-not-shared.md)
 - [Thousands of equal tasks killed or froze peer after peer](equal-tasks.md)
 - [Seventeen failed jobs locked their researcher out](failed-jobs-fill-the-share.md)
+- [A join of tiny tasks could be left with no check](forgotten-crumbs.md)
 - [A restart forgot a dispute, and a false value won](forgotten-disputes.md)
+- [Unlocking a free lock did not throw](free-lock-is-unlocked.md)
 - [A frozen worker was never replaced](frozen-worker.md)
+- [A lying gateway could show a disputed part](gateway-shows-disputed-part.md)
+- [A job waited for ever if one of its graphs fitted no check](graph-fits-no-check.md)
 - [Half a surrogate pair in an exception's message became `?`](half-a-pair-in-a-message.md)
+- [A hand-over during a recovery lost all the work below](hand-over-during-a-recovery.md)
 - [A `HashMap` lost keys, and addresses decided what a key was asked](hash-table-loses-keys.md)
+- [A later lie, or another job, hid the sign of a shared bug](hidden-specimens.md)
 - [The HTTP API missed a renewal, and told a revoked member to retry](http-misses-a-members-standing.md)
 - [Breaking ties by identity hash code dropped elements](identity-hash-ties.md)
 - [An input that was replaced during a submission arrived cut or mixed](input-replaced-while-read.md)
 - [Inputs were let go before the end that frees them was written](inputs-freed-before-the-end.md)
+- [Jobs that each fitted alone waited for each other's memory](jobs-wait-for-each-others-memory.md)
 - [A reused key gave the earlier job for data that the root refuses](key-reused-with-refused-data.md)
 - [A failed job's large inputs were never repaired](large-inputs-not-repaired.md)
 - [A failed job may keep fewer than 16 MiB of its earlier parts (open)](large-parts-before-a-failure.md)
 - [A queued deletion removed a confirmed copy](late-deletion.md)
 - [`leave` deleted a database that was set aside](leave-deletes-damaged-db.md)
+- [A lender could have its holder dial any peers, without limit](lender-has-a-holder-dial.md)
+- [Three liars could erase a job that had run for a whole retention](liars-erase-an-old-job.md)
 - [Liars could take keepers' seats by calling themselves steady](liars-take-seats.md)
 - [Ranges of a file with bare carriage returns had the wrong lines](lines-that-end-with-a-return.md)
 - [A subclass of `HashSet` got the linked class's methods](linked-methods-leak.md)
+- [Shared tasks that pass a list down failed at 50,000 levels](loans-take-a-level.md)
+- [C's `powl` computed in `double`](long-doubles-in-c.md)
+- [A long `BigInteger` froze the Python process](long-integer-freezes-python.md)
 - [Long methods were refused as not valid](long-methods-refused.md)
+- [Long shared tasks run on many peers (open)](long-shared-tasks-leave-rounds.md)
 - [Lost alarms released a false value](lost-alarms-release-a-false-value.md)
+- [A global that one C task set for another gave a wrong value (open if both write it)](lost-globals.md)
+- [One lost message made a save of 9 MiB take 15 s](lost-offers-of-segments.md)
 - [A lost or shared upload gave "refused" or "busy" for a valid job](lost-upload-is-a-refusal.md)
+- [A lowered `cores` was passed during long library calls](lowered-cores-are-passed.md)
 - [`@PerTask` on a class broke `==` with its constants](marked-constant-travels.md)
 - [A peer ignored the mended release for a day](mended-release-ignored.md)
 - [Method references threw false `ClassCastException`s](method-references-cast.md)
 - [A sweep misread its table](misread-tables.md)
+- [Moving a profile dropped the earlier runtime](moved-profile-drops-a-runtime.md)
 - [A multi-release library ran its oldest classes](multi-release-jar.md)
+- [Mute connections kept members out](mute-sockets-keep-members-out.md)
 - [After a clock was put back 14 s, a name gave the older job](name-after-the-clock-steps-back.md)
+- [A name gave an older job's value if two machines' clocks differed](names-and-two-clocks.md)
 - [Joins with a function nested only 50,000 deep](narrow-joins-count-twice.md)
+- [Needless loans slowed a job to the pace of one peer](needless-loans-crowd-a-job-out.md)
+- [Newcomers took no copy of a result that ended while dates were behind](newcomers-refuse-backdated-results.md)
 - [Seconds at the limit of processes broke a peer until it restarted](no-new-thread.md)
 - [A failed migration left a folder that the old release refused](no-way-back-from-a-migration.md)
+- [A peer that went back to 0.4.0 ran later jobs by its old rules](old-peer-runs-later-workers.md)
 - [A replaced release key became valid again](old-release-key-returns.md)
+- [An old certificate took back the right that a new invitation gave](old-renewal-undoes-an-invitation.md)
 - [A job with two answers ended with one of them](one-side-convicts-the-other.md)
+- [A proven shared bug came back after a week, or a lift](outbreak-lapses.md)
 - [A run that a backup overtook was never compared](overtaken-runs-are-not-compared.md)
 - [Words that fit the record's own constructor went to another](own-constructor-passed-over.md)
 - [At f = 0, a parent ran its 10,000 children again and again](own-graph-redone.md)
@@ -388,44 +425,65 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A publication from a fast clock blocked `release stop` and `renew`](publication-from-tomorrow.md)
 - [Python fetched a slow value again and again](python-fetches-a-slow-value-again.md)
 - [Python ran a dictionary's titles, and refused a named tuple](python-rows-misread.md)
+- [Recursion inside the JDK took no fuel, and had no limit](recursion-in-the-jdk.md)
 - [Four faulty machines get an honest member shunned in a short split](refusals-make-a-small-side-large.md)
+- [A relay that dropped under a quarter was not found](relay-drops-a-few.md)
 - [`members` showed a volunteer who could still run jobs](renew-leaves-the-right.md)
 - [`renew` let a revoked member back in](renew-unrevokes.md)
 - [A confirmed renewal or release was lost if the peers crashed at once](renewal-lost-in-a-crash.md)
+- [An expired peer never got its renewal](renewal-needs-a-first-contact.md)
+- [`renew` withdrew a renewal that the answering peers had missed](renewal-that-the-answering-peers-missed.md)
 - [`renew` from a restored folder withdrew others' renewals, and `rotate` withdrew all](renewals-withdrawn.md)
 - [A repeated `--input-result` name dropped a result](repeated-result-name.md)
 - [Requests with one key were answered after up to 26 s](requests-wait-for-one-key.md)
+- [Jobs of different researchers shared a worker](researchers-share-a-worker.md)
 - [A backup that was copied back in place went unnoticed](restore-in-place.md)
+- [A result has lost the identity of its records (open)](result-loses-identity-of-records.md)
 - [A result that was read as a file gave its encoding](result-read-as-a-file.md)
 - [A result's strings and lambdas became those of the job that read it](result-read-with-another-jobs-numbers.md)
+- [A resumed job lost its finished work after a revocation or a renewal (partly open)](resume-after-a-revocation.md)
 - [`release retire` took the newest runtime](retire-newest.md)
 - [With two of eight keepers lost, no retry of a running job succeeded](retry-needs-fresh-receipts.md)
 - [The same request with the same key got 409](retry-resolves-a-name-again.md)
 - [`revoke`, `shares` and `join` confirmed what had no effect](revoke-of-a-mistyped-key.md)
+- [A revoked key could still second a false value](revoked-keys-vote.md)
+- [A revoked machine could cancel its owner's other jobs](revoked-machine-cancels.md)
 - [A large roster locked the operator out of the root key](roster-locks-operator-out.md)
+- [A rush of jobs got "no answer" in place of "busy"](rush-gets-no-answer.md)
 - [In Rust, a file read as empty](rust-files-read-as-empty.md)
 - [Rust's numbers changed between tasks and in results](rusts-numbers-changed.md)
 - [Branch and bound forgot its best solution (open for later solutions)](search-forgets-its-bound.md)
 - [A task that was both shared and checked was never shared](shared-and-checked.md)
+- [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
+- [A short name gave another job's value](short-name-taken-for-an-id.md)
+- [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
+- [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)
+- [A release from a clock that was behind would update all peers at once](slow-clock-updates-all-at-once.md)
 - [Small differences from plain Java (some open)](small-differences-from-java.md)
+- [A sweep misread row numbers, thousands and a tuple's fields](small-misreadings-of-rows.md)
 - [A reader that stalled kept its HTTP connection for ever](stalled-http-readers.md)
 - [A hung release outlived its launcher, and launchd cut a hand-over short](stopping-a-peer.md)
+- [A stranded job's value was lost with its last keepers](stranded-outcome-lost.md)
 - [A stream paid for another stream's source](stream-pays-for-another.md)
+- [A repeated sweep cancelled its job before the new one was saved](sweep-cancels-before-saving.md)
 - [A repeated sweep ignored its new name, priority and memory](sweep-ignores-new-settings.md)
 - [A sweep reported rows that its output lacked](sweep-output-replaced.md)
 - [A sweep took its own files for inputs](sweep-reads-its-own-files.md)
 - [A repeated sweep read its own result](sweep-reads-its-own-result.md)
 - [A row of data was taken for a table's header](table-rows-taken-for-a-header.md)
+- [A job waited for ever if a task killed every worker](task-kills-every-worker.md)
 - [A C++ task read another base class of its state](task-reads-another-base.md)
 - [Text that was not UTF-8 was changed, and fields vanished](text-that-is-not-utf-8.md)
+- [A gateway looked for only 62 of a job's input results (partly open)](too-many-results-to-look-for.md)
 - [`quarry_any` took the integer 1 for false](truth-as-an-integer.md)
 - [A worker that could not be confined ran all the same](unconfined-by-default.md)
-- [Some calls did unbounded work before they paid (open for shared lists)](unpaid-work-in-the-jdk.md)
+- [Some calls did unbounded work before they paid](unpaid-work-in-the-jdk.md)
 - [One part that could not be printed hid a job's other parts](unprintable-part-hides-others.md)
 - [A liar can give a job a false state in `quarry list` (open)](unproved-states-in-a-list.md)
 - [An unreadable sector kept a peer from starting](unreadable-sector.md)
 - [One liar could hide a shared bug's voters](unsigned-voters.md)
 - [A shared bug won if its voters left](untested-voters-win.md)
+- [One liar could give a job any state in `list`](unverified-states.md)
 - [`usage` left out cancelled steps](usage-omits-cancelled-steps.md)
 - [`verify` accepted some changed exports](verify-accepts-a-changed-export.md)
 - [One valid job exhausted the heaps of its peers](waiters-exhaust-heaps.md)
