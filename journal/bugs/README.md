@@ -455,7 +455,6 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Rust's numbers changed between tasks and in results](rusts-numbers-changed.md)
 - [Branch and bound forgot its best solution (open for later solutions)](search-forgets-its-bound.md)
 - [A task that was both shared and checked was never shared](shared-and-checked.md)
-- [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
 - [A short name gave another job's value](short-name-taken-for-an-id.md)
 - [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
 - [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)
