@@ -59,7 +59,7 @@ public record Quirks(String end, int leaves, long burn) implements Task<Object> 
     }
     Integer boxed = 10_000, again = 10_000;
     assert salt < 0;
-    return String.join(" ", "" + bits, fault, "" + (boxed == again), "" + new Object().hashCode(),
+    return String.join(" ", "" + bits, fault, "" + (boxed == again), "" + new Object(),
         "" + Set.of("q", "b", "z"), "" + new HashSet<>(List.of(Suit.values())),
         String.format("%,.2f %d", 1234.5, salt), "TITLE".toLowerCase(), "" + "\u00e9".getBytes().length,
         Long.toHexString(Double.doubleToRawLongBits(Math.sqrt(-1.0 - salt))));
