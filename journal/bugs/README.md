@@ -354,7 +354,6 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A false value won while its panel still sat](disputes-lapse.md)
 - [False parts were shown as certified during a dispute](doubted-parts-are-shown.md)
 - [Each `renew` drew everyone's turn again](each-renewal-redraws-the-turns.md)
-- [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
 - [A checker that claimed to be free checked a quarter more](eager-checker.md)
 - [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
 - [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
@@ -455,6 +454,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Rust's numbers changed between tasks and in results](rusts-numbers-changed.md)
 - [Branch and bound forgot its best solution (open for later solutions)](search-forgets-its-bound.md)
 - [A task that was both shared and checked was never shared](shared-and-checked.md)
+- [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
 - [A short name gave another job's value](short-name-taken-for-an-id.md)
 - [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
 - [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)

@@ -244,6 +244,16 @@ class CommandOrdersTest {
   }
 
   @Test
+  void aRightOfAShortInvitationIsRenewedOnlyAsLongAsAsked() throws Exception {
+    Instant soon = Instant.now().plus(Duration.ofDays(31));
+    Cooperative.open(folder).invite("guest", "main", false, soon.plusSeconds(10_000_000));
+    Cooperative.open(folder).invite("guest", "main", true, Instant.now().plusSeconds(3600));
+    run("renew", "guest", "--valid=30d");
+    assertThat(Cooperative.open(folder).member("guest").orElseThrow().getExpiresMs())
+        .isLessThan(soon.toEpochMilli());
+  }
+
+  @Test
   void norDoesItKeepTheNextFromTheFirstMachine() throws Exception {
     Cooperative.open(folder).invite("m0", "main", true, Instant.now().plusSeconds(3600));
     renew("m0", "--valid=50d");

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,6 +93,10 @@ public final class RenewCommand implements Callable<Integer> {
       table.entries().forEach(it -> wanted.put(it.name(), it.terms().orElse(options)));
     }
     List<Terms> renewed = new ArrayList<>();
+    Map<String, List<Terms>> earlier =
+        cooperative.outstanding().stream()
+            .map(Terms::of)
+            .collect(Collectors.groupingBy(Terms::name));
     List<String> losingRights = new ArrayList<>();
     for (MemberCertificate.Body member : cooperative.members()) {
       GivenTerms given = wanted.remove(member.getName());
@@ -99,8 +104,13 @@ public final class RenewCommand implements Callable<Integer> {
         output.note(member.getName() + " is revoked, and was left out.");
       } else if (given != null) {
         Terms terms = given.applyTo(member.getName(), Terms.of(member));
-        // A machine takes only a certificate that lasts longer than its own.
-        Instant least = Instant.ofEpochMilli(Certificates.rankMs(member) + 1);
+        // A machine takes only a certificate that lasts longer than its own. But a right that
+        // was given for a short time must not get the date of one that lacks it.
+        boolean addsARight =
+            earlier.getOrDefault(member.getName(), List.of()).stream()
+                .anyMatch(it -> it.until(terms.expires()).withdrawsFrom(terms));
+        long passedMs = addsARight ? member.getExpiresMs() : Certificates.rankMs(member);
+        Instant least = Instant.ofEpochMilli(passedMs + 1);
         renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
         if (renewed.getLast().withdrawsFrom(Terms.of(member))) {
           losingRights.add(member.getName());

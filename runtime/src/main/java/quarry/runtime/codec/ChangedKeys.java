@@ -20,6 +20,7 @@ import quarry.runtime.sandbox.support.JobRecord;
 final class ChangedKeys {
   private static final int MAX_DEPTH = 4;
   private static final int MAX_WATCHED_BYTES = 64;
+  private static final int MAX_OPENED = 8;
   private static final MethodHandle HASH =
       JdkFields.getter(new HashMap<>(Map.of(0, 0)).entrySet().iterator().next().getClass(), "hash");
 
@@ -51,13 +52,19 @@ final class ChangedKeys {
     return watch.firstChanged().isPresent() ? Hints.HASHING_WRITES : null;
   }
 
-  /** Only the key and its small parts, since each key of a graph may lead to all the rest. */
+  /**
+   * Only the key and the small parts near it, since each key of a graph may lead to all the rest.
+   */
   private static void watchCounters(Object key, Watch watch) {
-    watch.add(key, null, null, 0);
-    Reachable.partsOf(key)
-        .filter(part ->
-            part != null && !Traits.isScalar(part) && Costs.bytes(part) <= MAX_WATCHED_BYTES)
-        .forEach(part -> watch.add(part, null, null, 0));
+    List<Object> near = new ArrayList<>(List.of(key));
+    for (int i = 0; i < Math.min(near.size(), MAX_OPENED); i++) {
+      Reachable.partsOf(near.get(i))
+          .limit(i == 0 ? Long.MAX_VALUE : MAX_OPENED)
+          .filter(part ->
+              part != null && !Traits.isScalar(part) && Costs.bytes(part) <= MAX_WATCHED_BYTES)
+          .forEach(near::add);
+    }
+    near.forEach(part -> watch.add(part, null, null, 0));
   }
 
   private static boolean hashesAsBefore(Map.Entry<?, ?> node) {

@@ -46,6 +46,43 @@ class KnownDifferencesTest {
   }
 
   @Test
+  void aKeyCountsItsHashingInAPartOfAPart() throws IOException {
+    assertPlainOrStopped(
+        """
+        class Stats { final int[] hashes = {0}; }
+        class Key { final Stats stats = new Stats(); public int hashCode() { stats.hashes[0]++; return 1; } }
+        Set<Key> set = new HashSet<>(List.of(new Key()));
+        return Step.done(0).then(_ -> Step.done("" + set.iterator().next().stats.hashes[0]));
+        """);
+  }
+
+  @Test
+  void aTreeOrdersByIdentityCodesInLongs() throws IOException {
+    assertPlainOrStopped(
+        """
+        class Town implements Comparable<Town> {
+          public int compareTo(Town o) { long x = System.identityHashCode(this), y = System.identityHashCode(o); return x < y ? -1 : x > y ? 1 : 0; }
+        }
+        return Step.<Town>all(9, _ -> () -> Step.done(new Town())).then(all -> {
+          Set<Town> set = new TreeSet<>(all);
+          return Step.<String>forward(() -> Step.done("" + set.containsAll(all.reversed())));
+        });
+        """);
+  }
+
+  @Test
+  void aMarkedArrayOfZerosIsASentinel() throws IOException {
+    assertPlainOrStopped(
+        """
+        @PerTask class Moves {
+          static final int[] STAY = {0, 0};
+          static boolean is(int[] one, int[] other) { return one == other; }
+        }
+        return Step.<int[]>forward(() -> Step.done(Moves.STAY)).then(it -> Step.done("" + Moves.is(it, Moves.STAY)));
+        """);
+  }
+
+  @Test
   void aFreeLockIsUnlocked() throws IOException {
     assertPlainOrStopped(
         "new java.util.concurrent.locks.ReentrantLock().unlock(); return Step.done(\"\");");

@@ -1,5 +1,6 @@
 package quarry.wasm.job;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,11 +57,23 @@ final class LostGlobals {
   private final LlvmProgram program;
   private final Map<String, AddressFlow> tasks = new LinkedHashMap<>();
 
+  /** For a global, those that start with pointers to it alone. */
+  private final Map<String, List<String>> pointingAt = new LinkedHashMap<>();
+
   /** What a call through a pointer may run. */
   private final AddressFlow callbacks;
 
   private LostGlobals(LlvmProgram program, AddressFlow all) {
     this.program = program;
+    program
+        .variables
+        .keySet()
+        .forEach(pointer -> {
+          List<String> targets = program.initialisers.getOrDefault(pointer, List.of());
+          if (Set.copyOf(targets).size() == 1) {
+            pointingAt.computeIfAbsent(targets.getFirst(), _ -> new ArrayList<>()).add(pointer);
+          }
+        });
     Set<String> entries =
         all.sourcesOf(
             all.instructions.stream()
@@ -143,6 +156,7 @@ final class LostGlobals {
   /** Of the global itself, or of what lies behind its pointers. */
   private Use use(AddressFlow flow, String global, boolean isBehind) {
     Set<String> own = flow.madeFrom(List.of(global));
+    own.addAll(flow.behind(flow.madeFrom(pointingAt.getOrDefault(global, List.of()))));
     Use ofOwn = use(flow, own);
     if (!isBehind) {
       return ofOwn;

@@ -132,6 +132,7 @@ public final class HashUses {
     private boolean isKept;
 
     private boolean isStored;
+    private boolean mayOrder;
 
     Optional<Need> follow(Value code) {
       add(code, true);
@@ -141,7 +142,7 @@ public final class HashUses {
         method.values().usersOf(next.value.origin).forEach(it -> note(method, it, next.isWhole));
       }
       return tellsApart || (isKept && !picksABucket)
-          ? Optional.of(new Need(picksABucket, tellsApart, isStored))
+          ? Optional.of(new Need(picksABucket, tellsApart || mayOrder, isStored))
           : Optional.empty();
     }
 
@@ -155,6 +156,12 @@ public final class HashUses {
     private void note(JobClass.Method method, DataFlow.Operand use, boolean isWhole) {
       Instruction user = method.values().instruction(use.at());
       Value result = new Value(method, use.at());
+      mayOrder |=
+          user.opcode() == Opcode.LCMP
+              || method.code().stream()
+                  .anyMatch(it ->
+                      it instanceof InvokeInstruction any
+                          && any.name().stringValue().startsWith("compar"));
       if (user instanceof InvokeInstruction call) {
         noteCall(call, use.index(), result, isWhole);
         return;
