@@ -6,7 +6,7 @@
 
 **Cause.** Each rule had been narrowed because its first form failed right programs.
 
-**Fix.** Each is followed further. A row of zeros in a marked table is still open.
+**Fix.** Three are followed further. The array of zeros is open: refusing one that leaves unchanged also failed a right job whose task had counted nothing.
 
 **Test.** `KnownDifferencesTest` and `set-through-a-global.c` in `BoundaryTest`.
 

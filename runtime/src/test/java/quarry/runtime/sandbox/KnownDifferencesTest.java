@@ -9,6 +9,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
 import quarry.runtime.sandbox.classes.Refusal;
 
 /** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
@@ -71,15 +73,25 @@ class KnownDifferencesTest {
   }
 
   @Test
-  void aMarkedArrayOfZerosIsASentinel() throws IOException {
-    assertPlainOrStopped(
+  @ExpectedToFail(
+      value = "a marked array of zeros is taken for a tally",
+      withExceptions = AssertionError.class)
+  void aMarkedArrayOfZerosIsASentinel() throws Exception {
+    String job =
         """
-        @PerTask class Moves {
+        @PerTask
+        public record Job() implements Task<String> {
           static final int[] STAY = {0, 0};
-          static boolean is(int[] one, int[] other) { return one == other; }
+          static final Map<Integer, Integer> MEMO = new HashMap<>();
+          static int[] move(int n) { return MEMO.computeIfAbsent(n, k -> k % 2) == 0 ? STAY : new int[] {n, 1}; }
+          static int count(List<int[]> all, int[] wanted) { int n = 0; for (int[] it : all) if (it == wanted) n++; return n; }
+          public Step<String> run() {
+            return Step.<int[]>all(10, i -> () -> Step.done(move(i))).then(all -> Step.done(count(all, STAY) + " stay"));
+          }
         }
-        return Step.<int[]>forward(() -> Step.done(Moves.STAY)).then(it -> Step.done("" + Moves.is(it, Moves.STAY)));
-        """);
+        """;
+    assertThat(SequentialRun.run(TestJobs.source(job), TestJobs.SILENT).outcome().toString())
+        .doesNotContain("0 stay");
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class RemadeConstants {
       "mark only the fields that change, and keep constants in unmarked ones, or hand on a copy";
 
   /** {@code place} is that of the initialiser. */
-  record Remade(Object object, String field, String place, boolean mayBeFilled) {}
+  record Remade(Object object, String field, String place) {}
 
   /** Marks a class with a field that the job writes. Each task fills a tally of its own. */
   public interface Tally {}
@@ -117,9 +117,9 @@ public final class RemadeConstants {
       if (next == null || hasOneIdentity(next) || !seen.add(next)) {
         continue;
       }
-      if ((i == 0 && isCompared) || classes.contains(";" + next.getClass().getName() + ";")) {
-        boolean mayBeFilled = !(i == 0 && isCompared) && isBlank(next);
-        PerTaskState.current().remade.add(new Remade(next, field, place, mayBeFilled));
+      if ((i == 0 && isCompared)
+          || (classes.contains(";" + next.getClass().getName() + ";") && !isBlank(next))) {
+        PerTaskState.current().remade.add(new Remade(next, field, place));
       }
       if (next instanceof JobInstance made) {
         int _ = IdentityHashes.lastingCodeOf(made);
@@ -168,7 +168,7 @@ public final class RemadeConstants {
     }
     Set<Object> objects = leaving.get();
     for (Remade remade : state.remade) {
-      if (objects.contains(remade.object) && (!remade.mayBeFilled || isBlank(remade.object))) {
+      if (objects.contains(remade.object)) {
         throw Guards.forbidden(
             remade.place
                 + " makes an object for the @PerTask field "
