@@ -356,6 +356,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Each `renew` drew everyone's turn again](each-renewal-redraws-the-turns.md)
 - [A checker that claimed to be free checked a quarter more](eager-checker.md)
 - [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
+- [Eased rules let wrong values through again (partly open)](eased-rules-of-identity.md)
 - [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
 - [Shared tasks with equal hash sets were not shared](equal-hash-sets-are-not-shared.md)
 - [Thousands of equal tasks killed or froze peer after peer](equal-tasks.md)
@@ -419,6 +420,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [At f = 0, a parent ran its 10,000 children again and again](own-graph-redone.md)
 - [The page showed three false things](page-shows-false-things.md)
 - [`result --partial --output` wrote an outcome that is not final to the final file](partial-output-looks-final.md)
+- [On a busy machine, a lowered `cores` did not stop a stuck step](pause-unnoticed-on-busy-cores.md)
 - [Each `$ref` in a sweep's row pointed to the wrong place](pointers-in-a-sweeps-row.md)
 - [`join` and `leave` destroyed a user's files, and left the peer's open to others](profile-in-a-users-folder.md)
 - [A progress callback hung or failed every thread of the Java client](progress-callback-holds-the-client.md)
@@ -456,6 +458,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A task that was both shared and checked was never shared](shared-and-checked.md)
 - [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
 - [A short name gave another job's value](short-name-taken-for-an-id.md)
+- [A renewal gave a short right a long date](short-right-renewed-for-long.md)
 - [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
 - [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)
 - [A release from a clock that was behind would update all peers at once](slow-clock-updates-all-at-once.md)

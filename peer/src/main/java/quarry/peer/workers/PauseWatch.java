@@ -1,6 +1,7 @@
 package quarry.peer.workers;
 
 import java.util.Collection;
+import quarry.wire.FromWorker;
 
 /**
  * Notices a worker that keeps more cores busy than it has steps to run, after its machine's owner
@@ -21,11 +22,14 @@ final class PauseWatch {
   }
 
   /** The watch ends once no step is paused. */
-  void heard(double busyCores, Collection<RunningStep> steps) {
+  void heard(FromWorker figures, Collection<RunningStep> steps) {
     if (isOn && !isIgnored()) {
       long allowedCores = steps.stream().filter(RunningStep::hasCore).count();
       isOn = allowedCores < steps.size();
-      inExcess = isOn && busyCores > allowedCores + SLACK_CORES ? inExcess + 1 : 0;
+      // A worker of 0.4.0 tells only its load, which a busy machine keeps low.
+      boolean isOver =
+          figures.getHasUnheededPause() || figures.getBusyCores() > allowedCores + SLACK_CORES;
+      inExcess = isOn && isOver ? inExcess + 1 : 0;
     }
   }
 

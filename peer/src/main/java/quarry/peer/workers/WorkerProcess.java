@@ -269,7 +269,7 @@ final class WorkerProcess {
     if (message.hasBusyCores()) {
       busyCores = message.getBusyCores();
       heapMiB = Math.clamp(message.getHeapMib(), 0, maxHeapMiB);
-      pauses.heard(busyCores, runs.values());
+      pauses.heard(message, runs.values());
       if (pauses.isIgnored()) {
         kill();
       }

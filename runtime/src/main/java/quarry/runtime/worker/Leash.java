@@ -77,6 +77,10 @@ final class Leash implements AutoCloseable {
     }
   }
 
+  static boolean isAnyPauseUnheeded() {
+    return ALL.stream().anyMatch(it -> it.paused && !it.waiting);
+  }
+
   boolean isHeld() {
     return paused || cancelled;
   }

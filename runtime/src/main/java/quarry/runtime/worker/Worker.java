@@ -77,6 +77,7 @@ public final class Worker {
             worker.peer.send(
                 FromWorker.newBuilder()
                     .setBusyCores(cores)
+                    .setHasUnheededPause(Leash.isAnyPauseUnheeded())
                     .setHeapMib((int) (Runtime.getRuntime().totalMemory() >> 20))));
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
