@@ -10,10 +10,16 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | two liars | 9323d337 | 8026 | **Failed.** All 332 jobs ended rightly. One submission was answered after 15.3 s, untraced |
 | laptops | 9323d337 | 28277 | Passed, with 399 jobs |
 | `no_room`, `cramped`, `rot` and the rest of that line | 9323d337 | 32036 | Passed, with 13 jobs |
+| liar, three times | while saves were being mended | 32404, 19932 | **Failed,** with [late answers](bugs/lost-offers-of-segments.md). Two were stopped early, and one job had not ended |
+| liar | 07fb8de8 | 32404 | **Failed.** All 752 jobs ended rightly. One save took 13.3 s, across three of `flapping`'s splits |
+| bad neighbours | 18c8e9dd | 21871 | **Failed.** All 31 jobs ended rightly, but [two were late, and a core was freed late](bugs/hungry-tasks-are-late.md) |
+| `heavy` and `comb` | 18c8e9dd | 1 | **Failed** with those two late again. 0.4.0 passed |
+| default | 18c8e9dd | 5294 | **Failed.** All 1,387 jobs ended rightly. Two answers were late, one of them "no answer" after 26 s in `broken_uploads`. Untraced |
+| two liars | 5c544055 | 27842 | Stopped in its second scenario, with no verdict. `strike` took 540 s at a load of 140 |
 
-The last four ran side by side. The other lines, and the sweep of `chaos-all`, have not run. Goodput and `lab sim rare-bug` were not measured again.
+The other lines, and the sweep of `chaos-all`, have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
 
-`scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs. It was not run for earlier releases. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. Both ran before the last fixes.
+`scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs, at 5c544055. It was not run for earlier releases. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. That was before the last fixes.
 
 ## Changed tests
 
@@ -26,7 +32,10 @@ Models that did not write the changes read them. They found these weaker, and th
 | The scenario `Stranding` | A value when one of the last f + 1 members has a disk that takes no writes. The six failing seeds of [the last checker](bugs/last-checker-never-starts.md) pass for that reason |
 | Six programs of the sandbox's corpus | A value when all their fields are marked. They now stop. A seventh, which was right, is expected to fail |
 | `pointers.c` | That an address may travel in a union or a `uintptr_t` |
-| `ManyWaitersTest`, which is new | That one of its graphs ends: it compares two counters. It never ran against the old code |
+| `CostOfAConvictionTest` | Extra work under a twentieth. It allows a fifteenth, and the old limits are expected to fail |
+| `OutbreakTest` | That a dispute which somebody pursues lapses, which was a bug. One case infects one machine, not two |
+| `StaticComparator`, `NodeOfOneStaticRow`, two programs that return identity codes, and one case of `EarlierResultTest` | A value. They now stop |
+| `template.cpp` of `BoundaryTest` | That an address may travel in an `int` |
 | `CommandOrdersTest`, which is new | With one peer running, it forces a busy `revoke` without reading the reason |
 
 ## What the second readings showed

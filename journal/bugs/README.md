@@ -372,6 +372,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A `HashMap` lost keys, and addresses decided what a key was asked](hash-table-loses-keys.md)
 - [A later lie, or another job, hid the sign of a shared bug](hidden-specimens.md)
 - [The HTTP API missed a renewal, and told a revoked member to retry](http-misses-a-members-standing.md)
+- [Tasks that need over half a heap, and do not say so, are late (open)](hungry-tasks-are-late.md)
 - [Breaking ties by identity hash code dropped elements](identity-hash-ties.md)
 - [An input that was replaced during a submission arrived cut or mixed](input-replaced-while-read.md)
 - [Inputs were let go before the end that frees them was written](inputs-freed-before-the-end.md)
