@@ -16,6 +16,7 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | `heavy` and `comb` | 18c8e9dd | 1 | **Failed** with those two late again. 0.4.0 passed |
 | default | 18c8e9dd | 5294 | **Failed.** All 1,387 jobs ended rightly. Two answers were late, one of them "no answer" after 26 s in `broken_uploads`. Untraced |
 | two liars | 5c544055 | 27842 | Stopped in its second scenario, with no verdict. `strike` took 540 s at a load of 140 |
+| two liars | 5c544055 | 27842 | Passed, with 385 jobs, once the other runs had ended |
 
 The other lines, and the sweep of `chaos-all`, have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
 
