@@ -7,27 +7,35 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.model.Hash;
 import quarry.wire.Lead;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /**
- * The best that one job's searches have found. What other peers say goes only to this peer's steps,
- * and only what those report is passed on. So a false lead travels one hop, and hides no true one.
+ * The best that one job's searches have found. What other peers say goes to this peer's steps, and
+ * only what those report is spread. So a false lead travels one hop, or along with finished work,
+ * and hides no true one.
  */
 public final class SearchBounds {
   /** In one message. If there are more, they take turns. */
   private static final int MAX_SEARCHES = 8;
+
+  /** With finished work, and from one sender. */
+  private static final int MAX_KEPT = 32;
 
   private static final int MAX_OWN_BYTES = 256 << 10;
   private static final int BYTES_PER_LEAD = 200;
   private static final int MAX_SENDERS = 32;
   private static final int MAX_BYTES_PER_SENDER = 32 << 10;
 
+  /** A peer's own word has no ledger. */
+  private record Source(PeerId peer, long ledger) {}
+
   /** By search, the latest to change last. */
   private final LinkedHashMap<Long, Lead> own = new LinkedHashMap<>();
 
-  private final LinkedHashMap<PeerId, List<Lead>> heard = new LinkedHashMap<>();
+  private final LinkedHashMap<Source, List<Lead>> heard = new LinkedHashMap<>();
 
   /** The searches whose leads are yet to be told, and those of the message that is due. */
   private final LinkedHashSet<Long> untold = new LinkedHashSet<>();
@@ -41,20 +49,50 @@ public final class SearchBounds {
 
   /** Takes these in place of what the sender said before. */
   public void hear(PeerId sender, List<Lead> leads) {
-    List<Lead> kept = new ArrayList<>();
-    long bytes = 0;
-    for (Lead lead : leads) {
-      bytes += lead.getSerializedSize();
-      if (bytes <= MAX_BYTES_PER_SENDER && kept.size() < MAX_SEARCHES && isNews(lead)) {
-        kept.add(lead);
-      }
-    }
+    hear(new Source(sender, 0), leads);
+  }
+
+  /** Those of a ledger, as that peer has shown it. One peer may show many. */
+  public void read(PeerId shownBy, Hash taskId, PeerId writer, List<Lead> leads) {
+    hear(new Source(shownBy, taskId.a() ^ writer.key().a()), leads);
+  }
+
+  private void hear(Source sender, List<Lead> leads) {
+    List<Lead> kept = fitting(leads.stream().filter(this::isNews));
     if (!kept.isEmpty()) {
       heard.putLast(sender, kept);
     }
     if (heard.size() > MAX_SENDERS) {
       heard.pollFirstEntry();
     }
+  }
+
+  private static List<Lead> fitting(Stream<Lead> leads) {
+    List<Lead> kept = new ArrayList<>();
+    long bytes = 0;
+    for (Lead lead : leads.distinct().limit(MAX_KEPT).toList()) {
+      if (bytes + lead.getSerializedSize() <= MAX_BYTES_PER_SENDER) {
+        bytes += lead.getSerializedSize();
+        kept.add(lead);
+      }
+    }
+    return kept;
+  }
+
+  /**
+   * Those that go wherever finished work goes, since nobody will find them again. No step here may
+   * have weighed a sender's yet, and no sender crowds out another.
+   */
+  public List<Lead> toKeep() {
+    List<Lead> leads = new ArrayList<>(toTell());
+    for (int i = 0; i < MAX_KEPT && !heard.isEmpty(); i++) {
+      for (List<Lead> said : heard.sequencedValues().reversed()) {
+        if (i < said.size() && isNews(said.get(i))) {
+          leads.add(said.get(i));
+        }
+      }
+    }
+    return fitting(leads.stream());
   }
 
   /** Those that others can verify. */
@@ -94,7 +132,7 @@ public final class SearchBounds {
       return order;
     }
     StepOrder.Builder told = order.toBuilder().addAllLeads(toTell());
-    heard.values().forEach(told::addAllLeads);
+    heard.values().stream().flatMap(List::stream).distinct().forEach(told::addLeads);
     return told.build();
   }
 

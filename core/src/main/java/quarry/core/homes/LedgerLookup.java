@@ -29,6 +29,7 @@ import quarry.model.Malformed;
 import quarry.wire.Fact;
 import quarry.wire.Graph;
 import quarry.wire.HomeMessage;
+import quarry.wire.Lead;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
@@ -71,6 +72,8 @@ public final class LedgerLookup {
     default void heardGraph(Graph graph) {}
 
     default void heardSpan(long task, long micros) {}
+
+    default void heardLeads(PeerId shownBy, PeerId writer, List<Lead> leads) {}
   }
 
   /** One entry of one writer's. */
@@ -268,6 +271,7 @@ public final class LedgerLookup {
           break;
         }
         finish(fromHolder, header);
+        listener.heardLeads(answer.from, PeerId.from(header.getWriter()), header.getLeadsList());
       } catch (Malformed e) {
         // Anyone can write to a home, so this says nothing of the home or of the other ledgers.
         env.monitor().count("homes_false_ledgers", 1);

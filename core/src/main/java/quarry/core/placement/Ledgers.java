@@ -95,6 +95,7 @@ public final class Ledgers {
     finished.setReworkCpuMicros(finished.getReworkCpuMicros() + unsavedMicros);
     return ledger
         .setFinished(finished)
+        .addAllLeads(placement.site.account().leads().toKeep())
         .addAllStock(placement.site.services().payloads().stock(payloads))
         .build();
   }

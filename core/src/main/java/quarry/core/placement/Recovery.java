@@ -28,6 +28,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.loans.Loan;
 import quarry.model.Hash;
 import quarry.wire.Graph;
+import quarry.wire.Lead;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 import quarry.wire.Payload;
@@ -149,6 +150,11 @@ final class Recovery {
           @Override
           public void heardSpan(long task, long micros) {
             paths.add(task, micros);
+          }
+
+          @Override
+          public void heardLeads(PeerId shownBy, PeerId writer, List<Lead> leads) {
+            site.account().leads().read(shownBy, node.id(), writer, leads);
           }
 
           @Override

@@ -401,6 +401,9 @@ final class Holding {
         .addAllSuspects(share.site.suspects().toTell())
         .addAllStock(share.site.services().payloads().stock(payloads));
     claim.sentResult(result.hasHint() && !result.getChecking());
+    if (result.hasHint()) {
+      share.tell(claim.lender(), share.site.account().leads().toKeep());
+    }
     holdings.results.add(claim.lender(), result.build());
   }
 

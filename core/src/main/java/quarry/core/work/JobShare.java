@@ -21,6 +21,7 @@ import quarry.core.placement.JobContext;
 import quarry.core.placement.Placement;
 import quarry.core.placement.StepTimes;
 import quarry.model.Hash;
+import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
 
 /** This peer's share of one job: its graph, and the parts that work on that. */
@@ -95,20 +96,22 @@ final class JobShare {
 
   /** The loans that are still being worked on join all who can use a lead. */
   private void spreadLeads() {
-    Env env = site.services().env();
     Set<PeerId> neighbours = new LinkedHashSet<>(placement.holdersAtWork());
     for (Holding holding : holdings.values()) {
       if (holding.node().outcome() == null) {
         holding.claims.all().forEach(claim -> neighbours.add(claim.lender()));
       }
     }
-    neighbours.remove(env.self().peer());
-    var leads =
-        LoanMessage.Leads.newBuilder()
-            .setJob(job.id().a())
-            .addAllLeads(site.account().leads().toTell());
-    neighbours.forEach(
-        peer -> WorkMessages.send(env, peer, LoanMessage.newBuilder().setLeads(leads)));
+    List<Lead> leads = site.account().leads().toTell();
+    neighbours.forEach(peer -> tell(peer, leads));
+  }
+
+  void tell(PeerId peer, List<Lead> leads) {
+    Env env = site.services().env();
+    if (!leads.isEmpty() && !peer.equals(env.self().peer())) {
+      var told = LoanMessage.Leads.newBuilder().setJob(job.id().a()).addAllLeads(leads);
+      WorkMessages.send(env, peer, LoanMessage.newBuilder().setLeads(told));
+    }
   }
 
   void tick() {

@@ -2,17 +2,18 @@ package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Join;
 import quarry.model.ReadyTasks;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Runs;
 import quarry.runtime.search.Memory;
+import quarry.wire.Lead;
 import quarry.wire.Outcome;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -46,6 +47,8 @@ class SearchMemoryTest {
       }
       """;
 
+  private final List<Lead> leads = new ArrayList<>();
+  private boolean keepsLeads;
   private long tasks;
 
   @Test
@@ -53,9 +56,10 @@ class SearchMemoryTest {
     assertThat(solve(TestJobs.source(PUZZLE, "0"), true)).isEqualTo(15.0);
   }
 
+  /** Peers keep a part's lead with its outcome. */
   @Test
-  @ExpectedToFail("a solution that is found after a part was made reaches it only through caches")
   void andOneThatAnEarlierPartFoundLater() throws Exception {
+    keepsLeads = true;
     assertThat(solve(TestJobs.source(PUZZLE, "15"), true)).isEqualTo(15.0);
   }
 
@@ -116,10 +120,15 @@ class SearchMemoryTest {
   private Outcome solve(Program program, Task task, boolean forgets) {
     Program worker = forgets ? program.with(new Memory()) : program;
     StepReport report =
-        TestHost.run(worker, TestHost.order(task).setEager(forgets), () -> 5_000_000).getFirst();
+        TestHost.run(
+                worker, TestHost.order(task).setEager(forgets).addAllLeads(leads), () -> 5_000_000)
+            .getFirst();
     tasks += report.getTasks();
     assertThat(tasks).as("tasks and visits").isLessThan(500_000);
     if (report.hasOutcome()) {
+      if (keepsLeads && report.hasLead()) {
+        leads.add(report.getLead());
+      }
       return report.getOutcome();
     }
     ReadyTasks ready = new ReadyTasks();
