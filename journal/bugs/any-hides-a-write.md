@@ -1,4 +1,4 @@
-# A true task of an `any` hid another's write (open for outer readers)
+# A true task of an `any` hid another's write
 
 **How it showed.** Task 3 set `found[0]` and failed for it, task 7 was true, and the continuation gave -1 where plain Java gives 3.
 
@@ -6,12 +6,10 @@
 
 **Cause.** A true task outweighs every failure. An `any` that answers at once cannot know whether a task to the left would write.
 
-**Fix.** If a continuation that waits for the join may read what the job may change, the join becomes an `OrderedAny`: a `first` that passes over all failures but forbidden writes. It is made of existing vertices, so no peer's rules changed.
+**Fix.** If the join's tasks, or any below them, may change static data or an object that another task holds, it becomes an `OrderedAny`: a `first` that passes over all failures but lost writes. [Which joins keep an order](../ordering-any.md) has the options, and what cycles need.
 
-A refusal at submission was rejected: the analysis cannot tell a write that is undone, or one to another list, so valid searches would fail. Here a wrong guess only costs time.
+The first fix asked who could read the data, and knew only the continuations of the same task. A write stayed hidden from siblings and outer tasks, and in jobs with shared tasks.
 
-**Still open.** The write stays hidden if the writer then throws, if only a sibling or an outer task reads it, as in a recursive search, or if the job has shared tasks, where a task to the left may be a cycle. Ordering every `any` whose tasks share a list would cure the first two, but would make nearly every recursive search a `first`.
+**Test.** `OrderedAnyTest`, and the `Any` cases of `arrivals.java.txt`.
 
-**Test.** `OrderedAnyTest`. Its case of an outer reader is expected to fail.
-
-**Cost.** Such a join waits for the tasks to the left of the true one, has them checked, and runs one more continuation for each.
+**Cost.** Such a join waits for the tasks to the left of the true one, has them checked, and runs one more continuation for each. That includes a search that changes shared data and undoes the change.

@@ -174,6 +174,16 @@ public final class Join {
         : inputs.subList(0, passed[v] + 1);
   }
 
+  /** Whether it is {@link #ENDLESS}, with or without the parts that a top join adds. */
+  public static boolean isEndless(Outcome outcome) {
+
+    Failure failure = outcome.getFailure();
+    return outcome.equals(ENDLESS)
+        || (failure.getTopParts() > 0
+            && !Attempts.catches(failure)
+            && failure.getMessage().equals(ENDLESS.getFailure().getMessage()));
+  }
+
   public static boolean hasTask(Vertex vertex) {
     return switch (vertex.getKind()) {
       case SPAWN, THEN, CHECK -> true;
@@ -280,7 +290,7 @@ public final class Join {
     Vertex gate = vertex(v);
     if (hasTask(gate)) {
       Outcome input = input(gate, 0);
-      if (gate.getTakesEndless() && input.equals(ENDLESS)) {
+      if (gate.getTakesEndless() && isEndless(input)) {
         return null;
       }
       boolean passes =

@@ -132,6 +132,10 @@ abstract class Reader {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
 
+  void unordered() {
+    throw new Malformed(Tag.NOT_CANONICAL);
+  }
+
   void endsShared(int type) {
     throw new Malformed(Tag.NOT_CANONICAL);
   }
@@ -339,6 +343,11 @@ abstract class Reader {
       case Tag.LAST -> {
         Malformed.unless(in.position() == 1, Tag.NOT_CANONICAL);
         last();
+        yield read(in.get());
+      }
+      case Tag.UNORDERED -> {
+        Malformed.unless(depth() == 1 && nextTag() != Tag.UNORDERED, Tag.NOT_CANONICAL);
+        unordered();
         yield read(in.get());
       }
       case Tag.EARLIER -> earlier(in.getInt());

@@ -239,6 +239,12 @@ class Decoder extends Reader {
   }
 
   @Override
+  void unordered() {
+    Malformed.unless(style == Style.TASK && run.problem == null, WRONG_TYPE);
+    run.isUnordered = true;
+  }
+
+  @Override
   void endsShared(int type) {
     Malformed.unless(style == Style.TASK, WRONG_TYPE);
     run.valueOf = schema.record(schema.classAt(type));

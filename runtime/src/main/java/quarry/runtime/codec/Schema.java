@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
 import quarry.api.BestMove;
@@ -53,12 +51,6 @@ final class Schema {
   /** Whether any record has a {@link JobType#notInValue}. */
   final boolean limitsSharedValues;
 
-  /** Whether any task, continuation or maker may try to change static state. */
-  final boolean mayChangeStatics;
-
-  /** The kinds of object that any of those may write to, or null if that is not known. */
-  private final @Nullable Set<Class<?>> written;
-
   final Handover handover;
   final Constants constants;
 
@@ -94,24 +86,6 @@ final class Schema {
       indexes.put(type, indexes.size());
     }
     limitsSharedValues = records.values().stream().anyMatch(it -> !it.notInValue.isEmpty());
-    // Only the code of records is analysed.
-    boolean hasPlainTasks =
-        classes.stream()
-            .anyMatch(it -> Task.class.isAssignableFrom(it) && !it.isRecord() && !it.isInterface());
-    mayChangeStatics =
-        hasPlainTasks || records.values().stream().anyMatch(it -> it.mayChangeStatics);
-    written =
-        hasPlainTasks
-            ? null
-            : records.values().stream()
-                .flatMap(it -> it.arraysWritten.stream())
-                .collect(Collectors.toSet());
-  }
-
-  /** False only if none of the job's code writes to an object of that kind. */
-  boolean mayWriteAnywhere(Object object) {
-    return written == null
-        || written.contains(Traits.isPrimitiveArray(object) ? object.getClass() : Object.class);
   }
 
   /** False only for an array of primitives that code of this class cannot write to. */

@@ -186,6 +186,11 @@ public final class TaskCodec implements JobRecord.Copier {
     return run.isLast;
   }
 
+  /** Whether the running code has the mark of {@link Parcel#unordered}, which it passes on. */
+  public boolean isUnordered() {
+    return run.isUnordered;
+  }
+
   /** Where the running code is, in brackets and after a space. */
   public String place() {
     return run.place();

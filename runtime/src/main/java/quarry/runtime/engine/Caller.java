@@ -109,6 +109,12 @@ final class Caller {
       if (!(call instanceof Range) && givesTheResult(use, depth)) {
         result = proofread(result);
       }
+      if (depth == 0
+          && !(call instanceof Range)
+          && (use == Body.RUN || use == Body.CHECKED)
+          && result instanceof Node first) {
+        result = SecondPass.after(first, call, codec);
+      }
       if (use != Body.CHECK) {
         meter.throwIfStopped();
       }
@@ -207,6 +213,9 @@ final class Caller {
     if (use == Body.WEIGH) {
       taskCodec.begin(((Body) call).parcel(), childDepth - 1);
       return planner.holdValue(OrderedAny.weigh(Held.open(input, taskCodec)));
+    }
+    if (use == Body.SECOND_PASS) {
+      return SecondPass.resume((Body) call, Held.rope(input, codec), childDepth, planner);
     }
     if (use == Body.LEND) {
       return Lending.lend((Body) call, childDepth, planner);

@@ -78,7 +78,10 @@ final class Frontier {
       boolean awaitsSolver = node.use == Body.CHECK && node.next == 0;
       Vertex.Kind kind = awaitsSolver ? Vertex.Kind.CHECK : Vertex.Kind.THEN;
       node.vertex = call(kind, node.inputs[1], node, waitedFor);
-      vertices.get(node.vertex).setProofreads(node.use == Body.PROOFREAD);
+      vertices
+          .get(node.vertex)
+          .setProofreads(node.passesTinyValues())
+          .setTakesEndless(node.use == Body.SECOND_PASS);
       nextCall = node == top ? node.vertex : nextCall;
     }
     if (node.owner != null) {

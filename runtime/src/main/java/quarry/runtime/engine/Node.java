@@ -131,6 +131,11 @@ final class Node {
         && (shared || !awaited);
   }
 
+  /** Whether its continuation is left out for a value that is too small to be unreadable. */
+  boolean passesTinyValues() {
+    return use == Body.PROOFREAD || use == Body.SECOND_PASS;
+  }
+
   /** How many inputs after the next could be under way beside it, counting only the nearest. */
   int spareInputs() {
     int end = kind == Vertex.Kind.THEN ? 0 : Math.min(inputs.length, next + Limits.FAN_OUT);
@@ -144,9 +149,11 @@ final class Node {
   /** Takes the outcome of the next input, and says whether that resolves this node. */
   boolean accept(@Nullable Object held, long size, Codec codec) {
     boolean failed = held instanceof Held.Failed;
-    boolean passes = failed || (use == Body.PROOFREAD && Values.isTiny(size));
-    if (kind == Vertex.Kind.THEN && next == 0 && !passes) {
-      value = held;
+    boolean passes = failed || (passesTinyValues() && Values.isTiny(size));
+    boolean hasNoEnd =
+        use == Body.SECOND_PASS && held instanceof Held.Failed it && Join.isEndless(it.outcome);
+    if (kind == Vertex.Kind.THEN && next == 0 && (hasNoEnd || !passes)) {
+      value = hasNoEnd ? Parcel.of(SecondPass.NO_END) : held;
       next = 1;
       return false;
     } else if (kind == Vertex.Kind.ATTEMPT) {

@@ -7,10 +7,10 @@ import quarry.runtime.codec.TaskFailure;
 import quarry.wire.Vertex;
 
 /**
- * An {@code any} whose tasks may write to something that a continuation reads. Such a task fails,
- * and a true task to its right must not outweigh that: plain Java would have seen the write. So the
- * join is a {@code first} over the tasks, which passes over all other failures. If none is true, a
- * plain {@code any} of the same tasks gives false or the leftmost failure.
+ * An {@code any} whose tasks may write to something that others hold too. Such a task fails, and a
+ * true task to its right must not outweigh that: plain Java would have seen the write. So the join
+ * is a {@code first} over the tasks, which passes over all other failures. If none is true, a plain
+ * {@code any} of the same tasks gives false or the leftmost failure.
  */
 final class OrderedAny {
   private OrderedAny() {}

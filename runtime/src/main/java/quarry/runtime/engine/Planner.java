@@ -12,8 +12,8 @@ import quarry.api.Slot;
 import quarry.api.Step;
 import quarry.model.Piece;
 import quarry.runtime.codec.Codec;
+import quarry.runtime.codec.ExposedData;
 import quarry.runtime.codec.Holders;
-import quarry.runtime.codec.Onlookers;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
@@ -36,6 +36,9 @@ final class Planner {
   /** A continuation that is not the run's last. */
   private record Waiter(Node node, Holders.Scope scope) {}
 
+  /** A gate whose one input is an {@code any} that may have to become an {@link OrderedAny}. */
+  private record DoubtfulAny(Node gate, ExposedData data) {}
+
   final Codec codec;
   final TaskCodec taskCodec;
 
@@ -50,8 +53,7 @@ final class Planner {
   /** The values among the steps, which may yet get marks. */
   private final List<Node> values = new ArrayList<>();
 
-  /** Of the root step, once it has turned out to have an {@code any} within it. */
-  private @Nullable Onlookers onlookers;
+  private final List<DoubtfulAny> doubtful = new ArrayList<>();
 
   private @Nullable Object rootStep;
 
@@ -95,7 +97,7 @@ final class Planner {
     nodes = 0;
     reuses = 0;
     rootStep = step;
-    onlookers = null;
+    doubtful.clear();
     if (!waiters.isEmpty() || !values.isEmpty()) {
       waiters.clear();
       values.clear();
@@ -104,6 +106,11 @@ final class Planner {
     if (root.resolved && (!taskCodec.endsSharedTask() || Traits.hasNoIdentity(root.value))) {
       bytes = root.bytes;
       return root.value;
+    }
+    for (DoubtfulAny any : doubtful) {
+      if (any.data.isShared(reuses > 0)) {
+        any.gate.inputs[0] = OrderedAny.of((Node) any.gate.inputs[0], this);
+      }
     }
     if (seen != null && reuses >= WOVEN_REUSES) {
       seen.values().forEach(node -> node.woven = true);
@@ -153,7 +160,8 @@ final class Planner {
 
   /** One of the runtime's own continuations. */
   Node then(Node input, byte use) {
-    Node node = new Node(Vertex.Kind.THEN, new Object[] {input, snapshot(null, use)}, depth);
+    Body body = counted(new Body(use, codec.pack(null, Style.TASK)));
+    Node node = new Node(Vertex.Kind.THEN, new Object[] {input, body}, depth);
     node.use = use;
     return node;
   }
@@ -276,18 +284,20 @@ final class Planner {
     return node;
   }
 
-  /** With shared tasks, a task to the left may be a cycle that only a later one decides. */
-  @SuppressWarnings("ReferenceEquality")
   private Node buildInOrder(@Nullable Object step) {
-    if (step == null
-        || rootStep == null
-        || step == rootStep
-        || !Onlookers.isAny(step)
-        || codec.hasSharedTasks) {
-      return build(step);
+    Node node = build(step);
+    if (!codec.mayHideWrites
+        || step == null
+        || !ExposedData.isAny(step)
+        || taskCodec.isUnordered()) {
+      return node;
     }
-    onlookers = onlookers == null ? new Onlookers(codec, rootStep) : onlookers;
-    return onlookers.maySeeAWriteOf(step) ? OrderedAny.of(build(step), this) : build(step);
+    ExposedData data = new ExposedData(taskCodec, step);
+    if (data.isEmpty()) {
+      return node;
+    }
+    doubtful.add(new DoubtfulAny(new Node(Vertex.Kind.ANY, new Object[] {node}, depth), data));
+    return doubtful.getLast().gate;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -431,7 +441,10 @@ final class Planner {
       throw TaskFailure.mistake("a task or a continuation is null");
     }
     boolean isShared = codec.hasSharedTasks && code instanceof SharedTask;
-    int size = codec.comparesObjects && !isShared ? -1 : codec.smallBytes(code, Style.TASK);
+    int size =
+        (codec.comparesObjects && !isShared) || taskCodec.isUnordered()
+            ? -1
+            : codec.smallBytes(code, Style.TASK);
     if (size >= 0) {
       add(2 + size);
       return code;

@@ -7,24 +7,15 @@ import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.nio.Buffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import quarry.runtime.sandbox.WriteTracer.Place;
 import quarry.runtime.sandbox.classes.Checker;
-import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Rule;
 
-/**
- * Finds the methods that may write to an array of primitives that their task was given. A write to
- * an array that was just made does not count, and one to a parameter is the caller's.
- */
+/** Finds the instructions that write to an array of primitives. */
 final class ArrayWrites {
   static final Set<Class<?>> ALL =
       Set.of(
@@ -37,48 +28,32 @@ final class ArrayWrites {
           float[].class,
           double[].class);
 
-  private record Place(JobClass.Method method, int at) {}
-
-  /** The instruction there writes to this operand, counting the receiver. */
-  private record Write(Place place, int operand, Class<?> array) {}
-
-  private final Map<JobClass.Method, List<Place>> calls = new HashMap<>();
-  private final Set<Write> seen = new HashSet<>();
-  private final ArrayDeque<Write> open = new ArrayDeque<>();
   private final Reach reach;
-  private final BiConsumer<JobClass.Method, Class<?>> found;
+  private final WriteTracer writes;
 
-  private ArrayWrites(Reach reach, BiConsumer<JobClass.Method, Class<?>> found) {
+  private ArrayWrites(Reach reach, WriteTracer writes) {
     this.reach = reach;
-    this.found = found;
+    this.writes = writes;
   }
 
-  /** Tells {@code found} of each such method, with the class of the array. */
-  static void find(
-      Reach reach, List<JobClass.Method> methods, BiConsumer<JobClass.Method, Class<?>> found) {
-    ArrayWrites writes = new ArrayWrites(reach, found);
+  /** Adds each, with the class of the array. */
+  static void find(Reach reach, List<JobClass.Method> methods, WriteTracer writes) {
+    ArrayWrites finder = new ArrayWrites(reach, writes);
     for (JobClass.Method method : methods) {
       for (int at = 0; at < method.code().size(); at++) {
-        writes.visit(new Place(method, at));
+        finder.visit(new Place(method, at));
       }
-    }
-    while (!writes.open.isEmpty()) {
-      writes.trace(writes.open.remove());
     }
   }
 
   private void visit(Place place) {
-    Object element = place.method.code().get(place.at);
+    Object element = place.method().code().get(place.at());
     if (element instanceof ArrayStoreInstruction store
-        && !place.method.operands().storesToNewArray(place.at)) {
-      withElements(store.typeKind()).forEach(array -> add(new Write(place, 0, array)));
-    } else if (element instanceof InvokeInstruction call) {
-      Checker.Use use = reach.checker.check(call);
-      if (use instanceof Checker.OwnCall(JobClass.Method callee)) {
-        calls.computeIfAbsent(callee, _ -> new ArrayList<>()).add(place);
-      } else if (use instanceof Checker.Call(Class<?> owner, Rule rule, var _)) {
-        visit(place, call, owner, rule);
-      }
+        && !place.method().operands().storesToNewArray(place.at())) {
+      withElements(store.typeKind()).forEach(array -> writes.add(place, 0, array));
+    } else if (element instanceof InvokeInstruction call
+        && reach.checker.check(call) instanceof Checker.Call(Class<?> owner, Rule rule, var _)) {
+      visit(place, call, owner, rule);
     }
   }
 
@@ -88,55 +63,18 @@ final class ArrayWrites {
       int operand = rule.number("writes") + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1);
       for (Class<?> array :
           target.isArray() ? withElements(TypeKind.from(target.componentType())) : ALL) {
-        add(new Write(place, operand, array));
+        writes.add(place, operand, array);
       }
     }
     // A buffer may wrap any array.
     if (Buffer.class.isAssignableFrom(owner)
         && call.name().stringValue().matches("put.*|compact")) {
-      ALL.forEach(array -> found.accept(place.method, array));
+      ALL.forEach(array -> writes.blame(place.method(), array));
     }
   }
 
-  private void add(Write write) {
-    if (seen.add(write)) {
-      open.add(write);
-    }
-  }
-
-  private void trace(Write write) {
-    JobClass.Method method = write.place.method;
-    // Libraries are large, and their flow takes time to follow.
-    List<Set<Integer>> operands =
-        reach.classes.isAuthors(method.owner.name)
-            ? method.values().operandsOf(write.place.at)
-            : List.of();
-    if (write.operand >= operands.size()) {
-      found.accept(method, write.array);
-      return;
-    }
-    for (int origin : operands.get(write.operand)) {
-      if (origin >= 0
-          ? !makesArray(method.values().instruction(origin))
-          : method.isVirtual() || reach.isCalledFromOutside(method)) {
-        found.accept(method, write.array);
-      } else if (origin < 0) {
-        passToCallers(method, origin, write.array);
-      }
-    }
-  }
-
-  private void passToCallers(JobClass.Method method, int origin, Class<?> array) {
-    for (int operand = 0; operand < method.operandCount(); operand++) {
-      if (DataFlow.parameter(method.slotOfOperand(operand)) == origin) {
-        for (Place call : calls.getOrDefault(method, List.of())) {
-          add(new Write(call, operand, array));
-        }
-      }
-    }
-  }
-
-  private static boolean makesArray(Instruction instruction) {
+  static boolean makesArray(Place place) {
+    Instruction instruction = place.method().values().instruction(place.at());
     if (!(instruction instanceof InvokeInstruction call)) {
       return instruction.opcode() == Opcode.NEWARRAY;
     }

@@ -17,6 +17,12 @@ public final class Handover {
   /** The kinds of static state that a write could be aimed at, as {@link Footprints} names them. */
   private final Set<Class<?>> staticKinds = new HashSet<>(Set.of(Class.class));
 
+  /** The same as {@link WritesBelow} names them. */
+  private final Set<Class<?>> kindsOfConstants = new HashSet<>();
+
+  /** Any code may come by a static task or function. */
+  private final Set<Class<?>> writtenByConstants = new HashSet<>();
+
   private final Rewritten code;
   final Frozen frozen;
 
@@ -31,12 +37,15 @@ public final class Handover {
     for (Object constant : constants) {
       if (ArrayWrites.ALL.contains(constant.getClass())) {
         staticKinds.add(constant.getClass());
+        kindsOfConstants.add(constant.getClass());
       } else if (constant instanceof Object[]
           || constant instanceof Freezable
           || constant instanceof EnumSet
           || changesFieldsOf(constant.getClass())) {
         staticKinds.add(Object.class);
+        kindsOfConstants.add(WritesBelow.kindOf(constant.getClass()));
       }
+      writtenByConstants.addAll(writtenBelow(constant.getClass()));
     }
   }
 
@@ -78,11 +87,29 @@ public final class Handover {
     return code.assumesTheWorst || !Collections.disjoint(arraysWrittenBy(record), staticKinds);
   }
 
-  /** Whether a continuation of this class may read static state that a write could be aimed at. */
-  public boolean mayReadStatics(Class<?> type) {
-    return code.assumesTheWorst
-        || !code.written.containsKey(type.getName())
-        || arraysWrittenBy(type).contains(Footprints.STATIC_READ);
+  private Set<Class<?>> writtenBelow(Class<?> type) {
+    return code.writtenBelow.getOrDefault(type.getName(), Set.of());
+  }
+
+  /** What {@link WritesBelow} finds for tasks that hold these objects. */
+  public Set<Class<?>> writtenBelow(Set<Object> held) {
+    Set<Class<?>> kinds = new HashSet<>(writtenByConstants);
+    held.forEach(object -> kinds.addAll(writtenBelow(object.getClass())));
+    return kinds;
+  }
+
+  /** Whether writes of those kinds may be aimed at static state. */
+  public boolean mayHitStatics(Set<Class<?>> kinds, boolean holdsAConstant) {
+    return kinds.contains(WritesBelow.STATIC_WRITE)
+        || ((holdsAConstant || kinds.contains(WritesBelow.STATIC_READ))
+            && !Collections.disjoint(kinds, kindsOfConstants));
+  }
+
+  /** Whether the job has both an {@code any} and a write that one could hide. */
+  public boolean mayHideWrites() {
+    Set<Class<?>> kinds = new HashSet<>();
+    code.writtenBelow.values().forEach(kinds::addAll);
+    return kinds.contains(WritesBelow.ANY) && WritesBelow.hasAWrite(kinds);
   }
 
   /** Where a record or a lambda stands, like {@code Job.java:12}. */

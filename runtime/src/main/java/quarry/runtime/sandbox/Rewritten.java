@@ -37,6 +37,7 @@ public final class Rewritten implements Serializable {
   final Map<String, byte[]> classFiles;
   final List<String> literals = new ArrayList<>();
   final Map<String, Set<Class<?>>> written = new HashMap<>();
+  final Map<String, Set<Class<?>>> writtenBelow = new HashMap<>();
   final Map<String, String> lines = new HashMap<>();
 
   /** The names of the classes with a field that is written after construction. */
@@ -52,9 +53,11 @@ public final class Rewritten implements Serializable {
     classFiles = rewriter.rewriteAll();
     tableKinds = rewriter.statics.tableKinds;
     Footprints footprints = new Footprints(reach);
+    WritesBelow below = new WritesBelow(reach);
     assumesTheWorst = reach.classes.assumesTheWorst();
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
+      writtenBelow.put(type.displayName(), below.of(type));
       if (type.isRecord()) {
         written.put(type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
       }

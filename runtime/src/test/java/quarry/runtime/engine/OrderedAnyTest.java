@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Runs;
+import quarry.wire.Vertex;
 
-/** A true task of an {@code any} does not hide a write that a continuation would have seen. */
+/** A true task of an {@code any} does not hide a write that plain Java would have made. */
 class OrderedAnyTest {
   @ParameterizedTest
   @ValueSource(
@@ -81,7 +82,6 @@ class OrderedAnyTest {
   }
 
   @Test
-  @ExpectedToFail("a join knows only the continuations of its own task")
   void aWriteThatOnlyAnOuterTaskReadsIsNotHiddenEither() throws Exception {
     assertThat(
             end(
@@ -90,6 +90,91 @@ class OrderedAnyTest {
                 return Step.forward(search).then(yes -> Step.done("" + found[0]));
                 """))
         .contains("a task changes an array");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Step.any(2, i -> () -> Step.done(i == 0 ? found[0]++ > 0 : found[0] < 0))",
+        "Step.any(10, i -> new Try(i, 3, 3, 7, found))",
+        "Step.any(2, i -> () -> Step.done(i == 0 ? !SEEN.add(1) : SEEN.isEmpty()))",
+        "Step.any(2, i -> () -> Step.done(i == 0 ? !list.add(1) : list.isEmpty()))",
+        "Step.any(2, i -> () -> Step.done(i == 1 || java.util.stream.Stream.of(1).collect(java.util.stream.Collectors.toCollection(() -> list)).isEmpty()))",
+        "Step.any(2, i -> () -> Step.any(2, j -> () -> Step.done(0).then(_ -> Step.forward(new Try(2 * i + j, 1, -9, 3, found)))))",
+      })
+  void norIsOneThatNoContinuationReads(String join) throws Exception {
+    assertThat(
+            end(
+                "var list = new ArrayList<Integer>(); return Step.<Boolean>forward(() -> "
+                    + join
+                    + ").then(yes -> Step.done(\"\" + yes));"))
+        .containsPattern("a task changes|read-only");
+  }
+
+  private static final String RING =
+      """
+      record Ring(int at, int size, int writes, int[] found) implements SharedTask<Boolean> {
+        public Step<Boolean> run() {
+          if (at == 9) return Step.done(false);
+          return Step.any(List.of(new Ring((at + 1) % size, size, writes, found), new Try(at, writes, -9, 2, found)));
+        }
+      }
+      """;
+
+  @Test
+  void norOneBelowSharedTasks() throws Exception {
+    assertThat(
+            end(
+                RING
+                    + "return Step.forward(new Ring(0, 10, 5, found)).then(_ -> Step.done(\"\" + found[0]));"))
+        .contains("a task changes an array");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Step.forward(new Ring(3, 6, -9, found))",
+        "Step.all(40, i -> new Ring(i % 6, 6, -9, found))"
+      })
+  void aLaterTaskStillDecidesACycle(String step) throws Exception {
+    assertThat(end(RING + "return " + step + ".then(yes -> Step.done(\"gives \" + yes));"))
+        .containsPattern("gives .?true")
+        .doesNotContain("false");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "own[0]++;",
+        "List<Integer> more = new ArrayList<>(list); more.add(1); list.forEach(more::add);",
+        "int[][] copy = new int[2][]; for (int i = 0; i < 2; i++) copy[i] = own.clone(); copy[0][0] = 1;",
+        "var set = list.stream().collect(java.util.stream.Collectors.toCollection(TreeSet::new));",
+      })
+  void aSearchThatChangesOnlyItsOwnDataWaitsForNoTask(String statements) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<Boolean> {
+              record Try(int[] own, List<Integer> list) implements Task<Boolean> {
+                public Step<Boolean> run() { %s return Step.done(list.isEmpty()); }
+              }
+
+              public Step<Boolean> run() {
+                List<List<Integer>> lists = List.of(new ArrayList<>());
+                lists.get(0).add(1);
+                return Step.any(List.of(new Try(new int[1], lists.get(0)), new Try(new int[1], lists.get(0))));
+              }
+            }
+            """
+                .formatted(statements));
+    var report =
+        TestJobs.with(
+            TestJobs.load(job),
+            it -> TestHost.step(it, job.root(), new Limits(1, Limits.STANDARD.taskFuel())));
+    assertThat(report.getGraph().getVerticesList())
+        .extracting(Vertex::getKind)
+        .contains(Vertex.Kind.ANY)
+        .doesNotContain(Vertex.Kind.FIRST);
   }
 
   private static String end(String body) throws Exception {

@@ -1,7 +1,6 @@
 package quarry.runtime.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import java.io.IOException;
@@ -103,9 +102,6 @@ class CorpusTest {
     String[] gives = corpus.comments().get(name).split("gives: ", 2);
     if (gives.length > 1) {
       assertThat(found.detail()).as(title).startsWith(new Ending.Value(gives[1]).toString());
-    }
-    if (expected == Verdict.REORDERED) {
-      abort("expected to fail: an any hides a write, so " + title + " differs from plain Java");
     }
   }
 }

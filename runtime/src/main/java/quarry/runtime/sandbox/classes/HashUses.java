@@ -72,10 +72,7 @@ public final class HashUses {
 
   private List<Value> readersOf(String member) {
     if (readers.isEmpty()) {
-      reach.present().stream()
-          .flatMap(type -> type.methods.values().stream())
-          .filter(reach::isReached)
-          .forEach(this::addReadersIn);
+      reach.methods().forEach(this::addReadersIn);
     }
     return readers.getOrDefault(member, List.of());
   }

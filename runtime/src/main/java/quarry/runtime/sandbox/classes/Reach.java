@@ -105,6 +105,14 @@ public final class Reach {
     return present.values();
   }
 
+  /** Those that are reached. */
+  public List<JobClass.Method> methods() {
+    return present().stream()
+        .flatMap(type -> type.methods.values().stream())
+        .filter(this::isReached)
+        .toList();
+  }
+
   public boolean isReached(JobClass.Method method) {
     return reached.contains(method);
   }
