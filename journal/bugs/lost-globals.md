@@ -1,4 +1,4 @@
-# A global that one C task set for another gave a wrong value (open if both write it)
+# A global that one C task set for another gave a wrong value (open if both update it)
 
 **How it showed.** `quarry_main` set `limit` from `argv`, and its tasks read 0. A continuation read 0 from a counter that the leaves had raised. A pointer that was cast to `int64_t`, or whose state was cast to `void *`, passed the check of types.
 
@@ -16,7 +16,9 @@
 
 A model testing the fix showed right programs that its first form failed. It blamed a suspect global when any other changed, and took all results of one function, such as an `xmalloc`, for one object.
 
-**What cannot be caught.** A global that the reader also writes is a counter of its own in one program and a shared one in the next, with the same code. An address that passes through other memory or arithmetic before it is cast is not followed.
+The root's set-up is caught even if tasks write the global too: a bound, a board, a map or a seed. That takes a task that reads it first on every path, and a function of the root's that writes it and that the task lacks. Tables that each task fills have that function, and scratch data is written first.
+
+**What cannot be caught.** A global that both tasks update is a counter of its own in one program and a shared one in the next, with the same code. An address that passes through other memory or arithmetic before it is cast is not followed.
 
 **Files in a module that Cargo built** have no fix in the module. Making `std::fs` functions trap was built and taken out: rustc inlines `read_to_string` to its error, and leaves neither a function nor a text. Those that remain are merged, so that `exists` bore the name `remove_dir`.
 

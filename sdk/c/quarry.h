@@ -198,16 +198,23 @@ struct quarry_own_state_ {
   const void *start;
   size_t size;
   size_t passed_on;  // The size of the type as which it is being passed on, or 0.
+  size_t tail;       // What follows the first element of the array that is being passed.
+  bool is_root;
 };
-__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, 0};
+__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, 0, 0, 0};
 
 // A pointer to a number may be an array's, of which only the first would be copied.
 static inline void *quarry_sized_(const void *state, size_t size, bool is_array, int kind,
-                                  const char *source) {
+                                  size_t known_size, const char *source) {
   const int a_struct = 12, a_union = 13;
   bool is_bare = !is_array && source[strspn(source, "( ")] != '&';
   quarry_own_.passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size ? size : 0;
-  if (is_bare && kind != a_struct && kind != a_union && !quarry_own_.passed_on)
+  const char *index = strrchr(source, '[');
+  bool is_first = !is_bare && !is_array && index && !strcmp(index, "[0])");
+  if (is_first && state == quarry_own_.start && size <= quarry_own_.size) quarry_own_.passed_on = size;
+  quarry_own_.tail = is_first && known_size > size ? known_size - size : 0;
+  bool is_open = is_bare || (is_first && !known_size);
+  if (is_open && kind != a_struct && kind != a_union && !quarry_own_.passed_on)
     quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
                 "or write &*pointer if there is one");
   return (void *)state;
@@ -215,11 +222,12 @@ static inline void *quarry_sized_(const void *state, size_t size, bool is_array,
 
 // Of the state that quarry_sized_ has just seen: clang evaluates arguments from the left.
 static inline size_t quarry_extent_(size_t size) {
-  return quarry_own_.passed_on ? quarry_own_.size : size;
+  return quarry_own_.passed_on ? quarry_own_.size : size + quarry_own_.tail;
 }
 
 // The whole state travels, since the task may cast its base class back.
 static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) {
+  quarry_own_.tail = 0;
   if (!offset) return bytes;
   quarry_value both[] = {bytes, quarry_int(offset)};
   return quarry_list(both, 2);
@@ -229,7 +237,8 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
   ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
 #define QUARRY_SIZED_(state) \
   ((__typeof__(*state) *)quarry_sized_(state, sizeof(*state), QUARRY_IS_ARRAY_(state), \
-                                       __builtin_classify_type(*state), #state))
+                                       __builtin_classify_type(*state), \
+                                       __builtin_object_size(state, 3), #state))
 #define QUARRY_CALL_(function, args, ...) \
   QUARRY_CHECKED_(function, args), \
       quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), \
@@ -291,6 +300,7 @@ __attribute__((weak, constructor)) void quarry_make_heap_(void) {
 QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
   int argc = 1 + (int)quarry_length(args);
   char **argv = (char **)calloc(argc + 1, sizeof *argv);
+  quarry_own_.is_root = true;
   argv[0] = (char *)"job";
   for (int i = 1; i < argc; i++) argv[i] = (char *)quarry_contents(quarry_at(args, i - 1));
   return quarry_end_(quarry_main(argc, argv));

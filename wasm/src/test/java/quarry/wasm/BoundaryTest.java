@@ -38,9 +38,12 @@ class BoundaryTest {
   void aGlobalThatTwoTasksWriteIsSharedOrRefused() throws Exception {
     String source =
         """
-        static int limit;
-        static quarry_step task(const int *n) { return quarry_done(quarry_int(*n + limit++)); }
-        quarry_step quarry_main(int c, char **v) { limit = 40 + c; return quarry_forward(task, &c); }
+        static int depth;
+        static quarry_step task(const int *n) {
+          depth++;
+          return *n ? quarry_forward(task, &(int){*n - 1}) : quarry_done(quarry_int(depth));
+        }
+        quarry_step quarry_main(int c, char **v) { return quarry_forward(task, &c); }
         """;
     assertThat(endOf("global.c", source)).isNotEqualTo("1");
   }

@@ -31,6 +31,11 @@ final class DebugTypes {
   /** {@code target} is the node of the type that it points to, or empty if that is not known. */
   record Pointer(Field field, String target) {}
 
+  /**
+   * One of the job's own functions, and the library's function that it calls. Either may be empty.
+   */
+  record Origin(String function, String calls) {}
+
   private final Map<String, String> nodes = new HashMap<>();
 
   DebugTypes(String llvm) {
@@ -54,6 +59,23 @@ final class DebugTypes {
   /** Of a function, or of a global. */
   String nameOf(String node) {
     return get(get(node, "var").isEmpty() ? node : get(node, "var"), "name");
+  }
+
+  /** Where the source has an instruction that may have been inlined. */
+  Origin originOf(String location) {
+    String calls = "";
+    for (String at = location; number(at, "line") > 0; at = get(at, "inlinedAt")) {
+      String scope = get(at, "scope");
+      while (nodes.getOrDefault(scope, "").contains("!DILexicalBlock")) {
+        scope = get(scope, "scope");
+      }
+      String file = get(get(scope, "file"), "filename");
+      if (!file.contains("c++")) {
+        return new Origin(file + ":" + number(scope, "line"), calls);
+      }
+      calls = get(scope, "name").replaceFirst("<.*", "");
+    }
+    return new Origin("", calls);
   }
 
   boolean isHandle(Pointer pointer) {

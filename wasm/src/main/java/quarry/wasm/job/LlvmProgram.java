@@ -6,11 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quarry.wasm.job.DebugTypes.Origin;
 
 /** The functions and globals of a job's files, from LLVM text. Names are unique in the program. */
 final class LlvmProgram {
@@ -23,13 +26,25 @@ final class LlvmProgram {
       Pattern.compile("  (?:(%" + NAME + ") = )?(?:\\w*tail )?((?:load|store) ptr\\b|\\w+)(.*)");
   private static final Pattern CALLEE = Pattern.compile("([@%]" + NAME + ")\\((.*)");
   private static final Pattern VARIABLE = Pattern.compile("[^\"]* global .* !dbg (!\\d+).*");
+  private static final Pattern LABEL = Pattern.compile("(" + NAME + "):.*");
+  private static final Pattern LOCATION = Pattern.compile(" !dbg (!\\d+)");
   private static final Pattern TEXT = Pattern.compile(".* c\"([^\"]*)\\\\00\".*");
 
   /**
    * Each operand has the values that it names. A call's first operand is its callee. A load or a
-   * store of a pointer is of a kind of its own.
+   * store of a pointer is of a kind of its own. A function's first block has no name.
    */
-  record Instruction(String function, String result, String kind, List<List<String>> operands) {
+  record Instruction(
+      String function,
+      String block,
+      String result,
+      String kind,
+      List<List<String>> operands,
+      Supplier<Origin> origin) {
+    Stream<String> values() {
+      return operands.stream().flatMap(List::stream);
+    }
+
     List<String> operand(int index) {
       return index < operands.size() ? operands.get(index) : List.of();
     }
@@ -69,14 +84,20 @@ final class LlvmProgram {
     UnaryOperator<String> global = name -> internal.contains(name) ? name + suffix : name;
     DebugTypes types = new DebugTypes(file);
     String function = "";
-    for (String line : file.lines().toList()) {
+    String block = "";
+    // Each case of a switch has a line.
+    for (String line : file.replaceAll("\n    (?=i\\d)", " ").lines().toList()) {
+      Matcher label = LABEL.matcher(line);
       Matcher definition = DEFINITION.matcher(line);
       Matcher instruction = INSTRUCTION.matcher(line.replace(" volatile ", " "));
       if (instruction.matches()) {
         functions
             .computeIfAbsent(function, _ -> new ArrayList<>())
-            .add(instruction(instruction, function, global));
+            .add(instruction(instruction, function, block, global, types));
+      } else if (label.matches() && functions.containsKey(function)) {
+        block = "%" + label.group(1) + function;
       } else if (line.startsWith("define") && definition.matches()) {
+        block = "";
         function = global.apply(definition.group(1));
         parameters.put(function, values(line.substring(definition.end(1)), function, global));
         functionNames.put(function, types.nameOf(line.replaceFirst(".* !dbg (!\\d+).*", "$1")));
@@ -94,8 +115,21 @@ final class LlvmProgram {
     }
   }
 
+  Origin originOf(Instruction it) {
+    Origin inlined = it.origin.get();
+    return inlined.calls().isEmpty()
+        ? new Origin(inlined.function(), functionNames.getOrDefault(it.callee(), ""))
+        : inlined;
+  }
+
   private static Instruction instruction(
-      MatchResult line, String function, UnaryOperator<String> global) {
+      MatchResult line,
+      String function,
+      String block,
+      UnaryOperator<String> global,
+      DebugTypes types) {
+    Matcher located = LOCATION.matcher(line.group(3));
+    String location = located.find() ? located.group(1) : "";
     Matcher call = CALLEE.matcher(line.group(3));
     String operands =
         line.group(2).equals("call") && call.find()
@@ -103,9 +137,11 @@ final class LlvmProgram {
             : line.group(3);
     return new Instruction(
         function,
+        block,
         line.group(1) == null ? "" : line.group(1) + function,
         line.group(2),
-        split(operands).stream().map(it -> values(it, function, global)).toList());
+        split(operands).stream().map(it -> values(it, function, global)).toList(),
+        () -> types.originOf(location));
   }
 
   /** At the commas that no bracket encloses. */

@@ -7,52 +7,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quarry.wasm.job.LlvmProgram.Instruction;
 
 /**
  * Finds a global that one task writes and another only reads. The second would see what the
- * constructors left. A task that also writes it is taken to use it as scratch, or as a cache.
+ * constructors left. A task that also writes it is taken to use it as scratch, or as a cache,
+ * unless it begins by reading what the root has set with code of its own.
  */
 final class LostGlobals {
   private static final String MAIN = "@quarry_main";
   private static final Pattern SPAWN = Pattern.compile("@quarry_(spawn|forward|then)_");
 
-  /** The libraries' functions that write through an argument, each with that argument's number. */
-  private static final Pattern WRITTEN_ARGUMENT =
-      Pattern.compile(
-          "@((llvm\\.)?mem(cpy|move|set).*|st[rp]n?(cpy|cat)|strtok|fread|fgets|v?sn?i?printf|_ZN[^K].*):1"
-              + "|@(quarry_copy|strto\\w+|_ZN.*basic_istream.*E(rs|4read|3get|7getline)E.*):2|@quarry_input_read_:3|@[sf]scanf:([3-9]|\\d\\d)");
+  /** The C library's generators, by the functions that seed them. */
+  private static final Map<String, String> GENERATORS =
+      new TreeMap<>(Map.of("@srand", "@rand", "@srandom", "@random", "@srand48", "@[dlm]rand48"));
 
-  /** It is one only if a task leaves that global, or else what lies behind it, changed. */
-  record Fault(String symbol, boolean isBehind, String message) {
-    /** In C, from the linker's map. */
-    String test(String map) {
-      Pattern place =
-          Pattern.compile(
-              "(?m)^ *(\\p{XDigit}+) +\\S+ +(\\p{XDigit}+) .*:\\(\\.t?(?:data|bss)\\.%s(?:\\.\\d+)*\\)$"
-                  .formatted(Pattern.quote(symbol)));
-      return isBehind
-          ? "has_heap_changed()"
-          : place
-              .matcher(map)
-              .results()
-              .map(it ->
-                  "quarry_has_changed_((char *)0x%1$s, (char *)0x%1$s + 0x%2$s)"
-                      .formatted(it.group(1), it.group(2)))
-              .reduce((one, other) -> one + " || " + other)
-              .orElse("has_any_changed()");
-    }
-  }
-
-  private enum Use {
-    NONE,
-    READ,
-    UNKNOWN,
-    WRITE
-  }
+  /**
+   * It is one only if its test holds when a task ends. That is in C, made from the linker's map.
+   */
+  record Fault(UnaryOperator<String> test, String message) {}
 
   private final LlvmProgram program;
   private final Map<String, AddressFlow> tasks = new LinkedHashMap<>();
@@ -100,8 +79,15 @@ final class LostGlobals {
 
   static List<Fault> find(LlvmProgram program, AddressFlow all) {
     LostGlobals search = new LostGlobals(program, all);
-    return program.variables.keySet().stream()
-        .flatMap(it -> Stream.concat(search.faults(it, false), search.faults(it, true)))
+    Stream<Stream<Fault>> ofGlobals =
+        program.variables.keySet().stream()
+            .flatMap(it ->
+                Stream.of(
+                    search.faults(it, false), search.faults(it, true), search.rootsFaults(it)));
+    return Stream.concat(
+            ofGlobals,
+            GENERATORS.entrySet().stream().map(it -> search.lostSeeds(it.getKey(), it.getValue())))
+        .flatMap(it -> it)
         .toList();
   }
 
@@ -138,15 +124,100 @@ final class LostGlobals {
                 .filter(task -> !task.getKey().equals(MAIN))
                 .filter(task -> use(task.getValue(), global, isBehind) == Use.READ)
                 .filter(task -> indirect.compareTo(Use.READ) <= 0 || isDirect(task.getValue()))
-                .map(task ->
-                    "%s sets the global %s and %s reads it, but no task sees another's changes. Pass it in a state or a value"
-                        .formatted(
-                            name,
-                            program.variables.get(global),
-                            program.functionNames.get(task.getKey()))))
+                .map(task -> lost(name, global, task.getKey())))
         .limit(1)
         .map(message ->
-            new Fault(global.replaceAll("^@|(\\.\\d+)*(/\\d+)?$", ""), isBehind, message));
+            new Fault(map -> isBehind ? "has_heap_changed()" : hasChanged(global, map), message));
+  }
+
+  /** A table that each task fills on first use is none, since they all have that code. */
+  private Stream<Fault> rootsFaults(String global) {
+    AddressFlow root = tasks.get(MAIN);
+    if (root == null) {
+      return Stream.empty();
+    }
+    // A tally that the root only adds to is each task's own.
+    boolean isTally = readsFirst(MAIN, root, global);
+    Set<String> setters =
+        functionsOf(
+            root.usersOf(global)
+                .filter(it -> writes(root, it, global))
+                .filter(it ->
+                    !(isTally
+                        && it.kind().equals("store")
+                        && program.originOf(it).calls().isEmpty())));
+    return tasks.entrySet().stream()
+        .filter(task -> !functionsOf(task.getValue().usersOf(global)).containsAll(setters))
+        .filter(task -> readsFirst(task.getKey(), task.getValue(), global))
+        .limit(1)
+        .map(task ->
+            new Fault(
+                map -> "quarry_own_.is_root && (%s)".formatted(hasChanged(global, map)),
+                lost("quarry_main", global, task.getKey())
+                    + ". If it is scratch data, set it before reading it"));
+  }
+
+  private boolean readsFirst(String task, AddressFlow flow, String global) {
+    return new FirstUse(program, flow.madeFrom(List.of(global)), use(callbacks, global, false))
+        .isRead(task);
+  }
+
+  /** As the source has them, whatever was inlined. */
+  private Set<String> functionsOf(Stream<Instruction> instructions) {
+    return instructions
+        .map(it -> program.originOf(it).function())
+        .filter(it -> !it.isEmpty())
+        .collect(Collectors.toSet());
+  }
+
+  /** Whether this mention of the global leads to a write. */
+  private boolean writes(AddressFlow flow, Instruction it, String global) {
+    List<String> parameters = program.parameters.getOrDefault(it.callee(), List.of());
+    List<String> next =
+        it.kind().equals("getelementptr")
+            ? List.of(it.result())
+            : IntStream.range(0, parameters.size())
+                .filter(i -> it.operand(i + 1).contains(global))
+                .mapToObj(parameters::get)
+                .toList();
+    return Use.of(program, it, Set.of(global)) == Use.WRITE
+        || Use.of(program, flow, flow.madeFrom(next)) == Use.WRITE;
+  }
+
+  private Stream<Fault> lostSeeds(String seeder, String generator) {
+    return tasks.keySet().stream()
+        .filter(task -> calls(MAIN, seeder) && calls(task, generator) && !calls(task, seeder))
+        .limit(1)
+        .map(task ->
+            new Fault(
+                _ -> "quarry_own_.is_root",
+                "quarry_main calls %s, but no task sees another's seed, so each %s would draw the same numbers. Seed in each task, from its state"
+                    .formatted(seeder.substring(1), program.functionNames.get(task))));
+  }
+
+  private boolean calls(String task, String callees) {
+    return Stream.ofNullable(tasks.get(task))
+        .flatMap(it -> it.instructions.stream())
+        .anyMatch(it -> it.callee().matches(callees));
+  }
+
+  private String lost(String writer, String global, String reader) {
+    return "%s sets the global %s and %s reads it, but no task sees another's changes. Pass it in a state or a value"
+        .formatted(writer, program.variables.get(global), program.functionNames.get(reader));
+  }
+
+  private static String hasChanged(String global, String map) {
+    String symbol = global.replaceAll("^@|(\\.\\d+)*(/\\d+)?$", "");
+    return Pattern.compile(
+            "(?m)^ *(\\p{XDigit}+) +\\S+ +(\\p{XDigit}+) .*:\\(\\.t?(?:data|bss)\\.%s(?:\\.\\d+)*\\)$"
+                .formatted(Pattern.quote(symbol)))
+        .matcher(map)
+        .results()
+        .map(it ->
+            "quarry_has_changed_((char *)0x%1$s, (char *)0x%1$s + 0x%2$s)"
+                .formatted(it.group(1), it.group(2)))
+        .reduce((one, other) -> one + " || " + other)
+        .orElse("has_any_changed()");
   }
 
   private static boolean isDirect(AddressFlow task) {
@@ -157,36 +228,11 @@ final class LostGlobals {
   private Use use(AddressFlow flow, String global, boolean isBehind) {
     Set<String> own = flow.madeFrom(List.of(global));
     own.addAll(flow.behind(flow.madeFrom(pointingAt.getOrDefault(global, List.of()))));
-    Use ofOwn = use(flow, own);
+    Use ofOwn = Use.of(program, flow, own);
     if (!isBehind) {
       return ofOwn;
     }
-    Use behind = use(flow, flow.behind(own));
+    Use behind = Use.of(program, flow, flow.behind(own));
     return behind == Use.READ && ofOwn != Use.READ ? Use.UNKNOWN : behind;
-  }
-
-  private Use use(AddressFlow flow, Set<String> addresses) {
-    return addresses.stream()
-        .flatMap(address ->
-            flow.usersOf(address)
-                .flatMap(it ->
-                    IntStream.range(0, it.operands().size())
-                        .filter(i -> it.operand(i).contains(address))
-                        .mapToObj(i -> use(it, i))))
-        .max(Use::compareTo)
-        .orElse(Use.NONE);
-  }
-
-  private Use use(Instruction it, int operand) {
-    if (it.kind().matches("store.*|atomicrmw|cmpxchg")) {
-      return operand == 0 && it.kind().startsWith("store") ? Use.UNKNOWN : Use.WRITE;
-    }
-    if (it.callee().isEmpty() || program.functions.containsKey(it.callee())) {
-      return it.kind().startsWith("load") ? Use.READ : Use.NONE;
-    }
-    if (it.callee().startsWith("%") && operand > 0) {
-      return Use.UNKNOWN;
-    }
-    return WRITTEN_ARGUMENT.matcher(it.callee() + ":" + operand).matches() ? Use.WRITE : Use.READ;
   }
 }

@@ -67,7 +67,8 @@ final class PointerChecks {
     }
     source.append("static void check_globals(void) {\n");
     lost.forEach(it ->
-        source.append("if (%s) quarry_fail(%s);\n".formatted(it.test(map), literal(it.message()))));
+        source.append(
+            "if (%s) quarry_fail(%s);\n".formatted(it.test().apply(map), literal(it.message()))));
     source.append("}\n");
     source.append("static void check_site(Copy copy) {\n");
     sites.forEach((site, checks) -> {

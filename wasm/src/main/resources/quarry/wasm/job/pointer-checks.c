@@ -110,7 +110,8 @@ static void check_site(Copy copy);
 
 quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
                                    size_t size) {
-  Copy copy = {site, function, (const char *)bytes, size};
+  // The elements after &all[0] may not have been set yet.
+  Copy copy = {site, function, (const char *)bytes, size - quarry_own_.tail};
   // The type may be that of only the first member of the task's own state.
   if (bytes == quarry_own_.start && quarry_own_.passed_on && size % quarry_own_.passed_on)
     copy.size = quarry_own_.passed_on;
