@@ -72,6 +72,7 @@ public final class DissentingVotes {
   private final Env env;
   private final Members members;
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
+  private final StoredDissents stored;
   private final Predicate<Hash> isAsked;
   private ToIntFunction<Job> outbreaks = _ -> 0;
 
@@ -80,6 +81,7 @@ public final class DissentingVotes {
     this.env = env;
     this.members = members;
     this.isAsked = isAsked;
+    stored = new StoredDissents(env);
   }
 
   void silenceBy(ToIntFunction<Job> outbreaks) {
@@ -98,6 +100,11 @@ public final class DissentingVotes {
     Hash basis = Facts.hash(votes.getBasis());
     Dissent dissent = new Dissent(job, votes, item, panel, env.clock().nowMs());
     if (mayShowMore(dissent) && isOpen(dissent) && byBasis.putIfAbsent(basis, dissent) == null) {
+      if (item.getSerializedSize() > MAX_ITEM_BYTES) {
+        SpecimenMessage.Builder whole = noticeOf(job, votes, null);
+        whole.getDisputeBuilder().setItem(item);
+        stored.add(basis, whole.build());
+      }
       tellKeepers(basis);
     }
   }
@@ -109,7 +116,7 @@ public final class DissentingVotes {
     }
     long ageMs = env.clock().nowMs() - dissent.sinceMs;
     if (ageMs >= Timings.SPECIMEN_MS || !isOpen(dissent)) {
-      byBasis.remove(basis);
+      forget(basis);
       return;
     } else if (!(dissent.stage instanceof Fruitless) && mayShowMore(dissent)) {
       SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
@@ -123,18 +130,27 @@ public final class DissentingVotes {
 
   /** Someone has been shunned, which may have made an item needless to keep. */
   void dropSettled() {
-    byBasis.values().removeIf(it -> !isOpen(it));
+    byBasis.values().stream()
+        .filter(it -> !isOpen(it))
+        .map(it -> Facts.hash(it.votes.getBasis()))
+        .toList()
+        .forEach(this::forget);
+  }
+
+  private void forget(Hash basis) {
+    byBasis.remove(basis);
+    stored.remove(basis);
   }
 
   /**
    * The other party may not ask, or a liar could have every peer call a panel on a long item. A
-   * peer that has forgotten the item says nothing, so that the keeper judges it itself.
+   * peer that has forgotten the dispute calls none, and the keeper judges the item itself.
    */
   void pursue(Identity asker, SpecimenMessage request) {
     Hash basis = Hash.from(request.getBasis());
     Dissent dissent = byBasis.get(basis);
     if (dissent == null) {
-      return;
+      stored.serve(asker.peer(), basis);
     } else if (dissent.stage instanceof Fruitless) {
       if (!isAsked.test(basis)) {
         var answer = request.toBuilder().setDropped(Hash.from(request.getPursue()).bytes());

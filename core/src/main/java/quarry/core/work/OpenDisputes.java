@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,8 +119,19 @@ final class OpenDisputes {
     LieProof votes = Conviction.parse(notice.getVotes());
     if (Conviction.parties(votes, env.trust()).getLast().equals(from)) {
       learn(List.of(notice));
-      Optional.ofNullable(open.get(Key.of(votes))).ifPresent(it -> answered(it, from));
+      Dispute dispute = open.get(Key.of(votes));
+      if (dispute != null && isSmall(notice.getItem())) {
+        answered(dispute, from);
+      } else if (dispute != null && dispute.item == null && dispute.unanswered > 0) {
+        // From a party that has restarted.
+        Items.verifyAgainst(job, dispute.votes, notice.getItem(), env);
+        dispute.item = notice.getItem();
+      }
     }
+  }
+
+  private static boolean isSmall(CheckItem item) {
+    return item.getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES;
   }
 
   private void answered(Dispute dispute, Identity from) {
@@ -185,9 +195,7 @@ final class OpenDisputes {
       // Without its padding, if it has any.
       var kept = SpecimenMessage.Dispute.newBuilder().setVotes(notice.getVotes());
       // A liar may be the first to tell of it, and leave the item out.
-      if (dispute.item == null
-          && notice.hasItem()
-          && notice.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES) {
+      if (dispute.item == null && notice.hasItem() && isSmall(notice.getItem())) {
         Items.verifyAgainst(job, dispute.votes, notice.getItem(), env);
         dispute.item = notice.getItem();
         kept.setItem(notice.getItem());

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.facts.Conviction;
@@ -205,11 +204,10 @@ class HiddenOutbreakTest extends Outbreaks {
     researcher.resume(order, collusion, true);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "an item of over 32 KiB is only in the memory of those who ran it",
-      withExceptions = AssertionError.class)
-  void aDisputeOnALargeItemOutlivesABlackout() {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aDisputeOnALargeItemOutlivesABlackout(long seed) {
+    firstSeed = seed;
     leaves = 3 * LEAVES;
     withOneFaultyMachineLeft();
     advice = ByteString.copyFrom(new byte[2 * DissentingVotes.MAX_ITEM_BYTES]);
