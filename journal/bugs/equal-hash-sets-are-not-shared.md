@@ -6,8 +6,8 @@
 
 **Cause.** A job's hash sets iterate in their order of insertion, so that order is part of a task's bytes.
 
-**Fix.** A hash set or map is sorted in place as one shared task gives it to another, if nobody has looked at its order. Sorting all would give wrong values: a parent may pair its own iteration with a list that the child made from the same set. An unchanged copy of a set that was looked at keeps its order too.
+**Fix.** A shared task's hash set or map is written sorted if no code of the job can see its order, or that of a copy. `UnseenOrders` follows each record's field to all its uses. An earlier fix [changed orders that were seen](shared-tables-change-their-order.md).
 
-**Test.** `SearchMemoryTest.tasksWithEqualHashSetsAreShared`, and `SharedTaskKeepsAnOrderThatWasSeen` in `language.java.txt`.
+**Test.** `SearchMemoryTest.tasksWithEqualHashSetsAreShared` and `EqualTablesTest`.
 
-**Cost.** A table is still not shared if its maker iterates over it first, or if its keys can change. A sorted one no longer lines up with a second that was filled alike, which Java does not promise. A model testing the fix showed that for a root's tables, so only shared tasks sort.
+**Cost.** A table is still not shared if its keys can change, or if the job iterates over it other than to add up integers.

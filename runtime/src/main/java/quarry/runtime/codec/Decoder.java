@@ -21,7 +21,6 @@ import quarry.api.Witnessed;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.JobFields;
 import quarry.runtime.sandbox.support.JobInstance;
-import quarry.runtime.sandbox.support.OpenOrder;
 
 /** Builds a job's own objects. The only job code that it runs hashes keys. */
 class Decoder extends Reader {
@@ -296,10 +295,7 @@ class Decoder extends Reader {
     }
     Object whole =
         kind.isHashed() ? hashTable(kind, parts) : typeChecked(() -> Parts.build(kind, parts));
-    if (whole instanceof OpenOrder table) {
-      // Other tasks may have seen its order.
-      table.quarry$looks().see(parts.size() / kind.partsPerElement());
-    } else if (kind == Kind.VIEW && run.problem == null) {
+    if (kind == Kind.VIEW && run.problem == null) {
       run.subLists.arrived(whole, String.valueOf(parts.getFirst()));
     }
     return whole;

@@ -65,8 +65,8 @@ final class Encoder {
   /** It writes the face of a copy, whose parts are copies already. */
   private boolean inCopy;
 
-  /** It writes the parts of a shared task. */
-  private boolean inShared;
+  /** Of the shared task that it writes, once that is needed. */
+  private @Nullable EqualTables equalTables;
 
   /** The whole value, and all that it holds, once that is needed. */
   private @Nullable Object root;
@@ -372,9 +372,6 @@ final class Encoder {
       blank(value);
       return;
     } else if (kind.isHashed()) {
-      if (inShared && run.isSharedTasksCode()) {
-        EqualTables.sortIfUnseen(value, schema);
-      }
       requireUnchangedKeys(value);
     }
     Object parent = kind == Kind.VIEW ? parentOf(value) : null;
@@ -386,6 +383,13 @@ final class Encoder {
       parts.set(1, null);
     } else if (kind == Kind.VIEW && mayLoseALink(value, parent)) {
       parts.set(0, parts.getFirst() + SubLists.UNLINKED);
+    } else if (EqualTables.maySort(kind)
+        && root instanceof SharedTask
+        && draft != null
+        && draft.use == Holders.Use.UNLABELLED
+        && schema.handover.hasUnseenOrders()) {
+      equalTables = equalTables == null ? new EqualTables(root, schema) : equalTables;
+      parts = equalTables.inOrder(value, kind, parts);
     }
     parts(kind, value, parts);
   }
@@ -551,15 +555,12 @@ final class Encoder {
     }
     JobType outerHolder = holder;
     int outerComponent = component;
-    boolean wasInShared = inShared;
-    inShared |= style == Style.TASK && record instanceof SharedTask;
     @Nullable Object[] fields = type.shape.read(record);
     for (int i = 0; i < fields.length; i++) {
       holder = type;
       component = i;
       write(fields[i], type.components.get(i).getType());
     }
-    inShared = wasInShared;
     holder = outerHolder;
     component = outerComponent;
   }

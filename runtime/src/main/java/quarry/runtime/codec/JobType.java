@@ -4,6 +4,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import quarry.api.CheckedTask;
 import quarry.api.SharedTask;
 import quarry.runtime.sandbox.Handover;
@@ -38,6 +39,9 @@ final class JobType {
 
   final boolean mayChangeStatics;
 
+  /** The components that hold a set or map whose order no code can see. */
+  final int[] withUnseenOrder;
+
   /** The components whose size depends on their value. An enum's does only when it is named. */
   private final int[] varyingInValue;
 
@@ -61,6 +65,10 @@ final class JobType {
     this.index = index;
     shape = Shape.of(type);
     components = shape.components();
+    withUnseenOrder =
+        IntStream.range(0, components.size())
+            .filter(i -> handover.hasUnseenOrder(type, components.get(i).getName()))
+            .toArray();
     equalsOnlyItself = Shape.isLambda(type) && !components.isEmpty();
     StringBuilder names = new StringBuilder(type.getName());
     List<Integer> references = new ArrayList<>();

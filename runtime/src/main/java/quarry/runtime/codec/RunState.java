@@ -5,8 +5,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.api.SharedTask;
-import quarry.runtime.sandbox.support.AddedNames;
 
 /** What the encoders and decoders of one run of the job's code share. */
 final class RunState {
@@ -65,14 +63,6 @@ final class RunState {
   /** Whether the run's value, if it gives one at once, is the job's. */
   boolean givesTheResult() {
     return isRoot || isLast;
-  }
-
-  /** Whether the running code is a shared task, or a lambda that stands in one. */
-  boolean isSharedTasksCode() {
-    String name = running == null ? "" : running.getName();
-    int lambda = name.indexOf(AddedNames.LAMBDA);
-    String host = lambda < 0 ? name : name.substring(0, lambda);
-    return schema.hasClass(host) && SharedTask.class.isAssignableFrom(schema.classNamed(host));
   }
 
   /** True the first time that the run packs this hash table. */

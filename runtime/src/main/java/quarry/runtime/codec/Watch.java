@@ -121,7 +121,7 @@ final class Watch {
     }
     Kind kind = Kinds.of(object);
     return kind != null
-        && kind.isUnordered()
+        && (kind.isUnordered() || EqualTables.maySort(kind))
         && before.size() == after.size()
         && equivalence.inAnyOrder(before, after, kind.partsPerElement());
   }

@@ -112,6 +112,15 @@ public final class Handover {
     return kinds.contains(WritesBelow.ANY) && WritesBelow.hasAWrite(kinds);
   }
 
+  /** Whether the record's field holds a set or map whose order no code can see. */
+  public boolean hasUnseenOrder(Class<?> record, String field) {
+    return code.unseenOrders.contains(record.getName() + "." + field);
+  }
+
+  public boolean hasUnseenOrders() {
+    return !code.unseenOrders.isEmpty();
+  }
+
   /** Where a record or a lambda stands, like {@code Job.java:12}. */
   public String lineOf(Class<?> record) {
     return code.lines.getOrDefault(record.getName(), "an unknown line");

@@ -18,6 +18,7 @@ import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.classes.ReviewedLibraries;
+import quarry.runtime.sandbox.classes.UnseenOrders;
 import quarry.runtime.sandbox.rewrite.ClassRewriter;
 import quarry.runtime.sandbox.support.AddedNames;
 
@@ -43,6 +44,9 @@ public final class Rewritten implements Serializable {
   /** The names of the classes with a field that is written after construction. */
   final Set<String> changing = new HashSet<>();
 
+  /** The IDs of the fields that {@link UnseenOrders} include. */
+  final Set<String> unseenOrders = new HashSet<>();
+
   final Set<String> withReviewedCaches = new HashSet<>();
   final boolean assumesTheWorst;
   final boolean comparesObjects;
@@ -54,11 +58,15 @@ public final class Rewritten implements Serializable {
     tableKinds = rewriter.statics.tableKinds;
     Footprints footprints = new Footprints(reach);
     WritesBelow below = new WritesBelow(reach);
+    UnseenOrders orders = new UnseenOrders(reach);
     assumesTheWorst = reach.classes.assumesTheWorst();
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       writtenBelow.put(type.displayName(), below.of(type));
       if (type.isRecord()) {
+        type.instanceFields().stream()
+            .filter(orders::include)
+            .forEach(it -> unseenOrders.add(it.id()));
         written.put(type.displayName(), assumesTheWorst ? ArrayWrites.ALL : footprints.of(type));
       }
       if (reach.classes.ancestry(type).own().stream()

@@ -7,7 +7,6 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +16,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
-import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.classes.Readers.Value;
 
 /**
  * Finds the calls whose hash code stands for its object, and so must not collide. It follows each
@@ -37,20 +36,16 @@ public final class HashUses {
           "(?!java/lang/String\\.).*\\.hashCode\\(\\)I|java/(lang/System.identityH|util/Objects.h)ashCode\\(.*");
   private static final Pattern WRITES_TEXT = Pattern.compile("append|valueOf|to\\w*String");
 
-  /** A value, by its {@linkplain DataFlow origin}. */
-  private record Value(JobClass.Method method, int origin) {}
-
   /** {@code isWhole} is false once arithmetic has changed the code. */
   private record Carrier(Value value, boolean isWhole) {}
 
   private final Reach reach;
   private final Map<Value, Optional<Need>> known = new HashMap<>();
-
-  /** The reads of each field by its ID, and the calls of each method by its signature. */
-  private final Map<String, List<Value>> readers = new HashMap<>();
+  private final Readers readers;
 
   public HashUses(Reach reach) {
     this.reach = reach;
+    readers = new Readers(reach);
   }
 
   /** Empty for a code that may collide, and for an instruction that gives none. */
@@ -63,45 +58,11 @@ public final class HashUses {
                 .matches()
             && (reach.classes.isAuthors(method.owner.name) || method.name.equals("compareTo"))
             && !method.name.equals("hashCode")
-            && !isGenerated(method)
+            && !Readers.isGenerated(method)
             && method.values().operandsOf(at).size() == 1;
     return givesACode
         ? known.computeIfAbsent(new Value(method, at), code -> new Trail().follow(code))
         : Optional.empty();
-  }
-
-  private List<Value> readersOf(String member) {
-    if (readers.isEmpty()) {
-      reach.methods().forEach(this::addReadersIn);
-    }
-    return readers.getOrDefault(member, List.of());
-  }
-
-  private void addReadersIn(JobClass.Method method) {
-    for (int at = 0; at < method.code().size(); at++) {
-      String member =
-          switch (method.code().get(at)) {
-            case InvokeInstruction call -> call.name().stringValue() + call.type();
-            case FieldInstruction read
-                when read.opcode() == Opcode.GETFIELD || read.opcode() == Opcode.GETSTATIC ->
-                idOf(read);
-            default -> "";
-          };
-      if (!member.isEmpty()) {
-        readers.computeIfAbsent(member, _ -> new ArrayList<>()).add(new Value(method, at));
-      }
-    }
-  }
-
-  private String idOf(FieldInstruction access) {
-    return reach.checker.check(access) instanceof Checker.OwnField(JobClass.Field field)
-        ? field.id()
-        : "";
-  }
-
-  private static boolean isGenerated(JobClass.Method method) {
-    return method.name.startsWith(AddedNames.HELPER)
-        && method.code().stream().anyMatch(FieldInstruction.class::isInstance);
   }
 
   private static boolean namesAHash(String name) {
@@ -135,8 +96,8 @@ public final class HashUses {
       add(code, true);
       while (!open.isEmpty()) {
         Carrier next = open.remove();
-        JobClass.Method method = next.value.method;
-        method.values().usersOf(next.value.origin).forEach(it -> note(method, it, next.isWhole));
+        JobClass.Method method = next.value.method();
+        method.values().usersOf(next.value.origin()).forEach(it -> note(method, it, next.isWhole));
       }
       return tellsApart || (isKept && !picksABucket)
           ? Optional.of(new Need(picksABucket, tellsApart || mayOrder, isStored))
@@ -206,8 +167,8 @@ public final class HashUses {
       if (name.startsWith("compare")) {
         tellsApart = true;
       } else if (parameter >= 0 && !call.typeSymbol().parameterType(parameter).isPrimitive()) {
-        tellsApart |= isWhole && !namesAHash(result.method.name);
-        isKept |= !namesAHash(result.method.name);
+        tellsApart |= isWhole && !namesAHash(result.method().name);
+        isKept |= !namesAHash(result.method().name);
       } else if (reach.checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)) {
         if (callee.code().isEmpty()) {
           picksABucket = true;
@@ -226,16 +187,16 @@ public final class HashUses {
     private void noteElement(Value store, boolean isWhole) {
       isKept |= isWhole;
       isStored = true;
-      DataFlow values = store.method.values();
-      for (int origin : values.operandsOf(store.origin).getFirst()) {
+      DataFlow values = store.method().values();
+      for (int origin : values.operandsOf(store.origin()).getFirst()) {
         List<Value> arrays =
             origin >= 0 && values.instruction(origin) instanceof FieldInstruction read
-                ? readersOf(idOf(read))
-                : List.of(new Value(store.method, origin));
+                ? readers.of(readers.idOf(read))
+                : List.of(new Value(store.method(), origin));
         for (Value array : arrays) {
-          array.method.values().usersOf(array.origin).stream()
-              .filter(use -> array.method.code().get(use.at()) instanceof ArrayLoadInstruction)
-              .forEach(load -> add(new Value(array.method, load.at()), isWhole));
+          array.method().values().usersOf(array.origin()).stream()
+              .filter(use -> array.method().code().get(use.at()) instanceof ArrayLoadInstruction)
+              .forEach(load -> add(new Value(array.method(), load.at()), isWhole));
         }
       }
     }
@@ -243,8 +204,8 @@ public final class HashUses {
     private void noteStore(FieldInstruction store, boolean isWhole) {
       isStored = true;
       isKept |= isWhole && !namesAHash(store.name().stringValue());
-      readersOf(idOf(store)).stream()
-          .filter(read -> !isGenerated(read.method))
+      readers.of(readers.idOf(store)).stream()
+          .filter(read -> !Readers.isGenerated(read.method()))
           .forEach(read -> add(read, isWhole));
     }
 
@@ -258,8 +219,8 @@ public final class HashUses {
           method.owner.is(AccessFlag.SYNTHETIC) && reach.isCalledFromOutside(method);
       tellsApart |= isForTheJdk && isWhole;
       isKept |= isForTheJdk || (isWhole && !namesAHash(method.name));
-      readersOf(method.signature()).stream()
-          .filter(call -> reach.classes.isAuthors(call.method.owner.name) || !isForTheJdk)
+      readers.of(method.signature()).stream()
+          .filter(call -> reach.classes.isAuthors(call.method().owner.name) || !isForTheJdk)
           .forEach(call -> add(call, isWhole));
     }
   }

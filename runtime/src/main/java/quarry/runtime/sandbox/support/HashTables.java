@@ -5,15 +5,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedCollection;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +17,10 @@ import org.jspecify.annotations.Nullable;
  * What a job gets for {@code HashMap} and {@code HashSet}. They keep insertion order, because the
  * JDK's order can show an address, but do not say so to {@code instanceof} or {@code getClass}.
  */
-@SuppressWarnings({"serial", "this-escape"})
+@SuppressWarnings("serial")
 public final class HashTables {
   /** A job's {@code HashMap}. */
-  public static class OfKeys<K, V> extends LinkedHashMap<K, V> implements OpenOrder {
-    private @Nullable Looks looks;
-
+  public static class OfKeys<K, V> extends LinkedHashMap<K, V> {
     public OfKeys() {}
 
     public OfKeys(int capacity) {
@@ -34,59 +28,12 @@ public final class HashTables {
     }
 
     public OfKeys(Map<? extends K, ? extends V> entries) {
-      int before = Looks.before(entries);
       super(entries);
-      Looks.copied(entries, before, this);
-    }
-
-    @Override
-    public final Looks quarry$looks() {
-      Looks known = looks == null ? new Looks() : looks;
-      looks = known;
-      return known;
-    }
-
-    @Override
-    public Set<K> keySet() {
-      quarry$looks().see(super.size());
-      return super.keySet();
-    }
-
-    @Override
-    public Collection<V> values() {
-      quarry$looks().see(super.size());
-      return super.values();
-    }
-
-    @Override
-    public Set<Map.Entry<K, V>> entrySet() {
-      quarry$looks().see(super.size());
-      return super.entrySet();
-    }
-
-    @Override
-    public void forEach(BiConsumer<? super K, ? super V> action) {
-      quarry$looks().see(super.size());
-      super.forEach(action);
-    }
-
-    @Override
-    @SuppressWarnings("EqualsHashCode") // It is the inherited code.
-    public int hashCode() {
-      return Looks.unseen(this, super::hashCode);
-    }
-
-    @Override
-    public void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
-      quarry$looks().see(super.size());
-      super.replaceAll(function);
     }
   }
 
   /** A job's {@code HashSet}. */
-  public static class OfElements<E> extends LinkedHashSet<E> implements OpenOrder {
-    private @Nullable Looks looks;
-
+  public static class OfElements<E> extends LinkedHashSet<E> {
     public OfElements() {}
 
     public OfElements(int capacity) {
@@ -94,57 +41,12 @@ public final class HashTables {
     }
 
     public OfElements(Collection<? extends E> elements) {
-      int before = Looks.before(elements);
       super(elements);
-      Looks.copied(elements, before, this);
-    }
-
-    @Override
-    public final Looks quarry$looks() {
-      Looks known = looks == null ? new Looks() : looks;
-      looks = known;
-      return known;
-    }
-
-    @Override
-    public Iterator<E> iterator() {
-      quarry$looks().see(super.size());
-      return super.iterator();
-    }
-
-    @Override
-    public Object[] toArray() {
-      quarry$looks().see(super.size());
-      return super.toArray();
-    }
-
-    @Override
-    public <T> T[] toArray(T[] array) {
-      quarry$looks().see(super.size());
-      return super.toArray(array);
-    }
-
-    @Override
-    @SuppressWarnings("EqualsHashCode") // It is the inherited code.
-    public int hashCode() {
-      return Looks.unseen(this, super::hashCode);
-    }
-
-    @Override
-    public boolean removeAll(Collection<?> others) {
-      return Looks.unseen(this, () -> super.removeAll(others));
-    }
-
-    @Override
-    public boolean retainAll(Collection<?> others) {
-      return Looks.unseen(this, () -> super.retainAll(others));
     }
   }
 
   /** What lies behind a job's {@code Map.of}, which may not be asked about null. */
-  public static class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> implements OpenOrder {
-    private @Nullable Looks looks;
-
+  public static class WithoutNullKeys<K, V> extends LinkedHashMap<K, V> {
     @Override
     public @Nullable V get(Object key) {
       return super.get(Objects.requireNonNull(key));
@@ -164,71 +66,13 @@ public final class HashTables {
     public boolean containsValue(Object value) {
       return super.containsValue(Objects.requireNonNull(value));
     }
-
-    @Override
-    public final Looks quarry$looks() {
-      Looks known = looks == null ? new Looks() : looks;
-      looks = known;
-      return known;
-    }
-
-    @Override
-    public Set<K> keySet() {
-      quarry$looks().see(super.size());
-      return super.keySet();
-    }
-
-    @Override
-    public Collection<V> values() {
-      quarry$looks().see(super.size());
-      return super.values();
-    }
-
-    @Override
-    public Set<Map.Entry<K, V>> entrySet() {
-      quarry$looks().see(super.size());
-      return super.entrySet();
-    }
-
-    @Override
-    public void forEach(BiConsumer<? super K, ? super V> action) {
-      quarry$looks().see(super.size());
-      super.forEach(action);
-    }
   }
 
   /** The same for {@code Set.of}. */
-  public static class WithoutNulls<E> extends LinkedHashSet<E> implements OpenOrder {
-    private @Nullable Looks looks;
-
+  public static class WithoutNulls<E> extends LinkedHashSet<E> {
     @Override
     public boolean contains(Object element) {
       return super.contains(Objects.requireNonNull(element));
-    }
-
-    @Override
-    public final Looks quarry$looks() {
-      Looks known = looks == null ? new Looks() : looks;
-      looks = known;
-      return known;
-    }
-
-    @Override
-    public Iterator<E> iterator() {
-      quarry$looks().see(super.size());
-      return super.iterator();
-    }
-
-    @Override
-    public Object[] toArray() {
-      quarry$looks().see(super.size());
-      return super.toArray();
-    }
-
-    @Override
-    public <T> T[] toArray(T[] array) {
-      quarry$looks().see(super.size());
-      return super.toArray(array);
     }
   }
 
