@@ -27,9 +27,6 @@ final class GridReach {
   /** After a split, the list takes so long to have everyone again. */
   private static final long RETURN_MS = 10_000;
 
-  /** Leavers are dear to count, so that waits until the size has changed by one part in so many. */
-  private static final int SIZE_PER_RECOUNT = 32;
-
   private static final int COUNTS_PER_MINUTE = 12;
 
   /** A side with a fifth of the grid passes one poll in a thousand. */
@@ -58,8 +55,6 @@ final class GridReach {
    */
   private final int[] peaksWithLeavers = new int[PEAK_MINUTES + 1];
 
-  private int leavers;
-  private int sizeAtLeavers;
   private long counts;
   private @Nullable Poll poll;
   private long reachedMs = Long.MIN_VALUE;
@@ -74,7 +69,8 @@ final class GridReach {
 
   void count() {
     peaks[minute()] = Math.max(peaks[minute()], members.size());
-    peaksWithLeavers[minute()] = Math.max(peaksWithLeavers[minute()], members.size() + leavers());
+    peaksWithLeavers[minute()] =
+        Math.max(peaksWithLeavers[minute()], members.size() + members.shutDown());
     cutOffMs = hasHalved() ? env.clock().nowMs() + RETURN_MS : cutOffMs;
   }
 
@@ -147,15 +143,7 @@ final class GridReach {
   }
 
   private int peak() {
-    int stayers = Arrays.stream(peaksWithLeavers).max().orElseThrow() - leavers();
+    int stayers = Arrays.stream(peaksWithLeavers).max().orElseThrow() - members.shutDown();
     return Math.max(members.size(), Math.min(Arrays.stream(peaks).max().orElseThrow(), stayers));
-  }
-
-  private int leavers() {
-    if (Math.abs(members.size() - sizeAtLeavers) > sizeAtLeavers / SIZE_PER_RECOUNT) {
-      sizeAtLeavers = members.size();
-      leavers = members.shutDown();
-    }
-    return leavers;
   }
 }

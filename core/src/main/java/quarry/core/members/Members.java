@@ -51,7 +51,7 @@ public interface Members {
     return List.of();
   }
 
-  /** How many of the {@link #offline} have said goodbye. It takes time in step with the list. */
+  /** How many of the {@link #offline} have said goodbye, the {@link #gone} among them. */
   default int shutDown() {
     return 0;
   }

@@ -36,6 +36,10 @@ final class Roster {
   final int size;
   final int live;
   final int liveOwners;
+
+  /** Those that have said goodbye, for a while or for good. */
+  final int leavers;
+
   private final int registrarOwners;
   private final int onDutyOwners;
   private final int steadyOwners;
@@ -60,8 +64,10 @@ final class Roster {
     long casual = 0;
     long onDuty = 0;
     int alive = 0;
+    int left = 0;
     for (Listing listing : sorted) {
       sum += listing.fingerprint;
+      left += listing.kind == Listing.Kind.LEFT || listing.kind == Listing.Kind.GONE ? 1 : 0;
       if (listing.alive) {
         alive++;
         alwaysOn |= listing.tier == Tier.ALWAYS_ON ? listing.campusBit : 0;
@@ -73,6 +79,7 @@ final class Roster {
     digest = sum;
     size = sorted.length;
     live = alive;
+    leavers = left;
     liveOwners = countOwners(Group.LIVE, sorted, sorted.length);
     registrarOwners = countOwners(Group.REGISTRARS, sorted, sorted.length);
     onDutyOwners = countOwners(Group.ON_DUTY, sorted, sorted.length);
@@ -93,6 +100,7 @@ final class Roster {
     digest = base.digest - removed.digest + added.digest;
     size = base.size - removed.size + added.size;
     live = base.live - removed.live + added.live;
+    leavers = base.leavers - removed.leavers + added.leavers;
     liveOwners = base.liveOwners - removed.liveOwners + added.liveOwners;
     registrarOwners = base.registrarOwners - removed.registrarOwners + added.registrarOwners;
     onDutyOwners = base.onDutyOwners - removed.onDutyOwners + added.onDutyOwners;

@@ -87,7 +87,7 @@ record View(
 
   @Override
   public int shutDown() {
-    return listed(it -> it.kind == Listing.Kind.LEFT).size();
+    return list.roster().leavers;
   }
 
   private List<Member> listed(Predicate<Listing> wanted) {
