@@ -8,24 +8,30 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** One record of a table under some separator, with all its cells as they were written. */
-record CsvLine(long number, List<String> cells, boolean hasQuotes) {
+/**
+ * One record of a table under some separator, with all its cells as they were written.
+ *
+ * @param quoted a bit for each cell in quotes. Those after the 63rd share one
+ */
+record CsvLine(long number, List<String> cells, long quoted) {
   private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
   private static final Pattern BLANK = Pattern.compile("[\\h\\v]*+");
 
   /** Leaves out those that are blank and have no quotes. Close the stream. */
   static Stream<CsvLine> read(Reader text, char separator) {
-    return readAll(text, separator).filter(line -> line.hasQuotes || line.width() > 0);
+    return readAll(text, separator).filter(line -> line.hasQuotes() || line.width() > 0);
   }
 
   static Stream<CsvLine> readAll(Reader text, char separator) {
     var quotes =
         new FieldModifier() {
           long lastLine;
+          long bits;
 
           @Override
           public String modify(long line, int index, boolean isQuoted, String cell) {
-            lastLine = isQuoted ? line : lastLine;
+            bits = (line == lastLine ? bits : 0) | (isQuoted ? bitOf(index) : 0);
+            lastLine = line;
             return cell;
           }
         };
@@ -41,7 +47,19 @@ record CsvLine(long number, List<String> cells, boolean hasQuotes) {
             new CsvLine(
                 it.getStartingLineNumber(),
                 it.getFields(),
-                quotes.lastLine == it.getStartingLineNumber()));
+                quotes.lastLine == it.getStartingLineNumber() ? quotes.bits : 0));
+  }
+
+  boolean hasQuotes() {
+    return quoted != 0;
+  }
+
+  boolean isQuoted(int cell) {
+    return (quoted & bitOf(cell)) != 0;
+  }
+
+  private static long bitOf(int cell) {
+    return 1L << Math.min(cell, Long.SIZE - 1);
   }
 
   static String trimmed(String cell) {

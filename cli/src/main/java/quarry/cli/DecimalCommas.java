@@ -20,15 +20,33 @@ final class DecimalCommas {
           "(Time|Duration|Period),[shd]|(Mass|Weight|Dose),g|(Length|Distance|Height|Width|Depth|Radius),m"
               + "|Volume,[lL]|Temp(erature)?,K|Force,N|Voltage,V|Current,A|Power,W|Energy,J");
 
+  /** Headers whose second title is surely a column's. One that is missing here costs a refusal. */
+  private static final Pattern WITH_A_LABEL =
+      Pattern.compile(
+          "(?i)x,y|.*,(n|(.*[\\h_-])?(id|no|nr|number|index|row|run|seed|trial|rep|repeat|replicate|sample|label|group|batch|case|count|steps|iterations|expected))");
+
   private DecimalCommas() {}
+
+  /** Whether nothing but its comma says that the header has two titles. */
+  static boolean mayBeOneTitle(List<String> titles) {
+    return !WITH_A_LABEL.matcher(firstTwo(titles)).matches();
+  }
+
+  private static String firstTwo(List<String> titles) {
+    return CsvLine.trimmed(titles.getFirst()) + "," + CsvLine.trimmed(titles.get(1));
+  }
 
   /** Whole numbers and a module's arguments need a plainer sign, as "n,ms" is common there. */
   static boolean isOneTitle(List<String> titles, Cells cells) {
     String second = CsvLine.trimmed(titles.get(1));
     boolean takesFractions = cells == Cells.TEXT || cells == Cells.WITH_COMMAS;
     return (cells != Cells.PLAIN && titles.get(1).startsWith(" "))
+        || (cells != Cells.PLAIN
+            && mayBeOneTitle(titles)
+            && CAPTION.matcher(titles.getFirst()).matches()
+            && second.matches("\\p{Ll}.*"))
         || (second.matches("[a-zA-Z]")
-            ? WITH_ITS_LETTER.matcher(CsvLine.trimmed(titles.getFirst()) + "," + second).matches()
+            ? WITH_ITS_LETTER.matcher(firstTwo(titles)).matches()
             : UNIT.matcher(second).matches()
                 && (takesFractions || CAPTION.matcher(titles.getFirst()).matches()));
   }

@@ -1,12 +1,16 @@
 package quarry.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import de.siegmar.fastcsv.reader.CsvParseException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -30,6 +34,7 @@ final class TableReadings {
   private static final int MAX_ECHOED_CHARS = 100;
   private static final Pattern DIGIT = Pattern.compile("\\b\\d");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
+  private static final Pattern CAPITALISED = Pattern.compile("^\\h*\\p{Lu}\\p{L}");
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
   /** How the rows below a header suit it. */
@@ -49,6 +54,7 @@ final class TableReadings {
   /** Each of the first rows under each separator, by line and then by separator. */
   private final List<Layout> candidates = new ArrayList<>();
 
+  private final Map<Layout, CsvLine> written = new HashMap<>();
   private @Nullable CsvParseException badQuotes;
 
   TableReadings(Path file, Spreadsheet.Text text) throws IOException {
@@ -61,9 +67,11 @@ final class TableReadings {
             .filter(line -> line.width() > 0)
             .limit(MAX_TITLE_ROWS + 1)
             .map(line -> Spreadsheet.decoded(file, line))
-            .forEach(line ->
-                candidates.add(
-                    new Layout(separator, line.number(), line.cells().subList(0, line.width()))));
+            .forEach(line -> {
+              candidates.add(
+                  new Layout(separator, line.number(), line.cells().subList(0, line.width())));
+              written.put(candidates.getLast(), line);
+            });
       } catch (CsvParseException e) {
         // Quotes that are out of place for one separator may be right for the next.
         badQuotes = badQuotes == null ? e : badQuotes;
@@ -91,7 +99,7 @@ final class TableReadings {
     List<Layout> named = candidates.stream().filter(it -> names(it, isColumn) == most).toList();
     Layout chosen = named.getFirst();
     for (Layout other : named.subList(1, named.size())) {
-      if (!isRival(other, chosen, isColumn)) {
+      if (!isRival(other, chosen, isColumn) || isMarkedByQuotes(chosen, other, isColumn)) {
         continue;
       }
       Fit fit = fit(other);
@@ -100,8 +108,10 @@ final class TableReadings {
           chosen = other;
         } else if (fit.compareTo(Fit.RAGGED) >= 0
             && !isRuledOutByTypes(other, chosen, cellsUnder)
-            && (readsOthers || !isHarmlessAsARow(other, chosen, isColumn))
-            && !isNumberedAsARow(other, chosen, isColumn)) {
+            && ((readsOthers && other.titles().size() > 1)
+                || !isHarmlessAsARow(other, chosen, isColumn))
+            && !isNumberedAsARow(other, chosen, isColumn)
+            && !isAmidItsRows(other, chosen, isColumn)) {
           throw ambiguous(chosen, other);
         }
       } else if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
@@ -112,8 +122,9 @@ final class TableReadings {
     }
     requireNoRarerSeparator(chosen);
     if (most == 1) {
-      requireNoDecimalCommas(
-          chosen, cellsUnder.apply(chosen.titles().get(places(chosen, isColumn).getFirst())));
+      int place = places(chosen, isColumn).getFirst();
+      Cells cells = cellsUnder.apply(chosen.titles().get(place));
+      requireNoDecimalCommas(chosen, cells, place == 0 && cells != Cells.PLAIN && !readsOthers);
     }
     return chosen;
   }
@@ -138,7 +149,7 @@ final class TableReadings {
       }
     }
     requireNoRarerSeparator(chosen);
-    requireNoDecimalCommas(chosen, Cells.UNREAD);
+    requireNoDecimalCommas(chosen, Cells.UNREAD, false);
     return chosen;
   }
 
@@ -163,8 +174,7 @@ final class TableReadings {
         || later.titles().size() > first.titles().size()
         || (hasNumber(first)
             && !later.titles().get(places.getFirst()).equals(first.titles().get(places.getFirst())))
-        || (later.titles().size() > 1
-            && later.titles().stream().noneMatch(TableReadings::isNumber));
+        || later.titles().stream().noneMatch(TableReadings::isNumber);
   }
 
   private static boolean hasNumber(Layout layout) {
@@ -173,7 +183,7 @@ final class TableReadings {
 
   /**
    * With the names in the same places, both readings give the same cells for the rows below both.
-   * So the first is taken, unless a number or an empty row marks it as a title.
+   * So the first is taken, unless its spelling or an empty row marks it as a title.
    */
   private boolean isHarmlessAsARow(Layout later, Layout first, Predicate<String> isColumn) {
     List<Integer> places = places(first, isColumn);
@@ -181,11 +191,55 @@ final class TableReadings {
         && places.size() == 1
         && places(later, isColumn).equals(places)
         && later.titles().size() <= first.titles().size()
-        && !later.titles().equals(first.titles())
-        && !hasNumber(first)
+        && (!later.titles().equals(first.titles())
+            || (first.titles().size() == 1 && later.headerLine() > first.headerLine() + 1))
+        && !isLikeATitle(first, isColumn)
         && candidates.stream()
             .anyMatch(it ->
                 it.separator() == later.separator() && it.headerLine() == later.headerLine() - 1);
+  }
+
+  private static boolean isLikeATitle(Layout layout, Predicate<String> isColumn) {
+    return hasNumber(layout)
+        || layout.titles().stream().filter(isColumn).anyMatch(CAPITALISED.asPredicate());
+  }
+
+  /** No program quotes a name in one row and not in another, so this is the user's word. */
+  private boolean isMarkedByQuotes(Layout header, Layout rival, Predicate<String> isColumn) {
+    return places(header, isColumn).stream().allMatch(lineOf(header)::isQuoted)
+        && places(rival, isColumn).stream().noneMatch(lineOf(rival)::isQuoted);
+  }
+
+  private CsvLine lineOf(Layout candidate) {
+    return requireNonNull(written.get(candidate));
+  }
+
+  /** Whether a word of it, or of a row between the two, comes again in that column below it. */
+  private boolean isAmidItsRows(Layout later, Layout first, Predicate<String> isColumn)
+      throws IOException {
+    if (later.separator() != first.separator()
+        || later.titles().equals(first.titles())
+        || isLikeATitle(first, isColumn)
+        || fit(first) != Fit.FULL) {
+      return false;
+    }
+    for (Layout above : candidates) {
+      if (above.separator() == later.separator()
+          && above.headerLine() > first.headerLine()
+          && above.headerLine() <= later.headerLine()) {
+        List<Integer> words = places(above, it -> !it.isBlank() && !isNumber(it));
+        if (hasRow(
+            later,
+            row ->
+                !row.cells().equals(later.titles())
+                    && words.stream()
+                        .anyMatch(i ->
+                            i < row.width() && row.cells().get(i).equals(above.titles().get(i))))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Whether it has a number in an unread column of numbers. A year may be a column's title. */
@@ -273,19 +327,25 @@ final class TableReadings {
     }
   }
 
-  /** The same for "Dose, mg" above "2,5", where a single column leaves no semicolon to see. */
-  private void requireNoDecimalCommas(Layout chosen, Cells cells) throws IOException {
-    if (chosen.separator() != ',' || chosen.titles().size() < 2) {
+  /**
+   * The same for "Dose, mg" above "2,5", where a single column leaves no semicolon to see.
+   *
+   * @param dropsDecimals whether the job would take the fractions, and gets only their whole parts
+   */
+  private void requireNoDecimalCommas(Layout chosen, Cells cells, boolean dropsDecimals)
+      throws IOException {
+    if (chosen.separator() != ',' || chosen.titles().size() < 2 || lineOf(chosen).hasQuotes()) {
       return;
     }
     if (!hasRow(chosen, DecimalCommas::hasPartingComma)
         && hasRow(chosen, DecimalCommas::isOneFraction)
         && (DecimalCommas.isOneTitle(chosen.titles(), cells)
+            || (dropsDecimals && DecimalCommas.mayBeOneTitle(chosen.titles()))
             || (cells != Cells.PLAIN && hasRowsOfFractions(chosen)))) {
       throw ambiguous(
           chosen,
           new Layout(';', chosen.headerLine(), List.of(String.join(",", chosen.titles()))),
-          "If the commas part columns, save it with tabs or semicolons. If they are decimal, write points");
+          "If the commas part columns, put each title in quotes, or save it with tabs or semicolons. If they are decimal, write points");
     }
   }
 
@@ -327,7 +387,7 @@ final class TableReadings {
         other,
         one.headerLine() == other.headerLine()
             ? "Take the separators out of its titles"
-            : "If the first is a title, delete it. If it is the header, move the second to the end, or reword each cell that spells a column's name");
+            : "If the first is a title, delete it. If it is the header, put its titles in quotes, and leave the same words in the second without");
   }
 
   private Problem ambiguous(Layout one, Layout other, String advice) {

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SpreadsheetTest {
   private static final Path FILE = Path.of("t.csv");
@@ -74,9 +73,6 @@ class SpreadsheetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it has the very shape of two columns of whole numbers",
-      withExceptions = AssertionError.class)
   void aCaptionWithNoUnitIsNotTakenForTwoTitles() {
     assertThatThrownBy(() -> doses("Dose,daily\n2,5\n")).hasMessageContaining("two ways");
   }

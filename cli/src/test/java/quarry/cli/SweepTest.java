@@ -139,7 +139,17 @@ class SweepTest {
         "int seed | seed | Seed,N/1,100 | 1,100,1,",
         "int n | n | n,ms/10,250/20,500 | 10,250,10,/20,500,20,",
         "double x | x | x,id/1,001/2,012 | 1,001,1.0,/2,012,2.0,",
-        "double x | x | x/1.000/2.500 | 1.000,1.0,/2.500,2.5,",
+        "double x | x | x/1.0000/2.500 | 1.0000,1.0,/2.500,2.5,",
+        "double x | x | x/0.500/1.000 | 0.500,0.5,/1.000,1.0,",
+        "double x | x | x/1.414/2.500 | 1.414,1.414,/2.500,2.5,",
+        "double x | x | x,id/1.000,a | 1.000,a,1.0,",
+        "double x | x | x,seed/2,5 | 2,5,2.0,",
+        "double x | x | \"x\",\"daily\"/2,5 | 2,5,2.0,",
+        "double x | x | patient,x/2,5 | 2,5,5.0,",
+        "String word | word | \"Word\"/word/go | word,word,/go,go,",
+        "String text | text | \"text\",kind/hi,text/a,image | hi,text,hi,/a,image,a,",
+        "String text | text | text,kind/hi,text/a,image/yo,text | hi,text,hi,/a,image,a,/yo,text,yo,",
+        "String text | text | text,kind/a,image/hi,text/b,image | a,image,a,/hi,text,hi,/b,image,b,",
         "double x | x | x/1/1.125 | 1,1.0,/1.125,1.125,",
         "int n | n | n\tx/1.000\t0.500 | 1.000,0.500,1,",
         "int n | n | n/1/\"\"/2 | 1,1,/2,2,",
@@ -182,6 +192,17 @@ class SweepTest {
         "double[] x | x;note/1.234,5;a | may be the list 1234.5 or 1.234, 5",
         "double x | x,mg/2,5/0,75 | two ways",
         "double x | x,daily/2,5/3 | two ways",
+        "double x | x,daily/2,5/3,75 | two ways",
+        "double delay | Delay,s/0,5/1,25 | two ways",
+        "double dose | DOSE,MG/2,5 | two ways",
+        "String word | Word/word/apple | two ways",
+        "String word | word/word/apple | two ways",
+        "String word | Word/by Kim/Word/apple | two ways",
+        "String word | Word,March/word,kind/apple,noun | two ways",
+        "String word | word,rare/kind,word/noun,apple | two ways",
+        "double x | x/1.000/2.500 | write this one as 1.0000",
+        "double x | x/500/1.234 | which may be 1234 or 1.234",
+        "double x | x\ty/1.234\t2,5 | which may be 1234 or 1.234",
         "double x | x,daily/2,5/3,05 | two ways",
         "String x | X,March run//X,note/Ann,a | two ways",
         "String x | X,batch 7/X,note/Ann,a | two ways",
@@ -196,7 +217,7 @@ class SweepTest {
   void cellsWithTwoReadingsAreRefused(String component, String lines, String why)
       throws IOException {
     Files.writeString(table(), lines.replace('/', '\n'));
-    assertThat(sweep(job(component, "return Step.done(x);")).expect(Exit.USAGE).err())
+    assertThat(sweep(job(component, "return Step.done(0);")).expect(Exit.USAGE).err())
         .contains(why);
   }
 

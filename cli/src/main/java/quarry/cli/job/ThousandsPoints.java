@@ -18,6 +18,9 @@ final class ThousandsPoints {
   private static final Pattern WITH_POINT = Pattern.compile("[-+]?\\d*+\\.\\d++([eE][-+]?\\d+)?");
   private static final Pattern SMALL = Pattern.compile("[-+]?\\d{1,4}");
 
+  private static final Pattern HUNDREDS = Pattern.compile("[-+]?[1-9]\\d\\d");
+  private static final Pattern WITH_COMMA = Pattern.compile("[-+]?[\\d.]+,(\\d{1,2}|\\d{4,})");
+
   private ThousandsPoints() {}
 
   /**
@@ -28,7 +31,10 @@ final class ThousandsPoints {
       Path file, List<Cells> columns, char separator, Iterator<Sweep.Row> rows) {
     BitSet isWhole = new BitSet();
     BitSet hasFraction = new BitSet();
+    BitSet hasHundreds = new BitSet();
+    boolean hasDecimalComma = false;
     Map<Integer, Sweep.Row> padded = new TreeMap<>();
+    Map<Integer, Sweep.Row> unpadded = new TreeMap<>();
     boolean hasCommas = separator == ',' && columns.size() > 1;
     while (rows.hasNext()) {
       Sweep.Row row = rows.next();
@@ -36,32 +42,39 @@ final class ThousandsPoints {
         String cell = row.cells().get(i).strip();
         if (SMALL.matcher(cell).matches()) {
           isWhole.set(i);
+          hasHundreds.set(i, hasHundreds.get(i) || HUNDREDS.matcher(cell).matches());
         } else if (GROUPED.matcher(cell).matches()) {
-          if (cell.endsWith("0")) {
-            padded.putIfAbsent(i, row);
-          }
+          (cell.endsWith("0") ? padded : unpadded).putIfAbsent(i, row);
         } else if (WITH_POINT.matcher(cell).matches()) {
           hasFraction.set(i);
+        } else {
+          hasDecimalComma |= WITH_COMMA.matcher(cell).matches();
         }
       }
     }
-    padded.forEach((i, row) -> {
+    boolean mayGroup = !hasCommas && hasFraction.isEmpty();
+    for (int i = 0; i < columns.size(); i++) {
+      Sweep.Row row = padded.containsKey(i) ? padded.get(i) : unpadded.get(i);
+      boolean isMixed = padded.containsKey(i) && isWhole.get(i);
       boolean isDoubtful =
           switch (columns.get(i)) {
             case UNREAD, TEXT -> false;
-            case WITH_COMMAS -> isWhole.get(i);
-            case PLAIN -> isWhole.get(i) || (!hasCommas && hasFraction.isEmpty());
+            case WITH_COMMAS ->
+                isMixed
+                    || (mayGroup
+                        && (!unpadded.containsKey(i) || hasHundreds.get(i) || hasDecimalComma));
+            case PLAIN -> isMixed || (mayGroup && padded.containsKey(i));
           };
-      if (isDoubtful && !hasFraction.get(i)) {
+      if (row != null && isDoubtful && !hasFraction.get(i)) {
         throw refusal(file, row.number(), row.cells().get(i).strip());
       }
-    });
+    }
   }
 
   private static Problem refusal(Path file, long line, String cell) {
     String fraction = new BigDecimal(cell).stripTrailingZeros().toPlainString();
     return Problem.usage(
-        "%s has %s in line %d, which may be %s or %s: write one of those"
-            .formatted(file, cell, line, cell.replace(".", ""), fraction));
+        "%s has %s in line %d, which may be %s or %s: take the points out of its thousands, or else write this one as %s0"
+            .formatted(file, cell, line, cell.replace(".", ""), fraction, cell));
   }
 }
