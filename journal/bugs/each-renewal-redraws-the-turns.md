@@ -6,8 +6,8 @@
 
 **Cause.** Each edition carries all certificates, and a turn came from the latest edition's date and spread.
 
-**Fix.** A renewal's certificate has its own date and spread. A peer reads each edition within 30 s, and keeps the earliest turn that it was given.
+**Fix.** A renewal's certificate has its own date and spread. A peer reads each edition early, and keeps the earliest turn that it was given.
 
 **Test.** `OperatorCommandsTest.aLaterRenewalChangesNobodyElsesTurn`.
 
-**Cost.** About 15 bytes in each renewed certificate, and so in its votes. All peers fetch their shards of about 25 KB within 30 s; that was not measured on a large grid.
+**Cost.** About 15 bytes in each renewed certificate, and so in its votes. All peers fetch their shards of about 25 KB [sooner](all-peers-read-renewals-at-once.md).

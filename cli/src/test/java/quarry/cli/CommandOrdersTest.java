@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.core.identity.Identity;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
@@ -37,6 +38,7 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
+import quarry.peer.update.Renewal;
 
 /**
  * No order of the operator's commands, restores, overlaps and lagging peers undoes a revocation, a
@@ -258,6 +260,38 @@ class CommandOrdersTest {
     Cooperative.open(folder).invite("m0", "main", true, Instant.now().plusSeconds(3600));
     renew("m0", "--valid=50d");
     assertThat(isRenewedAt(0, members.get("m0"))).isTrue();
+  }
+
+  @Test
+  void allIncludesAMemberWhoseShortInvitationHasExpiredButNotItsRights() throws Exception {
+    Instant end = Instant.now().plus(Duration.ofDays(100));
+    Profile guest =
+        Cooperative.open(folder).invite("guest", "main", false, end).join(dir.resolve("guest"));
+    Cooperative.open(folder).invite("guest", "main", true, Instant.now());
+
+    renew("--all");
+
+    assertThat(isRenewedAt(0, guest)).isTrue();
+    assertThat(Cooperative.open(folder).member("guest").orElseThrow().getMaySubmit()).isFalse();
+  }
+
+  @Test
+  void aShortRenewalReachesItsMachineAndALongerOneTheOthers() throws Exception {
+    Instant end = Instant.now().plus(Duration.ofDays(100));
+    Profile desktop =
+        Cooperative.open(folder).invite("guest", "main", false, end).join(dir.resolve("desktop"));
+    renew("guest");
+    Profile laptop =
+        Cooperative.open(folder)
+            .invite("guest", "main", true, Instant.now().plusSeconds(3600))
+            .join(dir.resolve("laptop"));
+
+    renew("guest", "--valid=30d");
+
+    Identity later = Renewal.fetchIfDue(laptop, addresses.get(0)).identity();
+    assertThat(later.expiresMs()).isGreaterThan(laptop.identity().expiresMs());
+    assertThat(later.maySubmit()).isTrue();
+    assertThat(isRenewedAt(0, desktop)).isTrue();
   }
 
   private boolean isRenewedAt(int peer, Profile member) {

@@ -172,6 +172,11 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     return payloadFiles;
   }
 
+  /** As {@link SqliteDisk#lineage}. */
+  public long diskLineage() {
+    return disk.lineage();
+  }
+
   public Metrics metrics() {
     return metrics;
   }

@@ -278,8 +278,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
   public void findRenewal(Identity member, Consumer<MemberCertificate> done) {
     peer.publications()
         .findRenewal(
-            member.owner(),
-            it -> done.accept(it == null ? MemberCertificate.getDefaultInstance() : it));
+            member, it -> done.accept(it == null ? MemberCertificate.getDefaultInstance() : it));
   }
 
   @Override

@@ -108,7 +108,7 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
   void publish(Duration over, Learnt learnt) throws IOException {
     var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
     body.getIncludedBuilder().addAllEditionsMs(learnt.editionsMs());
-    List<Chunks.Split> files = shards(cooperative.longestCertificates());
+    List<Chunks.Split> files = shards(cooperative.certificatesToPublish());
     Hash edition =
         new Publisher(grid, output).publish(Topic.RENEWALS, cooperative.rootKey(), body, files);
     cooperative.learnRenewals(edition, List.of());

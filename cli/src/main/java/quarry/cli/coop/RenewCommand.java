@@ -5,11 +5,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,8 +85,13 @@ public final class RenewCommand implements Callable<Integer> {
   private List<Terms> chosen(Cooperative cooperative) throws IOException {
     GivenTerms options = new GivenTerms(null, null, null, valid, null);
     Map<String, GivenTerms> wanted = new LinkedHashMap<>();
+    Map<String, MemberCertificate.Body> inForce = new HashMap<>();
     if (all) {
-      cooperative.certificatesInForce().forEach(it -> wanted.put(it.getBody().getName(), options));
+      // If the latest has expired, an earlier one may still hold, with fewer rights.
+      Stream.of(cooperative.longestCertificates(), cooperative.certificatesInForce())
+          .flatMap(List::stream)
+          .forEach(it -> inForce.put(it.getBody().getName(), it.getBody()));
+      inForce.keySet().forEach(name -> wanted.put(name, options));
     }
     names.forEach(name -> wanted.put(name.strip(), options));
     if (roster != null) {
@@ -103,7 +110,8 @@ public final class RenewCommand implements Callable<Integer> {
       if (given != null && cooperative.isRevoked(member.getOwnerKey())) {
         output.note(member.getName() + " is revoked, and was left out.");
       } else if (given != null) {
-        Terms terms = given.applyTo(member.getName(), Terms.of(member));
+        Terms present = Terms.of(inForce.getOrDefault(member.getName(), member));
+        Terms terms = given.applyTo(member.getName(), present);
         // A machine takes only a certificate that lasts longer than its own. But a right that
         // was given for a short time must not get the date of one that lacks it.
         boolean addsARight =
@@ -112,7 +120,7 @@ public final class RenewCommand implements Callable<Integer> {
         long passedMs = addsARight ? member.getExpiresMs() : Certificates.rankMs(member);
         Instant least = Instant.ofEpochMilli(passedMs + 1);
         renewed.add(terms.expires().isBefore(least) ? terms.until(least) : terms);
-        if (renewed.getLast().withdrawsFrom(Terms.of(member))) {
+        if (renewed.getLast().withdrawsFrom(present)) {
           losingRights.add(member.getName());
         }
       }

@@ -197,6 +197,7 @@ public final class PeerCommand implements Callable<Integer> {
         output.note("It serves HTTP on " + web.access().url() + "; `quarry page` gives the link.");
       }
       boolean reopens = daemon.runUntilStopped();
+      updater.requireStillWanted();
       if (reopens) {
         output.note("It starts again and checks its database; peer.log says why.");
       }

@@ -154,6 +154,14 @@ public final class Cooperative {
     return longest.values().stream().filter(it -> isInForce(it.getBody())).toList();
   }
 
+  /** The longest, and after them any renewal that is shorter since it has a further right. */
+  public List<MemberCertificate> certificatesToPublish() {
+    Stream<MemberCertificate> renewals =
+        certificatesInForce().stream()
+            .filter(it -> Certificates.additionsOf(it.getBody()).getRenewedMs() != 0);
+    return Stream.concat(longestCertificates().stream(), renewals).distinct().toList();
+  }
+
   private boolean isInForce(MemberCertificate.Body member) {
     return !isRevoked(member.getOwnerKey()) && member.getExpiresMs() > System.currentTimeMillis();
   }

@@ -113,10 +113,10 @@ public final class Profile {
     if (Files.isRegularFile(folder.resolve("service/options-1.txt"))) {
       names.remove("service");
     }
-    // The `leave` of 0.4.0 does not know the files that describe later workers.
+    // The `leave` of 0.4.0 does not know the files that later releases keep there.
     String[] workers = folder.resolve("releases").toFile().list();
     if (workers != null
-        && Stream.of(workers).allMatch(it -> it.matches("[a-z]+-[\\d.]+\\.start"))) {
+        && Stream.of(workers).allMatch(it -> it.matches("restored|[a-z]+-[\\d.]+\\.start"))) {
       names.remove("releases");
     }
     if (!names.isEmpty()) {

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.PayloadDisk.Written;
@@ -111,7 +111,7 @@ public final class Publications {
   }
 
   /** Gives the member's published certificate, later, or null if none can be had. */
-  public void findRenewal(OwnerId member, Consumer<@Nullable MemberCertificate> done) {
+  public void findRenewal(Identity member, Consumer<@Nullable MemberCertificate> done) {
     Edition edition = latest(Topic.RENEWALS).orElse(null);
     if (edition == null) {
       env.clock().after(0, () -> done.accept(null));
@@ -122,12 +122,14 @@ public final class Publications {
     List.copyOf(missed).forEach(it -> findIn(it.edition, member, best));
   }
 
-  private void findIn(Edition edition, OwnerId member, Consumer<@Nullable MemberCertificate> done) {
+  private void findIn(
+      Edition edition, Identity member, Consumer<@Nullable MemberCertificate> done) {
     if (edition.body().getFilesCount() == 0) {
       env.clock().after(0, () -> done.accept(null));
       return;
     }
-    Blob shard = edition.body().getFiles(Edition.shardOf(member, edition.body().getFilesCount()));
+    Blob shard =
+        edition.body().getFiles(Edition.shardOf(member.owner(), edition.body().getFilesCount()));
     if (shard.getChunkHashesCount() != 1) {
       env.clock().after(0, () -> done.accept(null));
       return;
@@ -183,10 +185,12 @@ public final class Publications {
     holds.add(fetch(edition, file, _ -> payloads.read(Chunks.payload(file, chunk), end)));
   }
 
-  private static @Nullable MemberCertificate certificateIn(ByteString shard, OwnerId member) {
+  /** After a member's longest may come a shorter renewal, for the machines that it outlasts. */
+  private @Nullable MemberCertificate certificateIn(ByteString shard, Identity member) {
+    long passedMs = Math.max(member.expiresMs(), env.clock().wallMs());
     return Edition.parse(RenewalShard.parser(), shard).getMembersList().stream()
-        .filter(it -> it.getBody().getOwnerKey().equals(member.bytes()))
-        .findFirst()
+        .filter(it -> it.getBody().getOwnerKey().equals(member.owner().bytes()))
+        .reduce((longer, later) -> later.getBody().getExpiresMs() > passedMs ? later : longer)
         .orElse(null);
   }
 

@@ -33,6 +33,7 @@ public record Releases(Path profile) {
   private static final String PROVEN_NAME = "proven";
   private static final String FORMAT_NAME = "format-before";
   private static final String FAILURE_NAME = "failed.txt";
+  private static final String RESTORED_NAME = "restored";
   private static final String DRAFT_NAME = "unpacking";
   private static final String ARCHIVE_NAME = "archive";
 
@@ -88,7 +89,7 @@ public record Releases(Path profile) {
           || name.endsWith(WORKER_SUFFIX)
           || name.endsWith(WORKER_SUFFIX_OF_0_4)
           || name.endsWith(KEPT_SUFFIX)
-          || List.of(FAILURE_NAME, DRAFT_NAME).contains(name)) {
+          || List.of(FAILURE_NAME, RESTORED_NAME, DRAFT_NAME).contains(name)) {
         delete(entry);
       }
     }
@@ -189,6 +190,20 @@ public record Releases(Path profile) {
     Path note = home(version).resolve(FORMAT_NAME);
     return Presence.exists(note, profile)
         && SqliteDisk.formatOf(profile) > Long.parseLong(PrivateFiles.read(note).strip());
+  }
+
+  /** When a database of that lineage was first seen here, or 0 if it was never restored. */
+  long restoredMs(long lineage, long nowMs) throws IOException {
+    if (lineage == 0) {
+      return 0;
+    }
+    Path note = folder().resolve(RESTORED_NAME);
+    String noted = Presence.exists(note, profile) ? PrivateFiles.read(note) : "";
+    if (noted.matches(lineage + " \\d{1,18}")) {
+      return Long.parseLong(noted.substring(noted.indexOf(' ') + 1));
+    }
+    PrivateFiles.write(note, lineage + " " + nowMs);
+    return nowMs;
   }
 
   void giveUp(Version version, String reason) throws IOException {

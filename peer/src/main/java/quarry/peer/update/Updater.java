@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
@@ -37,7 +36,7 @@ import quarry.wire.Payload;
 /** Watches for a running peer's turn to update or renew, and then has it hand over and stop. */
 public final class Updater implements AutoCloseable {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
-  private static final Duration READ_WITHIN = Duration.ofSeconds(30);
+
   private static final int LOOKS_TO_BE_CURRENT = 4;
   private static final int ACQUAINTANCES_ASKED = 16;
 
@@ -69,16 +68,18 @@ public final class Updater implements AutoCloseable {
   private final Pace renewals = new Pace();
   private final Thread thread =
       Thread.ofPlatform().daemon().name("quarry-updater").unstarted(this::run);
-  private @Nullable MemberCertificate offered;
-  private long turnMs = Long.MAX_VALUE;
+  private final RenewalTurn turn;
+  private final long startMs = System.currentTimeMillis();
   private int looksInCompany;
   private volatile boolean stoppedPeer;
+  private volatile boolean withdrawn;
 
   private Updater(Daemon daemon, KeptWorkers workers) {
     this.daemon = daemon;
     this.workers = workers;
     releases = new Releases(daemon.profile().folder());
     self = daemon.profile().identity();
+    turn = new RenewalTurn(self);
   }
 
   public static Updater start(Daemon daemon, KeptWorkers workers) {
@@ -90,6 +91,13 @@ public final class Updater implements AutoCloseable {
   /** If so, the peer should start again, as the newest release. */
   public boolean hasStoppedPeer() {
     return stoppedPeer;
+  }
+
+  /** Throws if it has stopped the peer so that the launcher gives this release up. */
+  public void requireStillWanted() throws IOException {
+    if (withdrawn) {
+      throw new IOException("it was withdrawn or declined during its trial");
+    }
   }
 
   @Override
@@ -105,12 +113,12 @@ public final class Updater implements AutoCloseable {
           releases
               .failure()
               .ifPresent(it -> daemon.metrics().event("peer_updates_failed", it.reason()));
+          long _ = restoredMs();
         }
         if (Launcher.isChild() && !releases.isProven(Version.CURRENT)) {
           tryToProve();
         } else if (renew() || update()) {
-          stoppedPeer = true;
-          daemon.close();
+          stopPeer();
         }
       } catch (IOException | RuntimeException | ExecutionException e) {
         daemon.metrics().event("peer_updates_failed", String.valueOf(e.getMessage()));
@@ -118,6 +126,11 @@ public final class Updater implements AutoCloseable {
         return;
       }
     }
+  }
+
+  private void stopPeer() {
+    stoppedPeer = true;
+    daemon.close();
   }
 
   /** Counts the waits in which other peers were heard, since the start or the last sleep. */
@@ -135,6 +148,14 @@ public final class Updater implements AutoCloseable {
 
   private void tryToProve() throws IOException {
     if (looksInCompany < LOOKS_TO_BE_CURRENT) {
+      return;
+    }
+    // The launcher of 0.4.0 starts whatever it finds, however long the machine was off.
+    if (!releases.hasRaisedFormat(Version.CURRENT)
+        && (!daemon.volunteer().preferences().updates()
+            || Withdrawals.covers(Version.CURRENT, latest(Topic.RELEASE)))) {
+      withdrawn = true;
+      stopPeer();
       return;
     }
     Process worker = ChildJvm.start(WorkerCommand.BUILT_IN.builder(ProcessWorkers.Options.DEFAULT));
@@ -168,32 +189,22 @@ public final class Updater implements AutoCloseable {
           && isRenewed(Renewal.fetchIfDueAmong(Profile.open(folder), acquaintances()));
     }
     lookForRenewal();
-    MemberCertificate due = offered;
-    if (due == null || System.currentTimeMillis() < turnMs) {
-      return false;
-    }
-    offered = null;
-    turnMs = Long.MAX_VALUE;
-    return isRenewed(Profile.open(folder).renew(due));
+    Optional<MemberCertificate> due = turn.takeIfDue(System.currentTimeMillis());
+    return due.isPresent() && isRenewed(Profile.open(folder).renew(due.get()));
   }
 
-  /** Only the certificate says when its turn is, so each edition is read long before that. */
   private void lookForRenewal() throws InterruptedException, ExecutionException {
-    Edition edition =
-        dueEdition(Topic.RENEWALS, it -> it.body().getPublishedMs() + READ_WITHIN.toMillis());
-    if (edition == null || !renewals.takeTurn(edition.id())) {
+    Edition edition = latest(Topic.RENEWALS).orElse(null);
+    int peers = daemon.call(peer -> peer.membership().members().size());
+    if (edition == null
+        || !turn.isTimeToRead(edition, peers, System.currentTimeMillis())
+        || !renewals.takeTurn(edition.id())) {
       return;
     }
     CompletableFuture<Optional<MemberCertificate>> coming = new CompletableFuture<>();
     daemon.execute(peer ->
-        peer.publications()
-            .findRenewal(self.owner(), it -> coming.complete(Optional.ofNullable(it))));
-    MemberCertificate found = coming.get().orElse(null);
-    if (found != null && found.getBody().getExpiresMs() > self.expiresMs()) {
-      offered = found;
-      long latestMs = self.expiresMs() - Renewal.MARGIN.toMillis();
-      turnMs = Math.min(turnMs, edition.turnMs(self, latestMs, found));
-    }
+        peer.publications().findRenewal(self, it -> coming.complete(Optional.ofNullable(it))));
+    turn.read(edition, coming.get().orElse(null));
   }
 
   private boolean isRenewed(Profile profile) {
@@ -206,7 +217,7 @@ public final class Updater implements AutoCloseable {
 
   /** Whether a newer release now lies ready. */
   private boolean update() throws IOException, InterruptedException, ExecutionException {
-    Edition edition = dueEdition(Topic.RELEASE, _ -> Long.MAX_VALUE);
+    Edition edition = dueRelease();
     Version version =
         edition == null ? null : Version.parse(edition.body().getVersion()).orElse(null);
     if (edition == null
@@ -243,7 +254,8 @@ public final class Updater implements AutoCloseable {
   private boolean isWanted(Edition edition) throws IOException {
     Instant published = Instant.ofEpochMilli(edition.body().getPublishedMs());
     return daemon.volunteer().preferences().updates()
-        && edition.equals(dueEdition(Topic.RELEASE, _ -> Long.MAX_VALUE))
+        && edition.equals(dueRelease())
+        && !Withdrawals.mayBeForgotten(edition, restoredMs(), othersReleases())
         && releases
             .failure()
             .filter(it -> it.bars(edition.body().getVersion(), published, Instant.now()))
@@ -276,12 +288,27 @@ public final class Updater implements AutoCloseable {
     }
   }
 
-  private @Nullable Edition dueEdition(Topic topic, ToLongFunction<Edition> latestMs) {
+  private long restoredMs() throws IOException {
+    return releases.restoredMs(daemon.diskLineage(), startMs);
+  }
+
+  private List<String> othersReleases() {
+    return daemon.call(peer -> peer.membership().members().all()).stream()
+        .filter(it -> !it.peer().equals(self.peer()))
+        .map(it -> it.abilities().release())
+        .toList();
+  }
+
+  private @Nullable Edition dueRelease() {
+    return latest(Topic.RELEASE)
+        .filter(it -> it.turnMs(self, Long.MAX_VALUE) <= System.currentTimeMillis())
+        .orElse(null);
+  }
+
+  private Optional<Edition> latest(Topic topic) {
     // A peer that has just started or woken may not have heard that a release was stopped.
     return daemon
         .call(peer -> peer.publications().latest(topic))
-        .filter(_ -> looksInCompany >= LOOKS_TO_BE_CURRENT)
-        .filter(it -> it.turnMs(self, latestMs.applyAsLong(it)) <= System.currentTimeMillis())
-        .orElse(null);
+        .filter(_ -> looksInCompany >= LOOKS_TO_BE_CURRENT);
   }
 }

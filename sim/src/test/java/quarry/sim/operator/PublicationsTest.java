@@ -226,7 +226,7 @@ class PublicationsTest {
       host.peer()
           .publications()
           .findRenewal(
-              owner,
+              host.machine().identity(),
               found -> {
                 if (found != null
                     && found.getBody().getOwnerKey().equals(owner.bytes())
