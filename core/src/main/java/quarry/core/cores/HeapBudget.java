@@ -39,6 +39,9 @@ final class HeapBudget {
 
   private long tenancyEndMs;
 
+  /** Whether a step can start whose researcher {@linkplain Workers#hasTurn has the turn}. */
+  private boolean isTurnInUse;
+
   HeapBudget(Workers workers, Clock clock, Slots slots) {
     this.clock = clock;
     this.workers = workers;
@@ -56,10 +59,12 @@ final class HeapBudget {
       Comparator<QueuedStep> order) {
     QueuedStep first = null;
     boolean isShort = false;
+    isTurnInUse = false;
     for (JobQueue account : accounts) {
       QueuedStep queuedStep = account.queue.isEmpty() ? null : next.apply(account);
       if (queuedStep != null) {
         isShort |= !workers.hasRoom(account.job);
+        isTurnInUse |= workers.hasTurn(account.job) && workers.hasRoom(account.job);
         if (workers.takesRoom(account.job)
             && (first == null || order.compare(queuedStep, first) < 0)) {
           first = queuedStep;
@@ -119,10 +124,12 @@ final class HeapBudget {
 
   /** Whether the room that the job would take is another's. A small job passes a large one. */
   boolean isKeptFrom(JobQueue account) {
-    return awaited != null
-        && !isKeptFor(account)
-        && workers.takesRoom(account.job)
-        && (slots.isSmall(awaited) || !slots.isSmall(account));
+    boolean isAnothers =
+        isTurnInUse
+            || (awaited != null
+                && !isKeptFor(account)
+                && (slots.isSmall(awaited) || !slots.isSmall(account)));
+    return isAnothers && workers.takesRoom(account.job) && !workers.hasTurn(account.job);
   }
 
   boolean admits(JobQueue account) {

@@ -42,6 +42,11 @@ public abstract class ForwardingWorkers implements Workers {
   }
 
   @Override
+  public boolean hasTurn(Job job) {
+    return behind.hasTurn(job);
+  }
+
+  @Override
   public int stepsThatFit(Job job) {
     return behind.stepsThatFit(job);
   }

@@ -38,6 +38,14 @@ public interface Workers {
     return false;
   }
 
+  /**
+   * Whether a worker has lately been started for the job's researcher, in memory that others take
+   * turns at. Their steps should use it before it is replaced.
+   */
+  default boolean hasTurn(Job job) {
+    return false;
+  }
+
   /** How many of the job's steps the memory would hold side by side. At least 1. */
   default int stepsThatFit(Job job) {
     return Integer.MAX_VALUE;

@@ -1,6 +1,7 @@
 package quarry.peer.workers;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class Annex {
   /** It holds a large heap, so it does not wait long for more work. */
   private static final int IDLE_TICKS = 5;
 
+  /** A change of researcher takes a second or two, which is far more than a short step. */
+  static final int TURN_TICKS = 10;
+
   private final Appetites appetites;
   private final Function<String, WorkerProcess> launcher;
   private final List<RunningStep> waiting = new ArrayList<>();
@@ -25,6 +29,7 @@ final class Annex {
   private String runtime = "";
   private @Nullable OwnerId researcher;
   private int idleTicks;
+  private int turnTicksLeft;
 
   Annex(Appetites appetites, Function<String, WorkerProcess> launcher) {
     this.appetites = appetites;
@@ -48,6 +53,10 @@ final class Annex {
 
   boolean hasRoom(Job job) {
     return firstAwake() == null && fits(job);
+  }
+
+  boolean isTurnOf(Job job) {
+    return turnTicksLeft > 0 && worker != null && serves(job);
   }
 
   boolean isAnothers(Job job) {
@@ -90,6 +99,7 @@ final class Annex {
   }
 
   void tick() {
+    turnTicksLeft -= turnTicksLeft > 0 && (worker == null || worker.hasStarted()) ? 1 : 0;
     idleTicks = worker != null && worker.isIdle() ? idleTicks + 1 : 0;
     if (idleTicks >= IDLE_TICKS) {
       close();
@@ -106,14 +116,12 @@ final class Annex {
 
   /** Jobs take turns, so one that was suspected wrongly is soon out again. */
   private @Nullable RunningStep firstAwake() {
-    RunningStep first = null;
-    for (RunningStep step : waiting) {
-      if (!step.isPaused() && !step.job.id().equals(lastJob)) {
-        return step;
-      }
-      first = first == null && !step.isPaused() ? step : first;
-    }
-    return first;
+    return waiting.stream()
+        .filter(step -> !step.isPaused())
+        .min(
+            Comparator.<RunningStep, Boolean>comparing(step -> !isTurnOf(step.job))
+                .thenComparing(step -> step.job.id().equals(lastJob)))
+        .orElse(null);
   }
 
   private boolean fits(Job job) {
@@ -133,6 +141,7 @@ final class Annex {
       close();
     }
     if (worker == null) {
+      turnTicksLeft = serves(step.job) ? turnTicksLeft : TURN_TICKS;
       runtime = step.job.runtime();
       researcher = step.job.owner();
       worker = launcher.apply(runtime);

@@ -192,6 +192,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   }
 
   @Override
+  public boolean hasTurn(Job job) {
+    return annex.isTurnOf(job) && !fitsShared(job);
+  }
+
+  @Override
   public int stepsThatFit(Job job) {
     return appetites.stepsThatFit(job);
   }
@@ -316,12 +321,10 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
                     .reversed())
             .toList();
     long excessMiB =
-        alive.stream().mapToLong(WorkerProcess::heapMiB).sum()
-            + (long) WorkerPool.OVERHEAD_MIB * Math.max(0, pooled.size() - 2)
-            - 2L * options.heapMiB();
+        alive.stream().mapToLong(WorkerProcess::heapMiB).sum() - 2L * options.heapMiB();
     for (WorkerProcess worker : pooled) {
       if (excessMiB > 0) {
-        excessMiB -= WorkerPool.OVERHEAD_MIB + worker.heapMiB();
+        excessMiB -= worker.heapMiB();
         moveToAnnex(worker);
       }
     }

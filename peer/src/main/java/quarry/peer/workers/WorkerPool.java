@@ -21,7 +21,7 @@ final class WorkerPool {
   private static final int LEAST_HEAP_MIB = 256;
 
   /** About what a worker takes beside its heap. */
-  static final int OVERHEAD_MIB = 96;
+  private static final int OVERHEAD_MIB = 96;
 
   /** The heap of one with a step counts for at least this, since it grows before it says so. */
   private static final int USUAL_HEAP_MIB = 128;
@@ -115,13 +115,14 @@ final class WorkerPool {
     return (own != null && !own.process.isIdle()) || !isFull();
   }
 
+  /** The cores bound how many workers have one, so of those only the heap counts. */
   boolean isFull() {
     int busy = 0;
     int busyMiB = USUAL_HEAP_MIB;
     for (Tenant tenant : tenants.values()) {
       if (!tenant.process.isIdle()) {
         busy++;
-        busyMiB += weightMiB(tenant.process);
+        busyMiB += tenant.process.hasCore() ? heapOf(tenant.process) : weightMiB(tenant.process);
       }
     }
     return busy >= LEAST_AT_WORK && busyMiB > heapMiB;
@@ -206,6 +207,10 @@ final class WorkerPool {
 
   private static int weightMiB(WorkerProcess process) {
     return OVERHEAD_MIB + Math.max(process.heapMiB(), process.isIdle() ? 0 : USUAL_HEAP_MIB);
+  }
+
+  private static int heapOf(WorkerProcess process) {
+    return process.heapMiB() == 0 ? USUAL_HEAP_MIB : process.heapMiB();
   }
 
   private boolean fitsIn(WorkerProcess process, Job job) {

@@ -181,6 +181,10 @@ final class WorkerProcess {
     return runs.isEmpty();
   }
 
+  boolean hasCore() {
+    return runs.values().stream().anyMatch(RunningStep::hasCore);
+  }
+
   Collection<RunningStep> steps() {
     return runs.values();
   }

@@ -2,11 +2,13 @@ package quarry.peer.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,18 @@ import quarry.runtime.job.JobPackage;
 /** No process ever has the code of two researchers. */
 @Timeout(120)
 class ResearchersApartTest {
+  private static final String SPIN =
+      """
+      import quarry.api.*;
+      public record Spin() implements Task<Long> {
+        public Step<Long> run() {
+          long odd = 1;
+          while (odd != 0) odd *= 3;
+          return Step.done(odd);
+        }
+      }
+      """;
+
   @TempDir Path folder;
 
   /** A job that declares 100 MiB runs in the annex. */
@@ -56,13 +70,14 @@ class ResearchersApartTest {
   }
 
   @Test
-  void onlyAsManyResearchersWorkAtOnceAsTheMemoryHolds() throws Exception {
+  void onlyAsManyResearchersWaitForCoresAsTheMemoryHolds() throws Exception {
     try (LonePeer peer = new LonePeer(folder, 513)) {
       List<Workers.Step> steps = new ArrayList<>();
       JobPackage endless = fib(60);
       Job job = peer.job(endless);
       while (steps.size() < 5 && peer.workers.hasRoom(job)) {
         steps.add(peer.workers.run(job, LonePeer.root(job), _ -> {}));
+        steps.getLast().setPaused(true);
         peer.researcher = LonePeer.researcher(steps.size());
         job = peer.job(endless);
       }
@@ -71,6 +86,49 @@ class ResearchersApartTest {
       steps.getFirst().cancel();
       assertThat(peer.workers.hasRoom(job)).isTrue();
     }
+  }
+
+  @Test
+  void longStepsWithLittleDataKeepNobodyFromAnIdleCore() throws Exception {
+    Path source = Files.writeString(folder.resolve("Spin.java"), SPIN);
+    JobPackage spin = JobPackage.prepare(source, List.of(), List.of(), folder);
+    try (LonePeer peer = new LonePeer(folder, 300)) {
+      for (int researcher = 1; researcher <= 3; researcher++) {
+        Job endless = peer.job(spin);
+        peer.workers.run(endless, LonePeer.root(endless), _ -> {});
+        peer.researcher = LonePeer.researcher(researcher);
+      }
+      Job tiny = peer.job(fib(10));
+      assertThat(peer.workers.hasRoom(tiny)).as("before their heaps are known").isFalse();
+
+      peer.passUntil(() -> peer.workers.hasRoom(tiny));
+      assertThat(peer.valueOf(peer.await(peer.solve(tiny)))).isEqualTo(55L);
+    }
+  }
+
+  @Test
+  void theLargeHeapChangesResearchersOnlyAfterATurn() throws Exception {
+    try (LonePeer peer = new LonePeer(folder, 175)) {
+      Job first = peer.job(fib(1), 170);
+      peer.researcher = LonePeer.researcher(1);
+      Job second = peer.job(fib(2), 170);
+
+      assertThat(orderOfEnds(peer, first, second, first, second))
+          .containsExactly(first, first, second, second);
+      assertThat(peer.workers.hasTurn(second)).isTrue();
+
+      IntStream.range(0, Annex.TURN_TICKS).forEach(_ -> peer.workers.tick());
+      assertThat(orderOfEnds(peer, second, second, first)).containsExactly(second, first, second);
+    }
+  }
+
+  private static List<Job> orderOfEnds(LonePeer peer, Job... jobs) throws InterruptedException {
+    List<Job> ended = new ArrayList<>();
+    for (Job job : jobs) {
+      peer.workers.run(job, LonePeer.root(job), _ -> ended.add(job));
+    }
+    peer.passUntil(() -> ended.size() == jobs.length);
+    return ended;
   }
 
   private JobPackage fib(int n) throws Exception {

@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
+import quarry.core.job.Job;
+import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.Workers;
 import quarry.core.payloads.Payloads;
-import quarry.sim.faults.Misconduct;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -29,12 +31,14 @@ class SchedulerTest {
       new Scheduler(
           script
               .env
-              .withWorkers(
-                  Misconduct.workers(script.env.workers(), (_, order, done) -> run(order, done)))
+              .withWorkers(new Scripted())
               .withHeap((use, bytes) -> usedBytes.get() + bytes <= use.limitIn(1 << 30)),
           script.peer.payloads(),
           this::fill);
   private final JobQueue large = open(1, LARGE_MICROS);
+
+  /** If set, each step takes the whole heap. */
+  private @Nullable Job whoseTurn;
 
   @Test
   void aSlotThatFreesBesideAnExpressStepIsFilledAtOnceUnlessThatStepIsLong() {
@@ -81,6 +85,23 @@ class SchedulerTest {
     fill();
     end("check");
     assertThat(log).containsExactly("check");
+  }
+
+  @Test
+  void aWorkerThatWasStartedForAResearcherIsUsedUntilTheirTurnEnds() {
+    whoseTurn = large.job();
+    JobQueue other = open(2, 0);
+    queue(large, "first", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    queue(other, "other", QueuedStep.Kind.CHECK, 100_000);
+    fill();
+    queue(large, "second", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    queue(large, "third", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    end("first");
+    whoseTurn = script.job(3, 1, 0);
+    end("second");
+    end("other");
+    assertThat(log).containsExactly("first", "second", "other", "third");
   }
 
   @Test
@@ -180,6 +201,32 @@ class SchedulerTest {
           public void done(StepReport report) {}
         };
     return scheduler.queue(new QueuedStep(account, kind, 0, micros, List.of(), errand));
+  }
+
+  private final class Scripted extends ForwardingWorkers {
+    Scripted() {
+      super(script.env.workers());
+    }
+
+    @Override
+    public boolean hasRoom(Job job) {
+      return whoseTurn == null || running.isEmpty();
+    }
+
+    @Override
+    public boolean takesRoom(Job job) {
+      return whoseTurn != null;
+    }
+
+    @Override
+    public boolean hasTurn(Job job) {
+      return job.equals(whoseTurn);
+    }
+
+    @Override
+    public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
+      return SchedulerTest.this.run(order, done);
+    }
   }
 
   private Workers.Step run(StepOrder order, Consumer<StepReport> done) {
