@@ -15,10 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Step;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.sandbox.support.JobInstance;
 
 /**
  * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
@@ -27,7 +29,14 @@ import quarry.runtime.sandbox.classes.Refusal;
 public final class RewriteCache implements Rewritten.Cache {
   private static final int HASH_BYTES = 32;
   private static final ObjectInputFilter FILTER =
-      ObjectInputFilter.Config.createFilter(Rewritten.class.getName() + ";java.base/*;!*");
+      ObjectInputFilter.Config.createFilter(
+          String.join(
+              ";",
+              Rewritten.class.getName(),
+              JobInstance.class.getName(),
+              Step.class.getName(),
+              "java.base/*",
+              "!*"));
 
   private final JarCache files;
 

@@ -53,6 +53,14 @@ class RewriteCacheTest {
   }
 
   @Test
+  void soDoThoseWithAnAnyAndWritesToFields(@TempDir Path folder) throws Exception {
+    String first =
+        "new Object() { int n; int next() { return Step.any(java.util.List.of()) == null ? 0 : ++n; } }.next()";
+    SequentialRun.Result made = run(folder, first, 0);
+    assertThat(run(folder, first, 0)).isEqualTo(made);
+  }
+
+  @Test
   void keptClassesLoadInAJvmThatHasRewrittenNothing(@TempDir Path folder) throws Exception {
     WithOwnList.main(new String[] {folder.toString()});
     assertThat(ChildJvm.run(List.of(), WithOwnList.class, folder.toString()))
