@@ -10,6 +10,7 @@
 | A chain of certified graphs from the root | A liar lends true tasks with other cuts |
 | Either of them, while protocol 4 is spoken | A liar speaks that, and shows nothing |
 | A loan that lasts too long is a debt | Half of a real job lasts as long, and a debt stops no loan that is running |
+| The root's holder sends a fresh secret down the loans, and peers check it with the keepers | A liar learns it with any real loan |
 | Every busy peer steals now and then | It mostly gets more needless tasks, which pile up |
 
 ## Appeals
@@ -32,6 +33,19 @@ One liar, and a job of 160 CPU seconds for each peer, in simulated seconds. Each
 | Wide rounds, 16 peers | 351 | | 941 |
 | A tree, 16 peers | 323 | | 399 |
 
+## Narrow jobs
+
+A job with two tasks in a round was never found crowded out, since a tick without a ready task began the count anew. Its spare task was gone before the next tick, and the root's holder took turns with the needless loans that it had stolen.
+Now only explained cores end the count, a holder appeals as soon as it has a spare task, and the root's tasks go first. These are simulated seconds on eight peers, with two seeds.
+
+| Tasks in a round | No liar | Before | After |
+|---|---|---|---|
+| 2 of 0.5 s | 118 | 641, 595 | 322, 286 |
+| 4 of 0.5 s | 135 | 1,121, 801 | 673, 494 |
+| 4 of 4 s | 217 | 727, 738 | 647, 648 |
+
+What is left is that each task of a round waits for the step that is running, and for checks. Four honest jobs of one researcher, which also set off appeals, took as long as before, within 3%.
+
 ## A first attempt was left out
 
 Its longer loans moved `WorkTest` and `KeptWorkTest` into rework after hand-overs: 18% on one seed of 24, where one task had two lenders.
@@ -44,5 +58,5 @@ With the first attempt `OutbreakTest.alsoWhoeverIsDrawnToCheck` also failed a jo
 - A liar who holds a real loan can report many running steps, and so hide the shortage until that loan is backed up.
 - A liar's own appeals can take three quarters of a job's time on peers that it could not reach before, but not on the root's holder.
 - A copy of the job's true root has no lenders, so its holder grants nothing. A guest that finds a long step running goes back.
-- A job that is narrower than the grid seldom has a task to appeal with, and still takes [up to three times as long](bugs/slow-after-a-rolling-shutdown.md).
+- A job that is narrower than the grid still takes [up to five times as long](#narrow-jobs).
 - `fleet` drained in the simulator with 100 peers (seed 1), and with 200 (seed 7, with needless loans from 202 s on), with no violation. Neither was run without appeals, and no fleet of 1,000 was run to its end.

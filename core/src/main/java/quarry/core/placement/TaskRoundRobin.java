@@ -14,6 +14,8 @@ import quarry.core.kernel.Timings;
  * that the job needs a loan, and a liar's may be deeper than any other and never end.
  */
 final class TaskRoundRobin {
+  private static final long LAST_ROUND = 1 << 30;
+
   private final Placement placement;
   private long rounds;
   private @Nullable Root lastServed;
@@ -27,7 +29,10 @@ final class TaskRoundRobin {
 
   /** The order of a turn that is not urgent. */
   static long orderOf(Place place) {
-    long round = place.node.root().round() + (place.node.root().isUnderDoubted(place.node) ? 1 : 0);
+    Root root = place.node.root();
+    // Only the job's root has come through no member. The others still get the steps they are owed.
+    boolean isFirst = root.isCrowdedOut() && root.node().id().equals(place.site.job().rootId());
+    long round = (isFirst ? LAST_ROUND : root.round()) + (root.isUnderDoubted(place.node) ? 1 : 0);
     return -(round << Integer.SIZE) - place.queuedAs.task().getDepth();
   }
 

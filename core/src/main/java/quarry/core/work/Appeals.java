@@ -32,6 +32,7 @@ final class Appeals {
 
   private static final int MAX_HOSTS = 16;
   private static final int MAX_GAP_TICKS = 16;
+  private static final long MIN_GAP_MS = 200;
 
   private final JobShare share;
   private final Root root;
@@ -43,6 +44,8 @@ final class Appeals {
   private int shortTicks;
   private int crowdedTicksLeft;
   private int waitedTicks;
+  private boolean wasDue;
+  private long quietUntilMs = Long.MIN_VALUE;
 
   /** Between appeals to strangers, each of which may cost a link. */
   private int gapTicks = 2;
@@ -56,10 +59,12 @@ final class Appeals {
   /** Each tick, for a job's root, whose progress counts all the steps that the job needs. */
   void judge(ProgressOrBuilder progress, WorkMatcher matcher) {
     double explained = (share.job.collusion() + 1.0) * Math.max(1, progress.getRunning());
-    boolean isShort =
-        progress.getReady() > 0
-            && matcher.coresOf(share.job.owner()) > UNEXPLAINED_FACTOR * explained;
-    shortTicks = isShort ? shortTicks + 1 : 0;
+    if (matcher.coresOf(share.job.owner()) <= UNEXPLAINED_FACTOR * explained) {
+      shortTicks = 0;
+    } else if (progress.getReady() > 0) {
+      // A narrow job has a ready task only now and then.
+      shortTicks++;
+    }
     long stepTicks = share.site.times().longestMs() / Timings.TICK_MS;
     crowdedTicksLeft =
         shortTicks >= PATIENCE_TICKS + PATIENCE_STEPS * stepTicks
@@ -68,14 +73,27 @@ final class Appeals {
     root.setCrowdedOut(crowdedTicksLeft > 0);
   }
 
-  void tick(WorkMatcher matcher) {
-    if (!isDue()) {
-      waitedTicks = 0;
-      return;
+  /** Ends an event. A narrow job's spare tasks would be gone by the next tick. */
+  void settle(WorkMatcher matcher) {
+    boolean isDue = isDue();
+    if (isDue && !wasDue && env.clock().nowMs() >= quietUntilMs) {
+      appeal(matcher);
     }
+    wasDue = isDue;
+  }
+
+  void tick(WorkMatcher matcher) {
+    waitedTicks = root.isCrowdedOut() ? waitedTicks + 1 : 0;
+    if (isDue()) {
+      appeal(matcher);
+    }
+  }
+
+  private void appeal(WorkMatcher matcher) {
+    quietUntilMs = env.clock().nowMs() + MIN_GAP_MS;
     hosts.values().removeIf(atMs -> env.clock().nowMs() - atMs > Timings.LONGEST_STEP_MS);
     List<PeerId> asked = new ArrayList<>(hosts.keySet());
-    if (++waitedTicks >= gapTicks) {
+    if (waitedTicks >= gapTicks) {
       waitedTicks = 0;
       gapTicks = Math.min(gapTicks + 1, MAX_GAP_TICKS);
       Job job = share.job;

@@ -20,6 +20,7 @@ import quarry.core.loans.Suspects;
 import quarry.core.placement.JobContext;
 import quarry.core.placement.Placement;
 import quarry.core.placement.StepTimes;
+import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -35,6 +36,9 @@ final class JobShare {
   final Guests guests;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
+
+  /** As of the last tick. */
+  private List<Holding> crowdedOut = List.of();
 
   /** How often the job's code has been asked for, and whether it has come. */
   int libraryUses;
@@ -122,6 +126,19 @@ final class JobShare {
     placement.tick();
     wants.tick();
     List.copyOf(holdings.values()).forEach(Holding::tick);
+  }
+
+  void tickAppeals(WorkMatcher matcher) {
+    List.copyOf(holdings.values()).forEach(holding -> holding.appeal(matcher));
+    crowdedOut =
+        holdings.values().stream()
+            .filter(it -> it.root.isCrowdedOut() && it.node().outcome() == null)
+            .toList();
+  }
+
+  /** Ends an event, after cores are filled. */
+  void appeal(WorkMatcher matcher) {
+    crowdedOut.forEach(holding -> holding.appeals.settle(matcher));
   }
 
   /** Why nothing has finished lately. {@code ofTasks} is what the tasks themselves show. */

@@ -321,6 +321,7 @@ public final class Work {
       holdings.results.flush(finder());
       finder().changed();
       shares.forEach(share -> share.placement.feed());
+      shares.forEach(share -> share.appeal(finder()));
     } finally {
       settling = false;
     }
@@ -404,7 +405,7 @@ public final class Work {
 
   private void tick(JobShare share) {
     share.tick();
-    List.copyOf(share.holdings.values()).forEach(holding -> holding.appeal(finder()));
+    share.tickAppeals(finder());
     if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
         || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
       stopIfEnded(share.job);

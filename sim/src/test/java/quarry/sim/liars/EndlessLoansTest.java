@@ -53,6 +53,17 @@ class EndlessLoansTest {
     assertThat(grid.world().runUntil(order::isClosed, 800_000)).as("twice its usual time").isTrue();
   }
 
+  /** It takes 60 s with no liar, and 100 s on one core. */
+  @Test
+  void aNarrowJobGetsItsCoresBackToo() {
+    Grid grid = withLiar(1);
+    Order order =
+        grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 200, 500).withDepth(100), 1);
+    order.whenSaved(() -> job = order.chain().job());
+    assertThat(grid.world().runUntil(order::isClosed, 200_000)).isTrue();
+    assertThat(loans).isNotEmpty();
+  }
+
   @Test
   @ExpectedToFail(
       value = "nothing shows that a job needs a task",
