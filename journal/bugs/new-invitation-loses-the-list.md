@@ -13,5 +13,5 @@ Those lines are marked, and are found by ID. A name never means one, since whoev
 
 **Cost.** 34 bytes for each earlier key in that member's certificate, and one more request for each in a list.
 
-**What has no fix.** Such a job cannot be resumed, and is submitted anew. Task IDs are made from the owner's key, so that nobody can plant work in another's job.
+**What has no fix.** `--resume` takes such a job's code and inputs from its keepers, but does all the work again. Task IDs are made from the owner's key, so that nobody can plant work in another's job.
 A new key that inherited them would inherit what a thief had planted, and peers of 0.4.0 would compute other IDs for the same job.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Still open.** Work whose voters' certificates have all expired runs again. Keeping it would let expired keys sign for a job that was submitted after their date, and so risk a wrong value to save time. It would also change the rule for counting votes, which is fixed.
+`LapsedVotersTest` is expected to fail.

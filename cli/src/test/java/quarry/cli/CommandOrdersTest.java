@@ -294,6 +294,21 @@ class CommandOrdersTest {
     assertThat(isRenewedAt(0, desktop)).isTrue();
   }
 
+  @Test
+  void aRotationKeepsTheFoldersOwnReleaseKeyButNotAThiefs() throws Exception {
+    replaceReleaseKey();
+    run("rotate");
+    assertNothingIsUndone();
+
+    backUp();
+    replaceReleaseKey();
+    restore(backups.getLast());
+    Shell rotated = attempt("rotate").expect(Exit.OK);
+
+    assertThat(releaseKeys).noneMatch(this::publishesWith);
+    assertThat(rotated.err()).contains("is dropped");
+  }
+
   private boolean isRenewedAt(int peer, Profile member) {
     try {
       var found = ClientConnection.renewalAt(member, addresses.get(peer), Duration.ofSeconds(5));
@@ -454,7 +469,7 @@ class CommandOrdersTest {
   }
 
   private void rotate() throws IOException {
-    run("rotate");
+    run("rotate", "--key", dir.resolve("release-" + (releaseKeys.size() - 1)));
     backups.clear();
     backUp();
   }

@@ -330,6 +330,12 @@ class GridTest {
   void aResearcherWhoWasRevokedAndInvitedAgainListsEarlierJobs() {
     Path cooperative = dir.resolve("cooperative");
     Path before = joinAsAlice(cooperative, "before");
+
+    String unfinished =
+        quarry("submit", example("Fib"), "--detach", "--memory=900g", "--profile", before, "--", 10)
+            .expect(Exit.OK)
+            .out()
+            .strip();
     quarry("submit", example("Fib"), "--name", "thesis", "--profile", before, "--", 3);
     asResearcher("revoke", "alice", "--dir", cooperative);
     Path after = joinAsAlice(cooperative, "after");
@@ -338,6 +344,10 @@ class GridTest {
     assertThat(quarry("result", id.substring(0, 10), "--profile", after).out()).startsWith("2");
     assertThat(quarry("result", "thesis", "--profile", after).expect(Exit.USAGE).err())
         .contains("revoked key");
+
+    quarry("result", unfinished, "--wait", "--profile", after).expect(Exit.FAILED);
+    Shell resumed = quarry("submit", "--resume", unfinished, "--memory=64m", "--profile", after);
+    assertThat(resumed.expect(Exit.OK).out()).isEqualTo("55\n");
   }
 
   private static Path joinAsAlice(Path cooperative, String folder) {

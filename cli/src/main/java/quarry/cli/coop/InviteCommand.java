@@ -19,6 +19,7 @@ import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.identity.Identity;
+import quarry.model.Hash;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.MemberNames;
@@ -92,6 +93,12 @@ public final class InviteCommand implements Callable<Integer> {
           "Where to write it (default: NAME.invitation); with --from, a folder (default: invitations).")
   private @Nullable Path target;
 
+  @Option(
+      names = "--member-key",
+      paramLabel = "KEY",
+      description = "The key that `join` says they have, from before a restore and a rotation.")
+  private @Nullable String memberKey;
+
   @Mixin private CooperativeOption folder;
   @Mixin private Output output;
 
@@ -99,6 +106,9 @@ public final class InviteCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if ((name == null) == (roster == null)) {
       throw Problem.usage("give either one member's NAME, or --from ROSTER.csv");
+    }
+    if (memberKey != null && (name == null || !Hash.isHex(memberKey))) {
+      throw Problem.usage("--member-key takes 64 hex digits, and one member's NAME");
     }
     if (machines != null) {
       Problem.requireRange("--machines", machines, Identity.USUAL_MACHINES, Identity.MAX_MACHINES);
@@ -129,6 +139,9 @@ public final class InviteCommand implements Callable<Integer> {
     Path file = target != null ? target : Path.of(fileName(member));
     if (Presence.exists(file)) {
       throw Problem.usage(file + " exists; delete it, or name another file with --output");
+    }
+    if (memberKey != null) {
+      cooperative.vouchForMember(member, Hash.fromHex(memberKey));
     }
     if (!contacts.isEmpty()) {
       cooperative.setContacts(contacts);

@@ -69,6 +69,7 @@ public final class ReleaseCommand {
             throw Problem.usage(key.file + " exists; delete it, or name another file with --key");
           }
           Hash named = ReleaseKey.create(key.file).publicKey();
+          cooperative.vouchForReleaseKey(named);
           cooperative.amend(it -> Charters.nameReleaseKey(it, named, System.currentTimeMillis()));
         };
     new Amendments(folder.dir, grid, output).publish(change, Amendments.UNTOLD);

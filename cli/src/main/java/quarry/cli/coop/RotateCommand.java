@@ -1,5 +1,6 @@
 package quarry.cli.coop;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -12,7 +13,10 @@ import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.model.Hash;
 import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Presence;
+import quarry.peer.keys.ReleaseKey;
 import quarry.wire.Charter;
 
 /** {@code quarry rotate}. */
@@ -26,6 +30,7 @@ public final class RotateCommand implements Callable<Integer> {
           "Go on even if few peers answer, or the grid has members or renewals that this folder lacks.")
   private boolean force;
 
+  @Mixin private ReleaseCommand.KeyOption releaseKey;
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
@@ -67,6 +72,15 @@ public final class RotateCommand implements Callable<Integer> {
                 .formatted(String.join("; ", unknown)));
       }
     }
-    cooperative.rotate();
+    ByteString named = cooperative.charter().getBody().getReleaseKey();
+    if (Presence.exists(releaseKey.file)
+        && ReleaseKey.read(releaseKey.file).publicKey().bytes().equals(named)) {
+      cooperative.vouchForReleaseKey(Hash.from(named));
+    }
+    if (!cooperative.rotate().getBody().getReleaseKey().equals(named)) {
+      output.note(
+          "The grid's release key was not made from this folder and is not in %s, so it is dropped, with what it has published. `quarry release key` makes a new one."
+              .formatted(releaseKey.file));
+    }
   }
 }

@@ -26,7 +26,7 @@ import quarry.core.client.NotFinal;
 import quarry.core.client.ProfileMemory;
 import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.Chain;
@@ -62,7 +62,7 @@ public final class GridClient implements AutoCloseable {
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
   private final Client client;
-  private final OwnerId self;
+  private final Identity self;
   private final RecentInputs recentInputs;
 
   /**
@@ -86,7 +86,7 @@ public final class GridClient implements AutoCloseable {
   }
 
   GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
-    self = profile.identity().owner();
+    self = profile.identity();
     recentInputs = new RecentInputs(profile.folder());
     connections = transport.apply(loop);
     ProfileMemory profileMemory =

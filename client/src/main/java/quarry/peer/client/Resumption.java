@@ -1,7 +1,7 @@
 package quarry.peer.client;
 
 import quarry.core.client.JobStatus;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Identity;
 import quarry.core.keepers.Chain;
 import quarry.runtime.job.Runtimes;
 import quarry.wire.JobListing;
@@ -12,7 +12,7 @@ final class Resumption {
   private Resumption() {}
 
   /** The new job's description: all of the ancestor's but what signing fills in. */
-  static Submission.Body of(JobStatus ancestor, OwnerId self) throws GridException.Refused {
+  static Submission.Body of(JobStatus ancestor, Identity self) throws GridException.Refused {
     Chain chain = ancestor.chain();
     Submission.Body body = successorOf(ancestor, self);
     require(
@@ -22,20 +22,21 @@ final class Resumption {
   }
 
   /** The same, even if the ancestor still runs. */
-  static Submission.Body successorOf(JobStatus ancestor, OwnerId self)
+  static Submission.Body successorOf(JobStatus ancestor, Identity self)
       throws GridException.Refused {
     Chain chain = ancestor.chain();
     Submission.Body body = chain.job().body();
     require(
-        chain.job().owner().equals(self),
-        "only its owner can resume a job, and only with the same key; submit it anew");
+        chain.job().researcher().equals(self.person()),
+        "only its owner can resume a job; submit it anew");
     require(chain.state() != JobListing.State.DONE, "that job is done: it has its result");
     require(
         Runtimes.isCurrent(body.getRuntime()),
         "that job ran under another release or JDK, whose work this one cannot use; submit it anew");
     return Draft.unsigned(body)
         .setResumes(chain.id().bytes())
-        .setEarlierMs(JobProfile.elapsedMs(ancestor))
+        // Task IDs come from the key, so with a new one all is done again.
+        .setEarlierMs(chain.job().owner().equals(self.owner()) ? JobProfile.elapsedMs(ancestor) : 0)
         .build();
   }
 

@@ -384,7 +384,11 @@ public final class Cooperative {
             || own.getSuccessionsCount() < other.getBody().getSuccessionsCount()) {
           throw new IOException("the grid's charter has another root key than " + file);
         }
-        all.add(other.getBody());
+        boolean isRetired = other.getBody().getSuccessionsCount() < own.getSuccessionsCount();
+        all.add(
+            isRetired
+                ? Charters.withFirstReleaseKey(other.getBody(), ByteString.EMPTY)
+                : other.getBody());
       }
       return signed(Charters.merge(all).toBuilder());
     });
@@ -394,7 +398,31 @@ public final class Cooperative {
     return state.toBuilder().setCharter(Certificates.charter(root, body.build()));
   }
 
-  /** Replaces the root key. Members keep their keys. */
+  /** Notes that the operator holds that release key. */
+  public void vouchForReleaseKey(Hash key) throws IOException {
+    change(() -> state.toBuilder().setOwnReleaseKey(key.bytes()));
+  }
+
+  /** Has a member keep the key that another copy of this folder gave out before a rotation. */
+  public void vouchForMember(String name, Hash key) throws IOException {
+    change(() -> {
+      Ed25519Key given =
+          state.getEarlierRootSeedsList().stream()
+              .map(seed -> derivedKey(seed, name))
+              .filter(it -> it.publicKey().equals(key))
+              .findFirst()
+              .orElseThrow(() ->
+                  new IOException(
+                      "nobody was invited: no earlier root key gave that key to "
+                          + name
+                          + ", or it is revoked"));
+      return state.toBuilder().putEarlierOwnerSeeds(name, given.seed());
+    });
+  }
+
+  /**
+   * Replaces the root key. Members keep their keys, and the release key stays if it is vouched for.
+   */
   public Charter rotate() throws IOException {
     change(this::rotated);
     return charter();
@@ -413,7 +441,11 @@ public final class Cooperative {
       }
     }
     Ed25519Key next = Ed25519Key.generate();
-    Charter.Body body = Successions.handOver(charter().getBody(), root, next.publicKey());
+    ByteString named = charter().getBody().getReleaseKey();
+    ByteString kept = named.equals(state.getOwnReleaseKey()) ? named : ByteString.EMPTY;
+    Charter.Body body =
+        Successions.handOver(
+            Charters.withFirstReleaseKey(charter().getBody(), kept), root, next.publicKey());
     return changed.setRootSeed(next.seed()).setCharter(Certificates.charter(next, body));
   }
 

@@ -90,6 +90,7 @@ public final class Invitation {
               .formatted(Hash.from(member().getOwnerKey()).hex()));
     }
     if (!old.identity().owner().bytes().equals(member().getOwnerKey())) {
+      requireNoForgottenKey(old);
       // This invitation's charter may stand in for a damaged one.
       String cooperative = old.charter().getBody().getName();
       throw new IOException(
@@ -109,6 +110,21 @@ public final class Invitation {
     contacts.addAll(old.contacts());
     MachineFile machine = certify(old.machine().toBuilder(), old.identity().peer().key());
     return Profile.create(folder, machine, old.charter(), List.copyOf(contacts));
+  }
+
+  /** An old copy of the operator's folder, once rotated, takes a later member for a new one. */
+  private void requireNoForgottenKey(Profile old) throws IOException {
+    MemberCertificate.Body own = old.identity().credential().getMember().getBody();
+    Charter.Body offered = charter().getBody();
+    if (own.getName().equals(member().getName())
+        && own.getSuccessionsCount() < member().getSuccessionsCount()
+        && offered.getRootKey().equals(old.charter().getBody().getRootKey())
+        && !offered.getRevokedList().contains(own.getOwnerKey())
+        && !old.trust().isRevoked(old.identity())) {
+      throw new IOException(
+          "this invitation has another key than your membership, which the operator's folder has forgotten. Keep the profile, and ask for an invitation that is made with --member-key "
+              + Hash.from(own.getOwnerKey()).hex());
+    }
   }
 
   private MachineFile certify(MachineFile.Builder machine, Hash machineKey) {

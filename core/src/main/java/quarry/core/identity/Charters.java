@@ -69,6 +69,14 @@ public final class Charters {
     setReleaseKey(charter, key.bytes(), Math.max(wallMs, releaseKeyMs(charter) + 1));
   }
 
+  /** The same with that key, as if no other had been named before it. It may be empty. */
+  public static Charter.Body withFirstReleaseKey(Charter.Body charter, ByteString key) {
+    Charter.Body.Builder changed = charter.toBuilder();
+    setReleaseKey(changed, key, 0);
+    // A thief may have hidden a date among the other additions.
+    return (releaseKeyMs(changed) == 0 ? changed : changed.clearAdditions()).build();
+  }
+
   static Charter.Body withLatestReleaseKey(List<Charter.Body> charters) {
     return Collections.max(
         charters,

@@ -15,9 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Certificates;
+import quarry.core.identity.Charters;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Successions;
 import quarry.core.identity.Trust;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.peer.TestCooperative;
 import quarry.wire.Charter;
@@ -128,13 +130,51 @@ class RotationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the copy cannot tell such a member from a new one, who must get a new key",
-      withExceptions = AssertionError.class)
   void aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited() throws IOException {
-    ByteString key = invite(cooperative.operator(), "newcomer").member().getOwnerKey();
+    Profile newcomer = cooperative.join("newcomer");
+    Hash key = newcomer.identity().owner().key();
     oldCopy.rotate();
-    assertThat(invite(oldCopy, "newcomer").member().getOwnerKey()).isEqualTo(key);
+    assertThatThrownBy(() -> invite(oldCopy, "newcomer").join(newcomer.folder()))
+        .hasMessageContaining("--member-key " + key.hex());
+    assertThatThrownBy(() -> oldCopy.vouchForMember("member", key))
+        .hasMessageContaining("no earlier root key");
+
+    oldCopy.vouchForMember("newcomer", key);
+
+    assertThat(invite(oldCopy, "newcomer").join(newcomer.folder()).identity().owner().key())
+        .isEqualTo(key);
+    oldCopy.revoke("newcomer");
+    assertThatThrownBy(() -> oldCopy.vouchForMember("newcomer", key))
+        .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void aReleaseKeyThatAThiefHasNamedEndsWithTheRotationWhateverItsDate() throws IOException {
+    Cooperative operator = cooperative.operator();
+    Charter thiefs =
+        oldCopy.amend(it -> Charters.nameReleaseKey(it, new Hash(6, 6, 6, 6), Long.MAX_VALUE));
+    trust.update(thiefs);
+    operator.catchUp(List.of(thiefs));
+
+    operator.rotate();
+    operator.catchUp(List.of(thiefs));
+
+    trust.update(operator.charter());
+    assertThat(trust.inForce().getReleaseKey()).isEmpty();
+    Hash own = new Hash(1, 2, 3, 4);
+    trust.update(operator.amend(it -> Charters.nameReleaseKey(it, own, 5)));
+    assertThat(trust.inForce().getReleaseKey()).isEqualTo(own.bytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like one that a lost copy signed in good time",
+      withExceptions = AssertionError.class)
+  void aMembershipThatARetiredKeySignsIsRefused() throws IOException {
+    trust.update(cooperative.operator().rotate());
+
+    assertThat(trust.admits(invite(oldCopy, "invented").join(folder.resolve("thief")).identity()))
+        .isFalse();
   }
 
   @Test
