@@ -60,6 +60,7 @@ final class VoteCount {
     Hash leader = pendingClaim.leader(this::counts);
     List<Vote> votes = pendingClaim.support(leader, this::counts);
     if (votes.size() >= votesNeeded && !pendingClaim.isContested()) {
+      eligibility.hadWitness(job);
       return new Carried(leader, votes);
     }
     // Each further dissenter calls for one more vote, so that liars who agree seldom make a panel.
@@ -86,7 +87,7 @@ final class VoteCount {
     // A grid too small for a panel or a witness still keeps the promise, which asks for f + 1.
     if (nobodyLeft
         && votes.size() > Math.max(job.collusion(), rivals)
-        && (votes.size() > 1 || eligibility.isAlone())) {
+        && (votes.size() > 1 || eligibility.mayDoWithoutWitness(job))) {
       return new Carried(leader, votes);
     }
     return pendingClaim.unproven() >= (nobodyLeft ? 1 : Math.max(MAX_UNPROVEN, job.collusion() + 1))

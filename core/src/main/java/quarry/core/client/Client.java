@@ -296,6 +296,7 @@ public final class Client {
     var walk =
         new TopJoinWalk(
             job,
+            status.chain().committee().keepers(),
             from,
             to,
             trust.signatures(),

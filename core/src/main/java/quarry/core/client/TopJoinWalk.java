@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -37,6 +38,7 @@ final class TopJoinWalk {
   private record Range(Hash taskId, int first) {}
 
   private final Job job;
+  private final List<Identity> keepers;
   private final Signatures signatures;
   private final BiConsumer<Hash, Consumer<Answer<Glance.Seen>>> glance;
   private final Consumer<Answer<FinishedParts>> done;
@@ -54,12 +56,14 @@ final class TopJoinWalk {
   /** It need not find the parts before {@code from}, or from {@code to} on. */
   TopJoinWalk(
       Job job,
+      List<Identity> keepers,
       int from,
       int to,
       Signatures signatures,
       BiConsumer<Hash, Consumer<Answer<Glance.Seen>>> glance,
       Consumer<Answer<FinishedParts>> done) {
     this.job = job;
+    this.keepers = keepers;
     this.from = from;
     this.to = to;
     this.signatures = signatures;
@@ -128,9 +132,7 @@ final class TopJoinWalk {
     for (Fact fact : unverified.getOrDefault(taskId.bytes(), List.of())) {
       try {
         Hash answer = Facts.answer(fact);
-        // At f = 0 one signature certifies, and a gateway could make that up alone.
-        if (!byAnswer.containsKey(answer)
-            && Facts.isSeconded(job, Certified.verify(job, fact, signatures).fact())) {
+        if (!byAnswer.containsKey(answer) && isBelieved(Certified.verify(job, fact, signatures))) {
           byAnswer.put(answer, fact);
         }
       } catch (Malformed forged) {
@@ -138,6 +140,13 @@ final class TopJoinWalk {
       }
     }
     return List.copyOf(byAnswer.values());
+  }
+
+  /** At f = 0 a gateway could certify a part alone. Only one who could end the job alone may. */
+  private boolean isBelieved(Certified fact) {
+    return Facts.isSeconded(job, fact.fact())
+        || fact.voters().stream()
+            .anyMatch(voter -> keepers.stream().allMatch(it -> it.person().equals(voter.person())));
   }
 
   /** One certified graph, resolved as far as certified outcomes go. */

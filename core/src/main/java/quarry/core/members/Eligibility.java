@@ -7,12 +7,17 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.model.Hash;
 
 /** Whom this peer can count on for a job's work today. */
 public final class Eligibility {
+  /** A job that has had a witness waits so long for the next. */
+  private static final long WITNESS_WAIT_MS = 15 * 60_000;
+
   private final Env env;
   private final Members members;
   private final Lru<OwnerId, Long> distrustedUntilMs = new Lru<>(1024);
+  private final Lru<Hash, Long> witnessDueMs = new Lru<>(1024);
 
   public Eligibility(Env env, Members members) {
     this.env = env;
@@ -47,6 +52,19 @@ public final class Eligibility {
   public boolean isAlone() {
     return members.settled()
         && members.sample(1, member -> !member.person().equals(env.self().person())).isEmpty();
+  }
+
+  public void hadWitness(Job job) {
+    if (job.collusion() == 0) {
+      witnessDueMs.put(job.id(), env.clock().nowMs() + WITNESS_WAIT_MS);
+    }
+  }
+
+  /**
+   * All that is built on such a fact is void once another member is back, with its earlier parts.
+   */
+  public boolean mayDoWithoutWitness(Job job) {
+    return witnessDueMs.getOrDefault(job.id(), Long.MIN_VALUE) < env.clock().nowMs() && isAlone();
   }
 
   public Members members() {

@@ -77,6 +77,7 @@ class TopJoinWalkTest {
     List<Answer<FinishedParts>> answers = new ArrayList<>();
     new TopJoinWalk(
             job,
+            List.of(script.who(1), script.who(2)),
             0,
             4,
             script.env.trust().signatures(),

@@ -22,14 +22,24 @@ class ShownPartsTest {
   @ParameterizedTest
   @CsvSource({"SHHH, 0", "SDHH, 0", "DSHH, 0", "SH, 0", "SSSS, 1", "SHSS, 1", "SDDD, 1", "S, 1"})
   void aPartNeedsTwoGatewaysIfTwoAnswer(String gateways, int shown) {
-    Bench bench = new Bench(1, 8).start();
-    JobStatus status = bench.status(bench.save().id());
+    assertShown(8, 1, gateways, shown);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "8, 0"})
+  void withNoWitnessItCountsOnlyIfItsSignerHasEverySeat(int peers, int shown) {
+    assertShown(peers, 0, "S", shown);
+  }
+
+  private static void assertShown(int peers, int collusion, String gateways, int shown) {
+    Bench bench = new Bench(1, peers).start();
+    JobStatus status = bench.status(bench.save(bench.draft().setCollusion(collusion)).id());
     Rope list = TopJoins.marked(Rope.of(Values.list(List.of(Bench.ANSWER))));
     Fact fact =
         Station.certify(
             status.chain().job(),
             Outcome.newBuilder().setValue(list.wire()).build(),
-            bench.stations.stream().limit(2).map(Station::signer).toList());
+            bench.stations.stream().limit(collusion + 1).map(Station::signer).toList());
     for (int i = 0; i < gateways.length(); i++) {
       char kind = gateways.charAt(i);
       var seen = Glance.Seen.newBuilder().addAllFacts(kind == 'S' ? List.of(fact) : List.of());
