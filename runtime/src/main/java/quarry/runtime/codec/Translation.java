@@ -112,6 +112,8 @@ public record Translation(Version from, Version to) {
 
   private final class Translator extends Decoder {
     private final RunState run;
+    private final StaticPlaces oldPlaces = new StaticPlaces(from.codec.schema);
+    private final StaticPlaces newPlaces = new StaticPlaces(to.codec.schema);
 
     private List<Object> problemsObjects = List.of();
 
@@ -177,15 +179,19 @@ public record Translation(Version from, Version to) {
       boolean isBlank =
           Reachable.from(contents, to.codec.schema.constants).stream()
               .anyMatch(JobInstance.class::isInstance);
-      List<Object> alike =
-          isBlank
-              ? constantsLike(contents, Encoder.unnumbered(old, from.codec.schema), to.codec)
-              : constantsLike(contents, to.codec);
+      List<Object> alike = isBlank ? List.of() : constantsLike(contents, to.codec);
+      if (alike.isEmpty()) {
+        // Contents that lie on a cycle lead to the constant itself, and so are unlike it.
+        alike = constantsLike(contents, Encoder.unnumbered(old, from.codec.schema), to.codec);
+      }
       List<Object> rivals = constantsLike(old, from.codec);
       String field = from.codec.schema.handover.fieldOf(old);
       List<Object> before = inField(field, rivals, from.codec);
       List<Object> now = inField(field, alike, to.codec);
-      for (int i = 0; before.size() == now.size() && i < now.size(); i++) {
+      boolean isInPlace =
+          before.size() == now.size()
+              && (rivals.size() == 1 || oldPlaces.agree(rivals, newPlaces, alike));
+      for (int i = 0; isInPlace && i < now.size(); i++) {
         if (Identity.same(before.get(i), old)) {
           return now.get(i);
         }

@@ -190,10 +190,21 @@ final class Caller {
     if (result instanceof Node node) {
       node.owner = owner;
     } else if (owner instanceof Measured measured) {
-      double work = measured.work();
+      double work = workOf(measured);
       workDone = Double.isFinite(work) && work > 0 ? work : 0;
     }
     return result;
+  }
+
+  /** The task has its value, and may have used up what it measures. */
+  private double workOf(Measured task) {
+    try {
+      return task.work();
+    } catch (RuntimeException unmeasured) {
+      meter.throwIfStopped();
+      Failures.rethrowIfLocal(unmeasured);
+      return 0;
+    }
   }
 
   /**

@@ -116,7 +116,8 @@ final class JobJar {
     }
     if (Files.isDirectory(job)) {
       List<Path> files = filesIn(job);
-      return fromSources(name, endingIn(".java", files), endingIn(".jar", files), cache);
+      List<Path> sources = endingIn(".java", files);
+      return fromSources(name, sources, ownBuildsLast(endingIn(".jar", files), sources), cache);
     } else if (!Files.exists(job)) {
       throw new RefusedJob("there is no file " + job);
     } else if (job.toString().endsWith(".java")) {
@@ -153,6 +154,22 @@ final class JobJar {
     return files.stream()
         .filter(file -> file.toString().endsWith(suffix) && Files.isRegularFile(file))
         .toList();
+  }
+
+  /** An earlier build of these sources has the libraries as they were then. */
+  private static List<Path> ownBuildsLast(List<Path> jars, List<Path> sources) throws RefusedJob {
+    List<Path> libraries = new ArrayList<>();
+    List<Path> builds = new ArrayList<>();
+    for (Path jar : jars) {
+      String main = Objects.toString(manifestOf(jar).getValue(Attributes.Name.MAIN_CLASS), "");
+      String file = main.strip().replaceAll(".*\\.|\\$.*", "") + ".java";
+      (sources.stream().anyMatch(it -> file.equals(it.getFileName().toString()))
+              ? builds
+              : libraries)
+          .add(jar);
+    }
+    libraries.addAll(builds);
+    return libraries;
   }
 
   private static byte[] fromSources(

@@ -156,6 +156,41 @@ class JobPackageTest {
   }
 
   @Test
+  void aTaskThatHasUsedUpWhatItMeasuresKeepsItsValue() throws Exception {
+    String job =
+        """
+        public record Job() implements Task<Integer> {
+          record Leaf(LinkedList<Integer> rows) implements Task<Integer>, Measured {
+            public double work() { return rows.getLast(); }
+            public Step<Integer> run() { return Step.done(rows.pop()); }
+          }
+          public Step<Integer> run() { return Step.all(1, i -> new Leaf(new LinkedList<>(List.of(5)))).then(all -> Step.done(all.get(0))); }
+        }
+        """;
+    assertThat(answerOf(TestJobs.source(job))).isEqualTo(5);
+  }
+
+  @Test
+  void anEarlierBuildInTheFolderHidesNoNewerLibrary() throws Exception {
+    Path project = Files.createDirectory(folder.resolve("bill"));
+    Files.writeString(
+        project.resolve("Bill.java"),
+        """
+        import quarry.api.*;
+        public record Bill() implements Task<Integer> { public Step<Integer> run() { return new Job().run(); } }
+        """);
+    String library =
+        "public record Job() implements Task<Integer> { public Step<Integer> run() { return Step.done(RATE); } }";
+    for (int rate : List.of(16, 19)) {
+      Files.write(
+          project.resolve("tax.jar"), TestJobs.source(library.replace("RATE", "" + rate)).jar());
+      JobPackage job = TestJobs.prepare(project);
+      assertThat(answerOf(job)).isEqualTo(rate);
+      Files.write(project.resolve("bill.jar"), job.jar());
+    }
+  }
+
+  @Test
   void aCompileErrorReadsLikeJavacs() {
     assertThatThrownBy(() -> TestJobs.source("public record Job() {\n  static int n = m;\n}"))
         .isInstanceOf(RefusedJob.class)
