@@ -10,4 +10,4 @@
 
 **Test.** `UpdateTest.anEarlierCertificateDoesNotUndoAShorterInvitation`.
 
-**Cost.** Ten bytes in such a certificate. Once it has expired, a machine takes the earlier one, which is still valid. Peers of 0.4.0 go by the date.
+**Cost.** Ten bytes in such a certificate. Peers of 0.4.0 go by the date.

@@ -105,6 +105,7 @@ public final class RenewCommand implements Callable<Integer> {
             .map(Terms::of)
             .collect(Collectors.groupingBy(Terms::name));
     List<String> losingRights = new ArrayList<>();
+    List<String> onEarlierTerms = new ArrayList<>();
     for (MemberCertificate.Body member : cooperative.members()) {
       GivenTerms given = wanted.remove(member.getName());
       if (given != null && cooperative.isRevoked(member.getOwnerKey())) {
@@ -112,6 +113,9 @@ public final class RenewCommand implements Callable<Integer> {
       } else if (given != null) {
         Terms present = Terms.of(inForce.getOrDefault(member.getName(), member));
         Terms terms = given.applyTo(member.getName(), present);
+        if (!present.equals(Terms.of(member))) {
+          onEarlierTerms.add(member.getName());
+        }
         // A machine takes only a certificate that lasts longer than its own. But a right that
         // was given for a short time must not get the date of one that lacks it.
         boolean addsARight =
@@ -128,6 +132,11 @@ public final class RenewCommand implements Callable<Integer> {
     if (!wanted.isEmpty()) {
       throw Problem.usage(
           "nobody was renewed, as these were never invited: " + String.join("; ", wanted.keySet()));
+    }
+    if (!onEarlierTerms.isEmpty()) {
+      output.note(
+          "The last invitation of these has expired, but an earlier one holds and is renewed: %s. `quarry revoke` ends it."
+              .formatted(String.join("; ", onEarlierTerms)));
     }
     if (!losingRights.isEmpty()) {
       output.note(InviteCommand.LOSING_RIGHTS.formatted(String.join("; ", losingRights)));

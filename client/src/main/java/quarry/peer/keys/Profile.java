@@ -183,14 +183,12 @@ public final class Profile {
   }
 
   /**
-   * Saves the certificate if it is a sound one of this member that lasts longer. One that the
-   * present certificate has replaced must wait until that expires.
+   * Saves the certificate if it is a sound one of this member that lasts longer, unless the present
+   * one has replaced it.
    */
   public Profile renew(MemberCertificate offered) throws IOException {
     MemberCertificate.Body own = machine.getCredential().getMember().getBody();
-    boolean isReplaced =
-        Certificates.rankMs(offered.getBody()) < Certificates.rankMs(own)
-            && own.getExpiresMs() > System.currentTimeMillis();
+    boolean isReplaced = Certificates.rankMs(offered.getBody()) < Certificates.rankMs(own);
     if (isReplaced
         || !offered.getBody().getOwnerKey().equals(identity().owner().bytes())
         || offered.getBody().getExpiresMs() <= identity().expiresMs()) {

@@ -279,6 +279,17 @@ class UpdateTest {
   }
 
   @Test
+  void norDoesItOnceThatHasExpired() throws Exception {
+    Cooperative cooperative = Cooperative.create(dir, "test", _ -> {});
+    join(cooperative, 400);
+    Instant end = Instant.now().plusSeconds(5);
+    Profile profile = cooperative.invite("ada", "north", false, end).join(dir.resolve("profile"));
+    Thread.sleep(Duration.between(Instant.now(), end).plusMillis(10));
+
+    assertThat(profile.renew(cooperative.certificatesToPublish().getFirst())).isSameAs(profile);
+  }
+
+  @Test
   void anEarlierWorkerMovesWithItsProfile() throws Exception {
     Path first = join(Cooperative.create(dir, "test", _ -> {}), 100).folder().toRealPath();
     Path lib = Files.createDirectories(first.resolve("releases/0.1.0/lib"));
