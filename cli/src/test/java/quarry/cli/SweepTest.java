@@ -7,6 +7,7 @@ import static quarry.cli.Shell.quarry;
 import static quarry.cli.Shell.testJob;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.cli.grid.JavaProcess;
 import tools.jackson.databind.JsonNode;
 
 /** Sweeps and partial results, on three peer processes. */
@@ -152,7 +154,7 @@ class SweepTest {
         "String text | text | text,kind/a,image/hi,text/b,image | a,image,a,/hi,text,hi,/b,image,b,",
         "double x | x | x/1/1.125 | 1,1.0,/1.125,1.125,",
         "int n | n | n\tx/1.000\t0.500 | 1.000,0.500,1,",
-        "int n | n | n/1/\"\"/2 | 1,1,/2,2,",
+        "int n | n | n/1//2 | 1,1,/2,2,",
         "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
       })
   void noCellIsLostOnTheWayInOrOut(String components, String value, String lines, String expected)
@@ -191,6 +193,7 @@ class SweepTest {
         "char x | x/a/ /b | only spaces in line 3",
         "double[] x | x;note/1.234,5;a | may be the list 1234.5 or 1.234, 5",
         "double x | x,mg/2,5/0,75 | two ways",
+        "double x | x/2/\"\"/3 | row 3",
         "double x | x,daily/2,5/3 | two ways",
         "double x | x,daily/2,5/3,75 | two ways",
         "double delay | Delay,s/0,5/1,25 | two ways",
@@ -219,6 +222,29 @@ class SweepTest {
     Files.writeString(table(), lines.replace('/', '\n'));
     assertThat(sweep(job(component, "return Step.done(0);")).expect(Exit.USAGE).err())
         .contains(why);
+  }
+
+  @Test
+  void aSignalLeavesNoRowCut() throws Exception {
+    Files.writeString(table(), "n\n" + "7\n".repeat(20_000));
+    Path job = job("int n", "return Step.done(java.math.BigInteger.valueOf(n).pow(999));");
+    List<String> args =
+        List.of(
+            "sweep",
+            job.toString(),
+            "--table=" + table(),
+            "--output=" + values(),
+            "--profile=" + grid.resolve("researcher"));
+    Process command = JavaProcess.forPeer(Quarry.class, args, folder.resolve("log")).start();
+    try {
+      assertThat(Patience.await(PATIENCE, () -> values().toFile().length() > 100)).isTrue();
+    } finally {
+      command.destroy();
+      command.waitFor();
+    }
+
+    assertThat(Files.readAllLines(values()).getLast())
+        .isEqualTo("7," + BigInteger.valueOf(7).pow(999) + ",");
   }
 
   @Test

@@ -209,7 +209,8 @@ public final class SweepCommand implements Callable<Integer> {
     }
   }
 
-  private int follow(Hash id, SweepTable table, GridClient client) throws IOException {
+  private int follow(Hash id, SweepTable table, GridClient client)
+      throws IOException, InterruptedException {
     try (SweepOutput rows = new SweepOutput(outputFile, table)) {
       Follower follower = new Follower(client, output);
       JobStatus end = follower.await(id, AGAIN, status -> addRows(status, rows, follower, client));

@@ -25,6 +25,7 @@ import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
+import quarry.cli.OnInterrupt;
 import quarry.peer.client.EscapingWriter;
 import quarry.peer.client.Json;
 import quarry.peer.client.PartialResult;
@@ -47,6 +48,8 @@ final class SweepOutput implements AutoCloseable {
 
   private final CsvWriter out;
   private final OutputStream bytes;
+  private final WholeRows batch;
+  private final OnInterrupt lastRow;
   private final Iterator<Sweep.Row> rows;
   private final int columns;
   private int written;
@@ -58,11 +61,13 @@ final class SweepOutput implements AutoCloseable {
     this.file = file;
     bytes = new CheckedOutputStream(Files.newOutputStream(file), checksum);
     isRegular = Files.isRegularFile(file);
-    Writer text = new EscapingWriter(new OutputStreamWriter(bytes, UTF_8), _ -> false);
+    batch = new WholeRows(bytes);
+    lastRow = new OnInterrupt(batch::freeze);
+    Writer text = new EscapingWriter(new OutputStreamWriter(batch, UTF_8), _ -> false);
     text.write(table.hasByteOrderMark() ? "\uFEFF" : "");
     out = CsvWriter.builder().lineDelimiter(LineDelimiter.PLATFORM).build(text);
     write(table.titles(), "value", "error");
-    out.flush();
+    batch.passOn();
   }
 
   /** Whether the file is empty or has the header of a sweep's output. */
@@ -112,7 +117,7 @@ final class SweepOutput implements AutoCloseable {
         write(part);
       }
     } finally {
-      out.flush();
+      batch.passOn();
     }
   }
 
@@ -129,10 +134,10 @@ final class SweepOutput implements AutoCloseable {
         write(rows.next().cells(), "", "not finished");
       }
     }
-    out.flush();
+    batch.passOn();
   }
 
-  private void write(PartialResult.Part part) {
+  private void write(PartialResult.Part part) throws IOException {
     Map<?, ?> attempt = (Map<?, ?>) requireNonNull(part.value());
     Object error = attempt.get("error");
     if (error == null) {
@@ -144,7 +149,7 @@ final class SweepOutput implements AutoCloseable {
     written++;
   }
 
-  private void write(List<String> given, String value, String error) {
+  private void write(List<String> given, String value, String error) throws IOException {
     List<String> cells = new ArrayList<>();
     for (int i = 0; i < columns; i++) {
       String cell = i < given.size() ? given.get(i) : "";
@@ -153,6 +158,8 @@ final class SweepOutput implements AutoCloseable {
     cells.add(value);
     cells.add(error);
     out.writeRecord(cells);
+    out.flush();
+    batch.endRow();
   }
 
   private static String cellOf(@Nullable Object value) {
@@ -169,8 +176,9 @@ final class SweepOutput implements AutoCloseable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (bytes) {
+  public void close() throws IOException, InterruptedException {
+    try (bytes;
+        lastRow) {
       out.close();
     }
   }

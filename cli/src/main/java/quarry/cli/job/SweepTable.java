@@ -67,11 +67,11 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
             : Spreadsheet.typedLayoutOf(
                 name, this::text, String.join("\" or \"", components), cellsUnder);
     takesBlankRows =
-        components.isEmpty()
-            ? titles().size() == 1
-            : components.stream()
-                .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
-                .allMatch(it -> mayBeBlank(requireNonNull(types.get(it))));
+        titles().size() == 1
+            || (!components.isEmpty()
+                && components.stream()
+                    .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
+                    .allMatch(it -> mayBeBlank(requireNonNull(types.get(it)))));
     if (titles().size() == 1 && cellsUnder.apply(titles().getFirst()) == Cells.TEXT) {
       layout.requireNoLineOfSpaces(name, text());
     }
