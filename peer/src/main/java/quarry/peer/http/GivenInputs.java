@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
@@ -25,6 +26,9 @@ import tools.jackson.core.JsonToken;
 final class GivenInputs {
   private static final String FORMS =
       " must be base 64, {\"upload\": NAME} with an optional offset and size, or {\"result\": JOB}";
+
+  /** Any that a file system allows, since no file is written under it. */
+  private static final Pattern NAME_PART = Pattern.compile("[^\\x00\\p{Cs}]{1,255}");
 
   private sealed interface Given {}
 
@@ -53,7 +57,7 @@ final class GivenInputs {
     for (String name; (name = in.nextName()) != null; ) {
       Upload.require(inputs.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
       if (!Stream.of(name.split("/", -1))
-          .allMatch(it -> Upload.isFileName(it) && !it.equals(".."))) {
+          .allMatch(it -> NAME_PART.matcher(it).matches() && !it.equals(".."))) {
         throw Problem.bad("\"" + name + "\" in inputs is not a file's name or a path in a folder");
       }
       inputs.put(

@@ -271,7 +271,7 @@ final class Upload {
             .allMatch(it -> isFileName(it) && !it.startsWith("."));
   }
 
-  static boolean isFileName(String name) {
+  private static boolean isFileName(String name) {
     return FILE_NAME.matcher(name).matches();
   }
 

@@ -1,8 +1,12 @@
 package quarry.peer.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
 import quarry.model.Malformed;
@@ -53,7 +57,21 @@ final class Values {
     return object;
   }
 
+  /** A header has the warning too, since the form may keep nothing but the value. */
   Reply result(JobStatus status, GridClient client, Form form)
+      throws IOException, InterruptedException {
+    Reply reply = inForm(status, client, form);
+    return status.convicted().isEmpty()
+        ? reply
+        : reply.withHeaders(
+            Map.of(
+                "Quarry-Convicted",
+                status.convictedNames().stream()
+                    .map(it -> URLEncoder.encode(it, UTF_8).replace("+", "%20"))
+                    .collect(Collectors.joining(", "))));
+  }
+
+  private Reply inForm(JobStatus status, GridClient client, Form form)
       throws IOException, InterruptedException {
     if (!status.hasValue()) {
       return Reply.json(codeOf(status), form.of(JobJson.result(status)));

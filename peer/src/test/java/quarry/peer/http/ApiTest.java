@@ -380,6 +380,13 @@ class ApiTest {
   }
 
   @Test
+  void anInputMayBeNamedLikeAFoldersIcon() throws IOException {
+    Map<String, Object> request = new HashMap<>(job("Fib", "", 3));
+    request.put("inputs", Map.of("Icon\r", ""));
+    api.await(api.save(request));
+  }
+
+  @Test
   void aNameMayLookLikeAnId() throws IOException {
     String name = "ab".repeat(32);
     String id = api.save(job("Fib", name, 3));
@@ -399,13 +406,15 @@ class ApiTest {
           new Conviction(any, liar, liar.person(), any, List.of(), 1, 0, 0, 1, ByteString.EMPTY);
       var body = new ByteArrayOutputStream();
 
-      new Values()
-          .result(
-              new JobStatus(clean.chain(), clean.progress(), 0, 0, 0, List.of(proof)),
-              client,
-              it -> it)
-          .body()
-          .writeTo(body);
+      Reply reply =
+          new Values()
+              .result(
+                  new JobStatus(clean.chain(), clean.progress(), 0, 0, 0, List.of(proof)),
+                  client,
+                  it -> it);
+      reply.body().writeTo(body);
+
+      assertThat(reply.headers()).containsEntry("Quarry-Convicted", liar.ownerName());
 
       assertThat(body.toString(UTF_8)).contains("\"convicted\":[\"" + liar.ownerName() + "\"]");
     }
