@@ -12,4 +12,8 @@ A table needs an object's code to last across tasks. A tie-break needs two objec
 
 The two kinds were thought never to meet. A model testing the fix made them meet in a cached `hashCode`. So a task now fails if it asks for the lasting code of an object whose other code may have been stored.
 
+That failed right jobs whose `hashCode` only combined its parts' codes. It now applies only if some `hashCode` of the job can store anything.
+
+All tasks once drew one sequence, so the first objects of any two had one code and one default text. A task now begins where a digest of its bytes says (`HashStart`). Equal tasks must still collide, and so do all in a job with shared tasks, whose bytes must not say who made them. Java lets any two codes collide, so a value that rests on a text or a sum of them is one that a JVM may give. The root has no equal, so it may hand on its codes.
+
 A task finds its codes in what it hands on by their values. Among 100,000 codes and as many numbers, five are equal by chance, so there it fails only on clearly more.

@@ -45,6 +45,7 @@ final class Caller {
   private final Planner planner;
   private final Meter meter;
   private final Limits limits;
+  private final HashStart hashStart;
 
   /** Set before a call: what the limit on depth adds to the call's own. See {@link Node#base}. */
   int base;
@@ -74,6 +75,7 @@ final class Caller {
     this.planner = new Planner(codec, taskCodec);
     this.meter = meter;
     this.limits = limits;
+    hashStart = new HashStart(codec);
   }
 
   /** Gives a node or a held outcome. {@code call} is a body, a range, or a shared object. */
@@ -91,11 +93,13 @@ final class Caller {
       }
       Object result;
       if (call instanceof Range || use == Body.CHECKED || use > Body.CHECK) {
+        seedHashes(call, use, depth, false);
         result = expand(call, use, depth + 1, input);
       } else {
         Malformed.unless(use > 0, "a task has an unknown kind");
         Object code = taskCodec.begin(call instanceof Body body ? body.parcel() : call, depth);
         running = code;
+        seedHashes(call, use, depth, givesTheResult(use, depth));
         owner = use == Body.RESUME || use == Body.RESUME_TWO ? null : code;
         ranJobTask = use != Body.CHECK;
         result = ranJobTask ? run(code, use, depth, input, owner) : check(code, input);
@@ -123,6 +127,13 @@ final class Caller {
       return result;
     } catch (Throwable e) {
       return fail(e, owner, call, use, depth, input);
+    }
+  }
+
+  private void seedHashes(Object call, byte use, int depth, boolean givesTheResult) {
+    // Shared tasks that different runs make alike must have the same bytes.
+    if (givesTheResult || !codec.hasSharedTasks) {
+      meter.hashes.beginAt(hashStart.of(call, use, depth, givesTheResult));
     }
   }
 

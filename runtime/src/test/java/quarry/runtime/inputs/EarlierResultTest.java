@@ -113,6 +113,13 @@ class EarlierResultTest {
   }
 
   @Test
+  void aConcurrentHashMapIsReadAsAnyMap() throws Exception {
+    Outcome counts = give("", "new java.util.concurrent.ConcurrentHashMap<>(Map.of(1, 2))");
+    assertThat(answer(counts, "", "Map<Integer, Integer>", "it.get(1) + it.values().size()"))
+        .isEqualTo(3);
+  }
+
+  @Test
   @ExpectedToFail("a job that compares no records hands them over with no identity")
   void aRecordIsStillItselfIfOnlyTheReaderAsks() throws Exception {
     String types =

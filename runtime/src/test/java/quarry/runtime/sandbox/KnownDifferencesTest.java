@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
@@ -73,9 +75,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a marked array of zeros is taken for a tally",
-      withExceptions = AssertionError.class)
   void aMarkedArrayOfZerosIsASentinel() throws Exception {
     String job =
         """
@@ -173,7 +172,6 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "an array has no room for a mark", withExceptions = AssertionError.class)
   void markedArraysMeetInASet() throws IOException {
     assertThat(
             complaintAbout(
@@ -186,7 +184,7 @@ class KnownDifferencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "tasks draw from one sequence", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "equal tasks draw equal codes", withExceptions = AssertionError.class)
   void objectsOfTwoTasksAreToldApartByTheirDefaultTexts() throws IOException {
     assertPlainOrStopped(
         """
@@ -222,6 +220,49 @@ class KnownDifferencesTest {
         return all.test(1);
         """;
     assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Collections.frequency(all, all.get(0))",
+        "Marked.NAMES.get(all.get(0))",
+        "new Move(all.get(0)).equals(new Move(all.get(1)))",
+        "all.stream().distinct().count()",
+        "((int[]) all.get(0) == (int[]) all.get(1))",
+        "(all.get(0) == all.get(1))"
+      })
+  void markedArraysMeetInsideTheJdk(String meeting) throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                @PerTask class Marked { static final int[] UP = {0, 1}; static final Map<int[], String> NAMES = Map.of(UP, "up"); }
+                record Move(int[] by) {}
+                return Step.<int[]>all(2, _ -> () -> Step.done(Marked.UP)).then(all -> Step.done("" + %s));
+                """
+                    .formatted(meeting)))
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return Step.<String>all(50, i -> () -> Step.done(i < 0 ? null : new Kind().toString())).then(all -> Step.done(\"\" + Set.copyOf(all).size()));",
+        "return Step.<Long>all(50, i -> () -> Step.done(31L * new Kind().hashCode() + i / 99)).then(all -> Step.done(\"\" + Set.copyOf(all).size()));",
+        "int a = new Kind().hashCode(), b = new Kind().hashCode(); return Step.done(0).then(_ -> Step.done(\"\" + (a == b)));",
+        """
+        record State(Kind at, int cost) {}
+        return Step.<Kind>all(5, _ -> () -> Step.done(new Kind())).then(all -> {
+          Queue<State> open = new PriorityQueue<>((a, b) -> Integer.compare(a.hashCode(), b.hashCode()));
+          for (Kind it : all) open.add(new State(it, 1));
+          Set<Kind> seen = new HashSet<>();
+          while (!open.isEmpty()) seen.add(open.poll().at);
+          return Step.done("" + seen.containsAll(all));
+        });
+        """
+      })
+  void identityCodesThatCannotMisleadFailNoJob(String statements) throws IOException {
+    assertThat(complaintAbout(statements)).isEmpty();
   }
 
   private void assertPlainOrStopped(String statements) throws IOException {

@@ -3,6 +3,7 @@ package quarry.runtime.sandbox.classes;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.AccessFlag;
@@ -12,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Readers.Value;
 
 /**
@@ -28,12 +32,16 @@ public final class HashUses {
    *
    * @param mustLast it may pick a bucket, so it must be the same in each task
    * @param isStored it may meet the code that another call gave for the object
+   * @param mayBeCached a {@code hashCode} on the way may store the codes of its object's parts
    */
-  public record Need(boolean mustLast, boolean orders, boolean isStored) {}
+  public record Need(boolean mustLast, boolean orders, boolean isStored, boolean mayBeCached) {}
 
   private static final Pattern HASHING =
       Pattern.compile(
           "(?!java/lang/String\\.).*\\.hashCode\\(\\)I|java/(lang/System.identityH|util/Objects.h)ashCode\\(.*");
+  private static final Pattern STORES_NOTHING =
+      Pattern.compile(
+          ".*ashCode|hash|valueOf|(int|long|double|char|boolean)Value|.*Bits|ordinal|get|size|length|iterator|hasNext|next|of|asList");
   private static final Pattern WRITES_TEXT = Pattern.compile("append|valueOf|to\\w*String");
 
   /** {@code isWhole} is false once arithmetic has changed the code. */
@@ -42,6 +50,7 @@ public final class HashUses {
   private final Reach reach;
   private final Map<Value, Optional<Need>> known = new HashMap<>();
   private final Readers readers;
+  private @Nullable Boolean hashCodeStores;
 
   public HashUses(Reach reach) {
     this.reach = reach;
@@ -63,6 +72,49 @@ public final class HashUses {
     return givesACode
         ? known.computeIfAbsent(new Value(method, at), code -> new Trail().follow(code))
         : Optional.empty();
+  }
+
+  private boolean anyHashCodeStores() {
+    if (hashCodeStores == null) {
+      Map<String, List<JobClass.Method>> unvisited =
+          reach.methods().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      JobClass.Method::signature, HashMap::new, Collectors.toList()));
+      hashCodeStores = stores(unvisited);
+    }
+    return hashCodeStores;
+  }
+
+  /** Follows calls by their signatures, and takes those out of the map. */
+  private boolean stores(Map<String, List<JobClass.Method>> unvisited) {
+    Queue<String> open = new ArrayDeque<>(List.of("hashCode()I"));
+    while (!open.isEmpty()) {
+      for (JobClass.Method method :
+          Objects.requireNonNullElse(unvisited.remove(open.remove()), List.<JobClass.Method>of())) {
+        for (int at = 0; at < method.code().size(); at++) {
+          if (method.code().get(at) instanceof InvokeInstruction call) {
+            open.add(call.name().stringValue() + call.type());
+          }
+          if (mayStore(method, at)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean mayStore(JobClass.Method method, int at) {
+    return switch (method.code().get(at)) {
+      case InvokeInstruction call ->
+          reach.checker.check(call) instanceof Checker.Call
+              && !STORES_NOTHING.matcher(call.name()).matches();
+      case ArrayStoreInstruction _ -> !method.operands().storesToNewArray(at);
+      case FieldInstruction access ->
+          access.opcode() == Opcode.PUTFIELD || access.opcode() == Opcode.PUTSTATIC;
+      default -> false;
+    };
   }
 
   private static boolean namesAHash(String name) {
@@ -100,7 +152,8 @@ public final class HashUses {
         method.values().usersOf(next.value.origin()).forEach(it -> note(method, it, next.isWhole));
       }
       return tellsApart || (isKept && !picksABucket)
-          ? Optional.of(new Need(picksABucket, tellsApart || mayOrder, isStored))
+          ? Optional.of(
+              new Need(picksABucket, tellsApart || mayOrder, isStored, anyHashCodeStores()))
           : Optional.empty();
     }
 

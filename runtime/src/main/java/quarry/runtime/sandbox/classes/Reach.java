@@ -172,6 +172,7 @@ public final class Reach {
 
   /** Another job has made those objects, so this one's code need not name their classes. */
   private void mentionWhatAResultMayHold() {
+    mention(Platform.STAND_INS + "ConcurrentHashMap");
     for (JobClass type : classes.namedByTheAuthor()) {
       if ((type.isRecord() && !type.methods.containsKey("<clinit>()V"))
           || classes.isEnum(type)

@@ -114,7 +114,10 @@ final class Holder {
     for (JobClass.Field field : fields) {
       if (!field.type().isPrimitive()) {
         code.aload(0).getfield(type, nameOf(field), field.type());
-        code.loadConstant(sentinels.include(field) ? 1 : 0).ldc(classes).ldc(field.id());
+        code.loadConstant(sentinels.include(field) ? 1 : 0)
+            .loadConstant(sentinels.isFilled(field) ? 1 : 0)
+            .ldc(classes)
+            .ldc(field.id());
         SupportCalls.call(
             code.ldc(owner.place(initialiser, initialiser.firstLine())),
             RemadeConstants.class,

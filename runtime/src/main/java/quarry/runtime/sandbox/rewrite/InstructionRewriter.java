@@ -89,7 +89,7 @@ final class InstructionRewriter {
       return;
     }
     code.dup();
-    List.of(need.mustLast(), need.orders(), need.isStored())
+    List.of(need.mustLast(), need.orders(), need.isStored(), need.mayBeCached())
         .forEach(is -> code.loadConstant(is ? 1 : 0));
     SupportCalls.call(code, DistinctCodes.class, "begin");
     writeChecked(instruction, at, line);

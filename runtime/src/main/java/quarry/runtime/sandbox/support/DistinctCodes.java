@@ -53,12 +53,13 @@ public final class DistinctCodes {
   /** Where the job got the first of the local codes. */
   private String place = "";
 
-  /** The job is within a call whose code must be distinct. The next four describe that call. */
+  /** The job is within a call whose code must be distinct. The next five describe that call. */
   boolean isWanted;
 
   private boolean mustLast;
   private boolean isLocal;
   private boolean isStored;
+  private boolean mayBeCached;
   private @Nullable Object receiver;
 
   /** Codes may have decided an order. */
@@ -71,7 +72,11 @@ public final class DistinctCodes {
 
   /** For rewritten code: precedes such a call. A code that picks a bucket too must last. */
   public static void begin(
-      @Nullable Object receiver, boolean mustLast, boolean orders, boolean isStored) {
+      @Nullable Object receiver,
+      boolean mustLast,
+      boolean orders,
+      boolean isStored,
+      boolean mayBeCached) {
     Meter meter = Meter.current();
     DistinctCodes codes = meter.compared == null ? new DistinctCodes() : meter.compared;
     meter.compared = codes;
@@ -79,6 +84,7 @@ public final class DistinctCodes {
     codes.mustLast = mustLast || Initialisers.areRunning();
     codes.isLocal = false;
     codes.isStored = isStored;
+    codes.mayBeCached = mayBeCached;
     codes.receiver = receiver;
     codes.hasOrdered |= orders;
   }
@@ -118,15 +124,14 @@ public final class DistinctCodes {
     Tie tie = ties.computeIfAbsent(key, _ -> new Tie(object));
     if (tie.first == object) {
       isLocal |=
-          (object.getClass().isArray() || Meter.current().hasGiven(lasting))
+          (object.getClass().isArray() || Meter.current().hashes.mayAlsoBeAnothers(lasting))
               && !Frozen.holds(object);
       return lasting;
     } else if (mustLast || moved.size() == MAX_MOVED || Frozen.holds(object)) {
       throw Guards.forbiddenHere("tries to tell apart " + TIE + ADVICE);
     }
     isLocal = true;
-    // The hashCode of another object may cache what it works out.
-    hasStored |= isStored || object != receiver;
+    hasStored |= isStored || (mayBeCached && object != receiver);
     return moved.computeIfAbsent(object, _ -> move(object, lasting, tie)).code;
   }
 

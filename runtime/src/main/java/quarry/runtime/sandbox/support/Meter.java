@@ -50,9 +50,6 @@ public final class Meter {
   private static final long FREE_EQUALS_FUEL = 100_000;
   private static final long NESTED_EQUALS = Long.MIN_VALUE;
 
-  private static final int HASH_STEP = 0x9E3779B9;
-  private static final int HASH_STEP_INVERSE = 0x144CBC89;
-
   /** Far from the tasks' sequence, so that a frozen object and a new one do not print alike. */
   private static final int FIRST_HASH_OF_INITIALISERS = 1 << 28;
 
@@ -64,6 +61,8 @@ public final class Meter {
      */
     long allowanceSpent(long usedFuel);
   }
+
+  public final HashSequence hashes = new HashSequence();
 
   final Frozen frozen;
 
@@ -105,7 +104,6 @@ public final class Meter {
   private long granted;
   private long allowance;
   private int depthLeft;
-  private int hashesGiven;
   private boolean inEquals;
   private @Nullable Throwable stopped;
   private volatile boolean cancelled;
@@ -139,7 +137,7 @@ public final class Meter {
     granted = Math.min(allowanceFuel, CANCEL_POLL_FUEL);
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
-    hashesGiven = initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS;
+    hashes.beginAt(initialisers == null ? 0 : FIRST_HASH_OF_INITIALISERS);
     debts = null;
     inEquals = false;
     perTask = null;
@@ -302,22 +300,9 @@ public final class Meter {
     charge(bytes >> 1);
   }
 
-  /** A hash code for an object that has none of its own: the same sequence in every step. */
+  /** A hash code for an object that has none of its own. */
   int nextHash() {
-    return perTask != null && perTask.isInitialising()
-        ? perTask.nextHash()
-        : (++hashesGiven * HASH_STEP) >>> 1 | 1;
-  }
-
-  /** Whether this task has drawn the code from that sequence. A code lacks two of its bits. */
-  boolean hasGiven(int code) {
-    for (int lost = 0; lost < 4; lost++) {
-      int place = ((code << 1) ^ lost) * HASH_STEP_INVERSE;
-      if (place > 0 && place <= hashesGiven) {
-        return true;
-      }
-    }
-    return false;
+    return perTask != null && perTask.isInitialising() ? perTask.nextHash() : hashes.next();
   }
 
   /** Where the job prints. */

@@ -10,9 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Form;
 
 /**
  * The objects that a {@code PerTask} initialiser has made, and that the job knows by identity, as
@@ -26,8 +29,18 @@ public final class RemadeConstants {
   private static final String ADVICE =
       "mark only the fields that change, and keep constants in unmarked ones, or hand on a copy";
 
-  /** {@code place} is that of the initialiser. */
-  record Remade(Object object, String field, String place) {}
+  /** Among the compared classes: the JDK may compare elements that are arrays of any class. */
+  public static final String ANY_ARRAY = "[";
+
+  private static final int MAX_ELEMENT_LENGTH = 64;
+
+  /**
+   * One of them.
+   *
+   * @param place that of the initialiser
+   * @param isAConstant tells from all that leaves with the object whether it counts as one
+   */
+  record Remade(Object object, String field, String place, Predicate<Set<Object>> isAConstant) {}
 
   /** Marks a class with a field that the job writes. Each task fills a tally of its own. */
   public interface Tally {}
@@ -103,10 +116,17 @@ public final class RemadeConstants {
   /**
    * For rewritten code: the initialiser has left this value in a field.
    *
+   * @param isFilled tasks write to its arrays, which are then tallies unless they begin with more
+   *     than zeros
    * @param classes the names of the compared classes, each between two semicolons
    */
   public static void note(
-      @Nullable Object value, boolean isCompared, String classes, String field, String place) {
+      @Nullable Object value,
+      boolean isCompared,
+      boolean isFilled,
+      String classes,
+      String field,
+      String place) {
     if (Initialisers.areRunning()) {
       return;
     }
@@ -117,9 +137,26 @@ public final class RemadeConstants {
       if (next == null || hasOneIdentity(next) || !seen.add(next)) {
         continue;
       }
-      if ((i == 0 && isCompared)
-          || (classes.contains(";" + next.getClass().getName() + ";") && !isBlank(next))) {
-        PerTaskState.current().remade.add(new Remade(next, field, place));
+      boolean hasComparedClass = classes.contains(";" + next.getClass().getName() + ";");
+      List<Remade> remade = PerTaskState.current().remade;
+      if ((i == 0 && isCompared) || (hasComparedClass && !isBlank(next))) {
+        remade.add(new Remade(next, field, place, _ -> true));
+      } else if (hasComparedClass && !isFilled) {
+        remade.add(new Remade(next, field, place, _ -> isBlank(next)));
+      } else if (!isFilled
+          && next.getClass().isArray()
+          && Array.getLength(next) <= MAX_ELEMENT_LENGTH
+          && classes.contains(";" + ANY_ARRAY + ";")) {
+        // Several tasks' copies come together as their values.
+        List<?> asMade = elementsOf(next);
+        remade.add(
+            new Remade(
+                next,
+                field,
+                place,
+                all ->
+                    all.stream().anyMatch(Form.Done.class::isInstance)
+                        && areSame(asMade, elementsOf(next))));
       }
       if (next instanceof JobInstance made) {
         int _ = IdentityHashes.lastingCodeOf(made);
@@ -129,7 +166,15 @@ public final class RemadeConstants {
     }
   }
 
-  /** An array of zeros is there to be filled, and is no constant. */
+  private static List<?> elementsOf(Object array) {
+    return IntStream.range(0, Array.getLength(array)).mapToObj(i -> Array.get(array, i)).toList();
+  }
+
+  private static boolean areSame(List<?> these, List<?> those) {
+    return IntStream.range(0, these.size())
+        .allMatch(i -> Identity.same(these.get(i), those.get(i)));
+  }
+
   private static boolean isBlank(@Nullable Object object) {
     if (object == null || !object.getClass().isArray()) {
       return object == null;
@@ -168,7 +213,7 @@ public final class RemadeConstants {
     }
     Set<Object> objects = leaving.get();
     for (Remade remade : state.remade) {
-      if (objects.contains(remade.object)) {
+      if (objects.contains(remade.object) && remade.isAConstant.test(objects)) {
         throw Guards.forbidden(
             remade.place
                 + " makes an object for the @PerTask field "
