@@ -6,8 +6,8 @@
 
 **Cause.** Only the job's own classes were metered.
 
-**Fix.** The workers' agent has the `equals` and `hashCode` of collections, and the loops of regular expressions, report to `Nesting`. A long call pays as it goes, and one that nests 100,000 deep fails its task at the line, alike on all peers. Short calls stay free, since their number can depend on addresses.
+**Fix.** The workers' agent has the `equals` and `hashCode` of collections, and the loops of regular expressions, report to `Nesting`. A long call pays as it goes, and one that nests too deep (100,000 collections, 250,000 repeats or 500,000 composed functions) fails its task at the line, alike on all peers. Short calls stay free, since their number can depend on addresses.
 
 **Test.** `NestingTest`.
 
-**Cost.** A loop that only looks up short lists in a map takes about a quarter longer. Millions of composed functions, stages or brackets in a pattern still overflow the real stack.
+**Cost.** A loop that only looks up short lists in a map takes about a quarter longer. Millions of stages or brackets in a pattern still overflow the real stack.

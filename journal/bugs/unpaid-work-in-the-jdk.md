@@ -6,10 +6,10 @@
 
 **Cause.** They paid afterwards, or a flat price.
 
-**Fix.** The first two pay as they go, and stop at 512 MiB. A scanner pays for the token that it found.
+**Fix.** The first two pay as they go, and stop at 512 MiB. A scanner pays for each look at its buffer, as any regular expression does. Paying for the token that it found left failed matches free. The JDK's composed functions pay like [deeply shared lists](recursion-in-the-jdk.md).
 
-**Still open.** A scanner's failed matches, and the JDK's functions composed with themselves (`KnownDifferencesTest.deeplySharedPredicatesPayForTheirCalls`). [Deeply shared lists](recursion-in-the-jdk.md) now pay.
+**Still open.** `contains` and `indexOf` can take the product of two texts' lengths. Charging that in advance would fail ordinary searches.
 
-**Test.** `JdkCallsTest` and `LimitsTest`.
+**Test.** `JdkCallsTest`, `LimitsTest` and `NestingTest`.
 
 **Cost.** One `transferTo` moves at most 512 MiB, unless the job's own `write` takes it.

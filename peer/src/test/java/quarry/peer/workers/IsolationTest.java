@@ -31,9 +31,7 @@ import quarry.wire.StepReport;
 class IsolationTest {
   private static final String STUCK =
       """
-      var all = java.util.function.Predicate.isEqual(1);
-      for (int i = 0; i < n; i++) all = all.and(all);
-      return all.test(1);
+      return "a".repeat(n * n * 2000).contains("a".repeat(n * n * 1000) + "b");
       """;
 
   @TempDir Path folder;
@@ -127,8 +125,8 @@ class IsolationTest {
         job(
             """
             var first = java.util.function.Predicate.isEqual(1);
-            java.util.function.Predicate<Object> deep = first.or(first.negate()), quick = deep;
-            for (int i = 0; i < 80; i++) { deep = deep.and(deep); if (i == 23) quick = deep; }
+            java.util.function.Predicate<Object> deep = _ -> !"a".repeat(12_000_000).contains("a".repeat(6_000_000) + "b");
+            java.util.function.Predicate<Object> quick = _ -> !"a".repeat(40_000).contains("a".repeat(20_000) + "b");
             Stream<Object> rest = Stream.concat(Stream.of((Object) 2), new Empty());
             return Stream.concat(Stream.of((Object) 1), rest).unordered().filter(first.and(deep).or(quick)).count();
             """,

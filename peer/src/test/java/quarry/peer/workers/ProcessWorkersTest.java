@@ -43,9 +43,7 @@ class ProcessWorkersTest {
           if (name.equals("fork")) return pair(new Job("idle", n), new Job("idle", n));
           if (name.equals("forks")) return pair(new Job("idle", n), new Job("fork", n));
           if (name.equals("tests")) {
-            var all = java.util.function.Predicate.isEqual(1);
-            for (int i = 0; i < n; i++) all = all.and(all);
-            System.out.println(all.test(1));
+            System.out.println("a".repeat((int) n * 160_000).contains("a".repeat((int) n * 80_000) + "b"));
           }
           if (name.equals("collide")) {
             int[] calls = {0};
@@ -195,7 +193,7 @@ class ProcessWorkersTest {
   }
 
   @Test
-  void aCancelledCallOfSharedPredicatesEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
+  void aCancelledSearchOfALongTextEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
     Job tests = job("tests", 80);
     Job innocent = job("spin", 3_000_000_000L);
     ProcessHandle worker = sharedWorker();

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
-import quarry.runtime.sandbox.classes.Refusal;
 
 /** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
 class KnownDifferencesTest {
@@ -206,20 +205,6 @@ class KnownDifferencesTest {
                 return Step.done(0).then(_ -> Step.done("" + rows.size()));
                 """))
         .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the JDK's lambdas are not metered",
-      withExceptions = AssertionError.class)
-  void deeplySharedPredicatesPayForTheirCalls() throws Refusal {
-    String statements =
-        """
-        var all = java.util.function.Predicate.isEqual(1);
-        for (int i = 0; i < 20; i++) all = all.and(all);
-        return all.test(1);
-        """;
-    assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
   }
 
   @ParameterizedTest

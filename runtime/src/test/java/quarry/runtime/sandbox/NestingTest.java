@@ -15,6 +15,12 @@ class NestingTest {
       "Object a = 1, b = 1; for (int i = 0; i < 20; i++) { a = %s; b = %s; } return %s;";
   private static final List<String> COSTLY =
       List.of(
+          "var all = java.util.function.Predicate.isEqual(1); for (int i = 0; i < 20; i++) all = all.and(all); return all.test(1);",
+          "var f = java.util.function.LongUnaryOperator.identity(); for (int i = 0; i < 20; i++) f = f.compose(f); return f.applyAsLong(1);",
+          "var by = Comparator.<String>naturalOrder(); for (int i = 0; i < 20; i++) by = by.thenComparing(by); return by.compare(\"\", \"\");",
+          "var in = new Scanner(\"a\".repeat(50_000)); for (int i = 0; i < 9; i++) in.hasNextInt(); return 0;",
+          "return new Scanner(\"a\".repeat(500)).findInLine(\"a*b\");",
+          "return \"ACGT\".repeat(60_000).matches(\"(A|C|G|T)*\");",
           SHARED.formatted("List.of(a, a)", "List.of(b, b)", "a.equals(b)"),
           SHARED.formatted("Map.of(0, a, 1, a)", "Map.of(0, b, 1, b)", "List.of(a).contains(b)"),
           SHARED.formatted("Arrays.asList(a, a)", "0", "new HashSet<>().add(a)"),
@@ -23,6 +29,7 @@ class NestingTest {
   private static final List<String> ENDLESS =
       List.of(
           "Set<Object> a = new HashSet<>(), b = new HashSet<>(); a.add(b); b.add(a); return new HashSet<>().add(a);",
+          "var f = java.util.function.Function.identity(); for (int i = 0; i < 3_000_000; i++) f = f.andThen(it -> it); return f.apply(1);",
           "record Box(List<Object> all) { Box { all.add(all); } } return new Box(new ArrayList<>()).equals(new Box(new ArrayList<>()));",
           "return \"ab\".repeat(3_000_000).matches(\"(a|b)*\");");
 
@@ -40,7 +47,8 @@ class NestingTest {
 
   static void main() throws Refusal {
     for (String statements : COSTLY) {
-      System.out.println(Jobs.run(Jobs.load(statements, ""), "").fuel());
+      var run = Jobs.run(Jobs.load(statements, ""), "");
+      System.out.println(run.toString().contains("inside the JDK") ? 0 : run.fuel());
     }
     for (String statements : ENDLESS) {
       System.out.println(Jobs.run(Jobs.load(statements, ""), ""));

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Scanner;
 import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -88,6 +89,7 @@ public final class Buckets {
     }
     Collections.addAll(
         classes,
+        changed(Scanner.class, inMethod("makeSpace", JdkRecursion.reportingNewBuffers())),
         changed(
             HashMap.class,
             inMethod("treeifyBin", startingWith(Buckets::stayAList)),

@@ -7,9 +7,12 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -33,12 +36,28 @@ final class JdkRecursion {
           "java.util.Arrays",
           "java.util.Collections$CopiesList",
           "java.util.Collections$SingletonMap",
+          "java.util.Comparator",
           "java.util.EnumMap",
           "java.util.HashMap$Node",
           "java.util.ImmutableCollections$AbstractImmutableList",
           "java.util.KeyValueHolder",
           "java.util.ReverseOrderListView",
           "java.util.TreeMap$Entry",
+          "java.util.function.BiConsumer",
+          "java.util.function.BiFunction",
+          "java.util.function.BiPredicate",
+          "java.util.function.Consumer",
+          "java.util.function.DoubleConsumer",
+          "java.util.function.DoublePredicate",
+          "java.util.function.DoubleUnaryOperator",
+          "java.util.function.Function",
+          "java.util.function.IntConsumer",
+          "java.util.function.IntPredicate",
+          "java.util.function.IntUnaryOperator",
+          "java.util.function.LongConsumer",
+          "java.util.function.LongPredicate",
+          "java.util.function.LongUnaryOperator",
+          "java.util.function.Predicate",
           "java.util.regex.Pattern$Curly",
           "java.util.regex.Pattern$GroupCurly",
           "java.util.regex.Pattern$LazyLoop",
@@ -67,18 +86,25 @@ final class JdkRecursion {
   }
 
   private static boolean recurses(String className, String method) {
-    if (className.endsWith("Curly")) {
+    if (className.contains(".function.") || className.endsWith("Comparator")) {
+      return method.matches("lambda\\$(and|or|negate|andThen|compose|thenComparing)\\$.*");
+    } else if (className.endsWith("Curly")) {
       return method.equals("match0");
     }
     return className.endsWith("Arrays") ? method.equals("deepEquals") : METHODS.contains(method);
   }
 
-  /** Each of the methods gives an int or a truth value. */
   private static void write(CodeModel body, CodeBuilder code) {
     MethodModel method = body.parent().orElseThrow();
+    String name = method.methodName().stringValue();
+    boolean isFunction = name.startsWith("lambda$");
+    int stack =
+        isFunction
+            ? Nesting.FUNCTION_STACK
+            : name.startsWith("match") ? Nesting.REPEAT_STACK : Nesting.COLLECTION_STACK;
     Label returns = code.newLabel();
     Label early = code.newLabel();
-    report(code, Nesting.BEGINS);
+    report(code, Nesting.BEGINS, stack);
     Label start = code.newBoundLabel();
     body.forEach(element -> {
       if (element instanceof ReturnInstruction) {
@@ -89,16 +115,27 @@ final class JdkRecursion {
     });
     Label thrown = code.newBoundLabel();
     code.exceptionCatchAll(start, thrown, thrown);
-    report(code, Nesting.ENDS_EARLY).athrow().labelBinding(returns);
-    if (method.methodName().stringValue().endsWith("quals")) {
+    report(code, Nesting.ENDS_EARLY, stack).athrow().labelBinding(returns);
+    if (name.endsWith("quals")) {
       code.dup().ifeq(early).aload(0).aload(1).if_acmpeq(early);
-      report(code, Nesting.ENDS).ireturn().labelBinding(early);
+      report(code, Nesting.ENDS, stack).ireturn().labelBinding(early);
     }
-    boolean readsAll = method.methodName().equalsString("hashCode");
-    report(code, readsAll ? Nesting.ENDS : Nesting.ENDS_EARLY).ireturn();
+    boolean readsAll = isFunction || name.equals("hashCode");
+    report(code, readsAll ? Nesting.ENDS : Nesting.ENDS_EARLY, stack)
+        .return_(TypeKind.from(method.methodTypeSymbol().returnType()));
   }
 
-  private static CodeBuilder report(CodeBuilder code, int event) {
+  /** A scanner that has got a larger buffer gives it to its matcher, which then pays nothing. */
+  static CodeTransform reportingNewBuffers() {
+    return (code, element) -> {
+      code.with(element);
+      if (element instanceof InvokeInstruction call && call.name().equalsString("reset")) {
+        report(code, StepThread.NEW_BUFFER, 0);
+      }
+    };
+  }
+
+  private static CodeBuilder report(CodeBuilder code, int event, int stack) {
     return thread(code)
         .instanceOf(LISTENER)
         .ifThen(
@@ -107,7 +144,7 @@ final class JdkRecursion {
                 thread(step)
                     .checkcast(LISTENER)
                     .aload(0)
-                    .loadConstant(event)
+                    .loadConstant(event | stack << Nesting.EVENT_BITS)
                     .invokeinterface(
                         LISTENER, "accept", MethodTypeDesc.of(CD_void, CD_Object, CD_int)));
   }

@@ -7,8 +7,8 @@ package quarry.runtime.sandbox.support;
  */
 public final class MachineErrors {
   static final String OVERFLOW_ADVICE =
-      "look for collections that hold each other, or a regular expression that repeats a group over"
-          + " a long text";
+      "look for collections that hold each other, a long chain of functions, or a regular"
+          + " expression that repeats a group over a long text";
 
   /** Its message is the job's line. A stack trace keeps only the innermost frames. */
   private static final class Overflow extends StackOverflowError {

@@ -18,7 +18,14 @@ final class Nesting {
 
   static final int ENDS_EARLY = 2;
 
-  private static final int MAX_DEPTH = 100_000;
+  /** Above these, an event has the stack that its call takes. */
+  static final int EVENT_BITS = 2;
+
+  // In units of about 500 bytes.
+  static final int FUNCTION_STACK = 1;
+  static final int REPEAT_STACK = 2;
+  static final int COLLECTION_STACK = 5;
+  private static final int MAX_STACK = 500_000;
 
   /** The JDK's own data is never nested this deep. */
   private static final int JOBS_DEPTH = 8;
@@ -40,20 +47,22 @@ final class Nesting {
   private final List<Run> runs = new ArrayList<>(List.of(new Run()));
 
   private int open;
-  private int depth;
+  private int stack;
 
   /** Its own calls to the JDK come back here. */
   private boolean isBusy;
 
-  void note(@Nullable Object receiver, int event, Meter meter) {
+  void note(@Nullable Object receiver, int report, Meter meter) {
+    int event = report & ((1 << EVENT_BITS) - 1);
     if (isBusy) {
       return;
     } else if (event == BEGINS) {
       begin(meter);
+      stack += report >> EVENT_BITS;
       return;
     }
     Run run = runs.get(open - 1);
-    depth--;
+    stack -= report >> EVENT_BITS;
     open -= --run.depth == 0 ? 1 : 0;
     if (event == ENDS) {
       pay(run, receiver, meter);
@@ -70,11 +79,10 @@ final class Nesting {
       run.jobsDepthLeft = meter.depthLeft();
       run.unpaid = 0;
       run.isForTheJob = null;
-    } else if (depth >= MAX_DEPTH && run.depth >= JOBS_DEPTH) {
+    } else if (stack >= MAX_STACK && run.depth >= JOBS_DEPTH) {
       throw tooDeep(meter);
     }
     run.depth++;
-    depth++;
   }
 
   private StepStopped tooDeep(Meter meter) {

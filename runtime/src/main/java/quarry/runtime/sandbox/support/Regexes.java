@@ -1,6 +1,7 @@
 package quarry.runtime.sandbox.support;
 
 import java.lang.invoke.MethodHandle;
+import java.util.Scanner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -11,6 +12,8 @@ public final class Regexes {
   private static final int LOOK_FUEL = 20;
   private static final int COMPILE_FUEL_PER_CHAR = 500;
   private static final MethodHandle TEXT = JdkFields.getter(Matcher.class, "text");
+  private static final MethodHandle SET_TEXT = JdkFields.setter(Matcher.class, "text");
+  private static final MethodHandle MATCHER = JdkFields.getter(Scanner.class, "matcher");
 
   /** A view and no copy, since a matcher sees later changes to its text. */
   private record MeteredText(CharSequence text) implements CharSequence {
@@ -56,6 +59,13 @@ public final class Regexes {
 
   public static Matcher matcher(Pattern pattern, CharSequence text) {
     return pattern.matcher(new MeteredText(text));
+  }
+
+  /** The scanner's matcher has just been given its buffer. */
+  static void meter(Scanner scanner) {
+    Object matcher = JdkFields.read(MATCHER, scanner);
+    JdkFields.write(
+        SET_TEXT, matcher, new MeteredText((CharSequence) JdkFields.read(TEXT, matcher)));
   }
 
   public static boolean matches(String text, String regex) {

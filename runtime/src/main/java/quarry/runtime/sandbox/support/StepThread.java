@@ -1,5 +1,6 @@
 package quarry.runtime.sandbox.support;
 
+import java.util.Scanner;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * reach than a thread-local, and a stack that the call depth limit cannot fill.
  */
 public final class StepThread extends Thread implements ObjIntConsumer<@Nullable Object> {
+  /** An event beside those of {@link Nesting}. */
+  static final int NEW_BUFFER = 3;
+
   private static final long STACK_BYTES = 256L << 20;
 
   public @Nullable Meter meter;
@@ -22,7 +26,9 @@ public final class StepThread extends Thread implements ObjIntConsumer<@Nullable
   /** For {@link JdkRecursion}. */
   @Override
   public void accept(@Nullable Object receiver, int event) {
-    if (meter != null) {
+    if (event == NEW_BUFFER && receiver instanceof Scanner scanner) {
+      Regexes.meter(scanner);
+    } else if (meter != null) {
       nesting.note(receiver, event, meter);
     }
   }

@@ -54,7 +54,7 @@ public final class Surroundings {
   /** For rewritten code: follows a constructor that took the machine's locale. */
   public static void useRootLocale(Object made) {
     if (made instanceof Scanner scanner) {
-      scanner.useLocale(Locale.ROOT);
+      Regexes.meter(scanner.useLocale(Locale.ROOT));
     } else {
       ((DecimalFormat) made).setDecimalFormatSymbols(new DecimalFormatSymbols(Locale.ROOT));
     }
