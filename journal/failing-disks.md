@@ -54,7 +54,7 @@ and it is looked at between the two. A peer also no longer saves its status into
 Nothing can break off a call that hangs in the kernel. `DiskWait` runs it on another thread, and gives up after 5 s for an HTTP reply and 20 s otherwise. A write that was given up may still happen, so a file's steps have a limit each, and
 an abandoned sync never leads to the rename. An idempotency key is refused until its late write has ended. The log has a thread of its own, since the line may be that the disk hangs.
 
-The peer's thread still reads the database itself. Handing each read to another thread would only turn a hang into a restart that hangs too. Such a peer falls silent and is replaced, a timer raises `disk_reads_failed`, and HTTP replies do not wait for it.
+The peer's thread at first went on reading the database itself, on the guess that a restart would hang too. That is [wrong if only one call hangs](bugs/hung-read.md).
 
 ## The test
 
@@ -64,4 +64,4 @@ The usual run has 7,400 cases, in which seven of the errors take turns. `ALL_DIS
 
 The harness's first version stopped at the first call whose failure ended the episode, and so ran 78 cases in place of 258. Only its own check on the number of cases showed that.
 
-**Not covered.** A disk that returns wrong bytes without an error, the same eight times, is taken for damaged. One that gives the writer a page of zeros without an error can have it written back.
+**Not covered.** A disk that returns wrong bytes without an error, the same eight times, is taken for damaged. Zeros have [rules of their own](bugs/disk-reads-zeros.md).

@@ -14,7 +14,7 @@
 
 // In the order of DiskFaults.Spell.
 enum { ONCE, FOR_A_FEW_CALLS, FOR_GOOD, FOR_GOOD_ON_THAT_CALL };
-enum { FEW = 4, SHORT_READ = 0, HANG = -1, BAD_SECTOR = -2, ZEROS = -3, PAGE_BYTES = 4096 };
+enum { FEW = 4, SHORT_READ = 0, HANG = -1, BAD_SECTOR = -2, ZEROS = -3, PAGE_BYTES = 4096, EVERY_PAGE = -1 };
 
 static char folder[4096];
 static atomic_int armed, calls, first, spell, error;
@@ -50,8 +50,8 @@ static int is_our_fd(int fd) {
 
 // The fault's "folder" is then a file, and its "call" the number of a page.
 static int meets_bad_sector(int fd, long bytes, long at) {
-  if (!armed || error > BAD_SECTOR || at / PAGE_BYTES > first || (at + bytes - 1) / PAGE_BYTES < first ||
-      inode_of(fd, "") != bad_file)
+  if (!armed || error > BAD_SECTOR || inode_of(fd, "") != bad_file ||
+      (first != EVERY_PAGE && (at / PAGE_BYTES > first || (at + bytes - 1) / PAGE_BYTES < first)))
     return 0;
   errno = EIO;
   return 1;
@@ -85,6 +85,8 @@ static int fails(const char *name, int by_path) {
     REAL(name); \
     if (!strcmp(#name, "pread64") && meets_bad_sector(a, c, d)) \
       return error == ZEROS ? (memset((void *) b, 0, c), c) : -1; \
+    if (!strcmp(#name, "read") && error == ZEROS && spell == FOR_GOOD && meets_bad_sector(a, c, lseek(a, 0, SEEK_CUR))) \
+      return d = real(a, b, c), memset((void *) b, 0, c), d; \
     return (ours) && fails(#name, by_path) ? failed : real(a, b, c, d, e); \
   }
 #define WRAP_SLEEP(name) \

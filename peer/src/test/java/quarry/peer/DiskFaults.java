@@ -38,8 +38,13 @@ public final class DiskFaults {
   /** For a file in place of the folder, and a page's number in place of the call's. */
   public static final int BAD_SECTOR = -2;
 
-  /** The same, but the page is read as zeros, with no error. */
+  /**
+   * The same, but the page is read as zeros, with no error. On that call alone, only SQLite's kind
+   * of read meets them.
+   */
   public static final int ZEROS = -3;
+
+  public static final int EVERY_PAGE = -1;
 
   private static final Map<String, Integer> ERRORS =
       new TreeMap<>(

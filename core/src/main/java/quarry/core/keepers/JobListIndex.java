@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Additions;
@@ -80,7 +81,8 @@ final class JobListIndex {
 
   /** 0 if the line is missing, or is of a running job and ought to be renewed. */
   int rank(OwnerId owner, Hash id) {
-    StoredListing row = read(key(owner, id));
+    StoredListing row =
+        RecordStore.read(keeperContext.env(), TABLE, key(owner, id), StoredListing.parser());
     int rank = row == null ? 0 : rankOf(row.getListing());
     return row != null && rank != Chain.ENDED && ageMs(row) > retentionMs() / 2 ? 0 : rank;
   }
@@ -142,14 +144,19 @@ final class JobListIndex {
     if (ListParts.needsMore(part, tell.getSplits())) {
       return tell;
     }
-    List<JobListing> lines =
+    List<ByteString> wanted =
         keys.stream()
             .filter(key -> ListParts.holds(part, key.substring(Hash.BYTES)))
             .limit(part.hasSinceMs() ? keys.size() : ListParts.mostLines(part))
-            .map(this::read)
-            .filter(row -> row != null && ageMs(row) <= retentionMs())
-            .map(StoredListing::getListing)
             .toList();
+    List<JobListing> lines = new ArrayList<>();
+    readEach(
+        wanted,
+        (_, row) -> {
+          if (row != null && ageMs(row) <= retentionMs()) {
+            lines.add(row.getListing());
+          }
+        });
     return part.hasMatching()
         ? tell.addAllListings(newest(lines, card -> ListParts.isNamed(card, part.getMatching())))
             .addAllListings(newest(lines, card -> ListParts.startsItsId(card, part.getMatching())))
@@ -175,16 +182,17 @@ final class JobListIndex {
     rowsByOwner.clear();
     trimmedMs.clear();
     List<Disk.Change> deletions = new ArrayList<>();
-    for (ByteString key : disk.keys(TABLE)) {
-      StoredListing row = read(key);
-      if (row == null || ages.since(row.getStoredMs()) > retentionMs()) {
-        deletions.add(new Disk.Change(TABLE, key, null));
-      } else {
-        OwnerId owner = OwnerId.from(key.substring(0, Hash.BYTES));
-        count(owner, 1);
-        noteDate(owner, row.getListing());
-      }
-    }
+    readEach(
+        disk.keys(TABLE),
+        (key, row) -> {
+          if (row == null || ages.since(row.getStoredMs()) > retentionMs()) {
+            deletions.add(new Disk.Change(TABLE, key, null));
+          } else {
+            OwnerId owner = OwnerId.from(key.substring(0, Hash.BYTES));
+            count(owner, 1);
+            noteDate(owner, row.getListing());
+          }
+        });
     if (!deletions.isEmpty()) {
       disk.write(deletions, _ -> {});
     }
@@ -193,10 +201,10 @@ final class JobListIndex {
   /** Drops a list's oldest lines, or a name would go on meaning an old job. */
   private void trim(OwnerId owner) {
     List<Map.Entry<ByteString, Long>> lines = new ArrayList<>();
-    for (ByteString key : keysOf(owner)) {
-      StoredListing row = read(key);
-      lines.add(Map.entry(key, row == null ? Long.MIN_VALUE : createdMs(row.getListing())));
-    }
+    readEach(
+        keysOf(owner),
+        (key, row) ->
+            lines.add(Map.entry(key, row == null ? Long.MIN_VALUE : createdMs(row.getListing()))));
     lines.sort(Map.Entry.comparingByValue());
     var oldest = lines.subList(0, Math.min(MOST_TRIMMED, Math.ceilDiv(lines.size(), 10)));
     oldest.forEach(line -> trimmedMs.put(owner, line.getValue()));
@@ -227,8 +235,9 @@ final class JobListIndex {
     return listing.getCard().getBody().getCreatedMs();
   }
 
-  private @Nullable StoredListing read(ByteString key) {
-    return RecordStore.read(keeperContext.env(), TABLE, key, StoredListing.parser());
+  private void readEach(
+      List<ByteString> keys, BiConsumer<ByteString, @Nullable StoredListing> row) {
+    RecordStore.readEach(keeperContext.env(), TABLE, keys, StoredListing.parser(), row);
   }
 
   private long ageMs(StoredListing row) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
@@ -67,7 +68,21 @@ final class RecordStore {
   /** A damaged row counts as missing: other keepers have it. */
   static <T extends Message> @Nullable T read(
       Env env, String table, ByteString key, Parser<T> parser) {
-    ByteString bytes = env.disk().get(table, key);
+    return parse(env, table, env.disk().get(table, key), parser);
+  }
+
+  static <T extends Message> void readEach(
+      Env env,
+      String table,
+      List<ByteString> keys,
+      Parser<T> parser,
+      BiConsumer<ByteString, @Nullable T> row) {
+    env.disk()
+        .getEach(table, keys, (key, bytes) -> row.accept(key, parse(env, table, bytes, parser)));
+  }
+
+  private static <T extends Message> @Nullable T parse(
+      Env env, String table, @Nullable ByteString bytes, Parser<T> parser) {
     try {
       return bytes == null ? null : Incoming.parse(parser, bytes);
     } catch (InvalidProtocolBufferException e) {
@@ -78,23 +93,30 @@ final class RecordStore {
 
   void load() {
     List<ByteString> keys = disk.keys(NOTES);
-    for (ByteString key : keys) {
-      RecordNote note = read(keeperContext.env(), NOTES, key, RecordNote.parser());
-      try {
-        if (note != null) {
-          Entry entry = new Entry(note, seatTokens.horizonMs());
-          entry.durable = true;
-          if (!entry.hasEnded()) {
-            entry.chain = Chain.verify(record(entry), keeperContext.signatures());
-          } else if (entry.keepsBlobs) {
-            entry.data = dataOf(entry.owner, record(entry).getSubmission().getBody());
+    readEach(
+        keeperContext.env(),
+        NOTES,
+        keys,
+        RecordNote.parser(),
+        (_, note) -> {
+          try {
+            if (note != null) {
+              Entry entry = new Entry(note, seatTokens.horizonMs());
+              entry.durable = true;
+              if (!entry.hasEnded()) {
+                entry.chain = Chain.verify(record(entry), keeperContext.signatures());
+              } else if (entry.keepsBlobs) {
+                entry.data = dataOf(entry.owner, record(entry).getSubmission().getBody());
+              }
+              replace(entry.id, entry);
+            }
+          } catch (Malformed e) {
+            keeperContext
+                .env()
+                .monitor()
+                .event("keepers_damaged_rows", String.valueOf(e.getMessage()));
           }
-          replace(entry.id, entry);
-        }
-      } catch (Malformed e) {
-        keeperContext.env().monitor().event("keepers_damaged_rows", String.valueOf(e.getMessage()));
-      }
-    }
+        });
     if (entries.size() < keys.size()) {
       seatTokens.renameDisk();
     }

@@ -2,6 +2,7 @@ package quarry.core.kernel;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,12 @@ public interface Disk {
 
   /** Sees every write whose callback has reported success; it may not see later ones. */
   @Nullable ByteString get(String table, ByteString key);
+
+  /** As {@link #get} for each key in turn. A real disk is far quicker at many than one by one. */
+  default void getEach(
+      String table, List<ByteString> keys, BiConsumer<ByteString, @Nullable ByteString> row) {
+    keys.forEach(key -> row.accept(key, get(table, key)));
+  }
 
   /** The table's keys, in order of their unsigned bytes. */
   List<ByteString> keys(String table);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.sqlite.JDBC;
 import org.sqlite.SQLiteErrorCode;
 import quarry.core.kernel.Disk;
+import quarry.peer.keys.Presence;
 
 /** One connection to a peer's SQLite file, for one thread. All the SQL is here. */
 final class Database implements AutoCloseable {
@@ -29,6 +31,10 @@ final class Database implements AutoCloseable {
   static final int SCHEMA_VERSION = 4;
   private static final int LAST_LIKELY_VERSION = 31;
   private static final int SPARE_PAGES = 1024;
+
+  /** Shrinking reads all of the file, so a large one does it less often. */
+  private static final int PAGES_PER_SPARE = 16;
+
   private static final String SELECT_ROWS = "SELECT * FROM entries";
   private static final int CHECKSUM_COLUMN = 4;
 
@@ -51,6 +57,17 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** SQLite's kinds of checkpoint. {@code FULL} waits for readers, and {@code NOOP} only counts. */
+  enum Effort {
+    NOOP,
+    PASSIVE,
+    FULL,
+    TRUNCATE
+  }
+
+  /** How many frames the log has, and how many of those the file has too. */
+  record Log(int frames, int moved) {}
+
   private final Connection connection;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
 
@@ -70,23 +87,23 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Leaves a log as it is, and none where there was none. */
+  static Database toLookAt(Path file) throws IOException, SQLException {
+    return new Database(file, Presence.exists(logOf(file)) ? Access.READING : Access.WRITING);
+  }
+
   static Path logOf(Path file) {
     return Path.of(file + "-wal");
   }
 
   /** Makes the schema of a new file, and sets this connection up to write. */
   void prepareToWrite() throws SQLException {
-    long version = version();
-    if (version < 0 || version > LAST_LIKELY_VERSION) {
-      throw Damage.found("its version is " + version);
-    }
-    if (version > SCHEMA_VERSION) {
-      throw new SQLException("it was written by a newer Quarry; install the latest release");
-    }
-    if (version == 0) {
+    // Checkpoints makes them.
+    execute("PRAGMA wal_autocheckpoint = 0");
+    if (knownVersion() == 0) {
       execute("PRAGMA page_size = " + PAGE_BYTES);
       execute("PRAGMA auto_vacuum = INCREMENTAL");
-      execute("PRAGMA journal_mode = WAL");
+      useLog();
       execute(
           "CREATE TABLE IF NOT EXISTS entries"
               + " (name TEXT NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL, UNIQUE (name, key))");
@@ -96,6 +113,25 @@ final class Database implements AutoCloseable {
     // On macOS a plain fsync stops at the drive's cache.
     execute("PRAGMA fullfsync = ON");
     execute("PRAGMA journal_size_limit = " + SPARE_PAGES * PAGE_BYTES);
+  }
+
+  void useLog() throws SQLException {
+    execute("PRAGMA journal_mode = WAL");
+  }
+
+  void copyTo(Path newFile) throws SQLException {
+    bind("VACUUM INTO ?", newFile.toUri().toString()).execute();
+  }
+
+  private long knownVersion() throws SQLException {
+    long version = version();
+    if (version < 0 || version > LAST_LIKELY_VERSION) {
+      throw Damage.found("its version is " + version);
+    }
+    if (version > SCHEMA_VERSION) {
+      throw new SQLException("it was written by a newer Quarry; install the latest release");
+    }
+    return version;
   }
 
   long version() throws SQLException {
@@ -123,7 +159,7 @@ final class Database implements AutoCloseable {
 
   /** Reads the whole file, and throws if any of it is damaged. */
   void check() throws SQLException {
-    long version = version();
+    long version = knownVersion();
     // This fails if a name in the schema is damaged.
     execute(
         "SELECT name, key, value" + (version < 2 ? "" : ", checksum") + " FROM entries LIMIT 0");
@@ -208,15 +244,22 @@ final class Database implements AutoCloseable {
   }
 
   private boolean commitOnce(List<Disk.Change> changes, long quotaBytes) throws SQLException {
-    execute("BEGIN IMMEDIATE");
-    try {
+    return transact(() -> {
       long before = usedBytes();
       for (Disk.Change change : changes) {
         apply(change);
       }
-      boolean fits = usedBytes() <= Math.max(before, quotaBytes);
-      execute(fits ? "COMMIT" : "ROLLBACK");
-      return fits;
+      return usedBytes() <= Math.max(before, quotaBytes);
+    });
+  }
+
+  /** Commits if the work says so, and gives its word. */
+  private boolean transact(Query<Boolean> work) throws SQLException {
+    execute("BEGIN IMMEDIATE");
+    try {
+      boolean commits = work.run();
+      execute(commits ? "COMMIT" : "ROLLBACK");
+      return commits;
     } catch (SQLException e) {
       try {
         execute("ROLLBACK");
@@ -268,19 +311,30 @@ final class Database implements AutoCloseable {
     return (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * PAGE_BYTES;
   }
 
-  /** Shrinks the file once deletions have left much of it unused. */
-  void giveSpaceBack() throws SQLException {
-    if (number("PRAGMA freelist_count") > SPARE_PAGES) {
-      try (Statement statement = connection.createStatement()) {
-        statement.executeUpdate("PRAGMA incremental_vacuum");
-      }
-      emptyLog();
-    }
+  /** Shrinks the data once deletions have left much of the file unused, and says if it has. */
+  boolean giveSpaceBack() throws SQLException {
+    long freePages = number("PRAGMA freelist_count");
+    return freePages > SPARE_PAGES
+        && freePages > number("PRAGMA page_count") / PAGES_PER_SPARE
+        && transact(() -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.executeUpdate("PRAGMA incremental_vacuum");
+          }
+          // It has moved pages as the disk gave them.
+          check();
+          return true;
+        });
   }
 
-  /** Moves the write-ahead log into the file, and frees its space. */
-  void emptyLog() throws SQLException {
-    execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  /** Only for {@link Checkpoints}. */
+  Log checkpoint(Effort effort) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("PRAGMA wal_checkpoint(" + effort + ")")) {
+      if (!row.next() || row.getInt(2) < 0) {
+        throw new SQLException("the log is locked");
+      }
+      return new Log(row.getInt(2), row.getInt(3));
+    }
   }
 
   @Override

@@ -46,8 +46,9 @@ import quarry.wire.Payload;
  * Payloads on the disk, for any thread. A file holds a payload's bytes and then any index. It gets
  * its lasting name only once it is synced, so a start can delete all that may be torn.
  *
- * <p>Only a file that is twice read whole and found wrong is deleted. One that cannot be read
- * counts as lost too, so that it is fetched again, but it stays, and counts again once it can be.
+ * <p>Only a file that is twice read whole and found wrong is deleted. One that cannot be read, or
+ * is wrong and has a page of zeros, counts as lost too, so that it is fetched again, but it stays,
+ * and counts again once it can be.
  */
 public final class PayloadFiles {
   public static final String FOLDER_NAME = "payloads";
@@ -512,11 +513,11 @@ public final class PayloadFiles {
     return removed;
   }
 
-  private static boolean isWhole(FileChannel file, Payload payload, Stored found)
-      throws IOException {
+  private boolean isWhole(FileChannel file, Payload payload, Stored found) throws IOException {
     Checksum known = found.checksum;
     Checksum checksum = new Checksum();
     List<ByteString> hashes = new ArrayList<>();
+    AtomicLong zeroPages = new AtomicLong();
     ByteBuffer index =
         ByteBuffer.allocate(
             Parts.count(payload) > 1 ? Parts.of(payload, Parts.INDEX).getSize() : 0);
@@ -527,6 +528,7 @@ public final class PayloadFiles {
           PayloadHash.chunkBytes(payload),
           (number, chunk) -> {
             checksum.add(number, chunk);
+            zeroPages.addAndGet(Zeros.pagesIn(chunk));
             if (known == null) {
               hashes.add(PayloadHash.ofChunk(chunk).bytes());
             }
@@ -539,15 +541,17 @@ public final class PayloadFiles {
       return false;
     }
     checksum.add(Parts.INDEX, index.flip());
-    if (known != null) {
-      return known.matches(checksum);
-    }
+
     ByteString chunks = ByteString.copyFrom(hashes);
     boolean isWhole =
-        PayloadHash.named(chunks, payload.getSize()).getHash().equals(payload.getHash())
-            && (!index.hasRemaining() || chunks.equals(ByteString.copyFrom(index)));
+        known != null
+            ? known.matches(checksum)
+            : PayloadHash.named(chunks, payload.getSize()).getHash().equals(payload.getHash())
+                && (!index.hasRemaining() || chunks.equals(ByteString.copyFrom(index)));
     if (isWhole) {
       found.checksum = checksum;
+    } else if (isLasting(payload, found.file) && zeroPages.get() + Zeros.pagesIn(index) > 0) {
+      throw new IOException("it is wrong, and the disk may be giving zeros");
     }
     return isWhole;
   }

@@ -32,9 +32,9 @@ public final class SetAside {
     return aside;
   }
 
-  /** A log that belongs to a database which has been overwritten. */
-  static void log(Path file) throws IOException {
-    Files.move(Database.logOf(file), Database.logOf(name(file, firstFreeNumber(file))));
+  /** A log that SQLite must not get. Gives its new name. */
+  static Path log(Path file) throws IOException {
+    return Files.move(Database.logOf(file), Database.logOf(name(file, firstFreeNumber(file))));
   }
 
   /** Has a log follow its database, after a crash too. SQLite would delete one that it finds. */

@@ -13,14 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Disk;
@@ -30,8 +33,8 @@ import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
 /**
- * A peer's tables in one SQLite file. Reads run on the peer's thread. Writes run on a thread of
- * their own, where all that queued up during one fsync share the next.
+ * A peer's tables in one SQLite file. The peer's thread waits for each read, but not for ever.
+ * Writes run on a thread of their own, where all that queued up during one fsync share the next.
  *
  * <p>A file that is proven damaged on opening is set aside whole. The protocols recover from an
  * empty disk, but not from one that has lost some rows and kept others. Later trouble proves
@@ -49,10 +52,16 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private static final int OPENINGS = 3;
   private static final Duration BETWEEN_OPENINGS = Duration.ofMillis(500);
-  private static final long HUNG_READ_S = 15;
+  private static final int HUNG_READ_S = 15;
+  private static final long BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private record Opened(
-      Database writer, Database reader, Stamps stamps, OpenFiles files, long usedBytes) {}
+      Database writer,
+      Database reader,
+      Checkpoints checkpoints,
+      Stamps stamps,
+      OpenFiles files,
+      long usedBytes) {}
 
   private enum Kind {
     PLAIN,
@@ -66,16 +75,19 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private final FileStore drive;
   private final Database reader;
   private final Database writer;
+  private final Checkpoints checkpoints;
   private final Stamps stamps;
   private final Executor loop;
   private final Monitor monitor;
   private final Queue<Write> queue = new ConcurrentLinkedQueue<>();
   private final OpenFiles openFiles;
   private final ExecutorService thread;
+  private final ExecutorService readingThread;
   private final AtomicBoolean isLooking = new AtomicBoolean();
   private volatile long quotaBytes;
   private volatile boolean hasRoom = true;
   private volatile boolean needsReopening;
+  private volatile boolean hasHungRead;
   private volatile long driveBytes = Long.MAX_VALUE;
   private volatile long usedBytes;
   private long queuedBytes;
@@ -96,6 +108,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     Opened opened = openPatiently(pause);
     writer = opened.writer();
     reader = opened.reader();
+    checkpoints = opened.checkpoints();
     stamps = opened.stamps();
     usedBytes = opened.usedBytes();
     monitor.gauge("disk_bytes", usedBytes);
@@ -107,6 +120,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     tidy(true);
     openFiles.noteWrite();
     thread = DiskThreads.start("quarry-disk", 1, monitor);
+    readingThread = DiskThreads.start("quarry-disk-reads", 1, monitor);
   }
 
   /** How many rows a table has, in a folder whose peer is not running. */
@@ -119,7 +133,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     AtomicInteger rows = new AtomicInteger();
     Damage.Examination count =
         () -> {
-          try (Database database = new Database(file)) {
+          try (Database database = Database.toLookAt(file)) {
             rows.set(database.keys(table).size());
           }
         };
@@ -160,7 +174,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     Path file = folder.resolve(FILE_NAME);
     for (int tries = 1; ; tries++) {
       try {
-        checkOrSetAside(file);
+        checkOrSetAside(file, pause);
         return open(file);
       } catch (IOException | UncheckedIOException | SQLException e) {
         if (tries == OPENINGS) {
@@ -172,18 +186,35 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void checkOrSetAside(Path file) throws SQLException, IOException {
+  private static void examine(Path file) throws SQLException, IOException {
+    try (Database database = Database.toLookAt(file)) {
+      if (database.version() != 0) {
+        database.check();
+        return;
+      }
+    }
+    try (Database fresh = new Database(file)) {
+      fresh.prepareToWrite();
+      fresh.check();
+    }
+  }
+
+  private void checkOrSetAside(Path file, Duration pause) throws SQLException, IOException {
     SetAside.strayLog(file);
+    if (Zeros.cutLogAtGap(folder, pause)) {
+      monitor.event("disk_damaged", "the log of " + FILE_NAME + " has a gap, and is set aside");
+    }
     LeftoverLog.separate(folder);
-    Optional<String> damage =
-        Damage.prove(
-            file,
-            () -> {
-              try (Database database = new Database(file)) {
-                database.prepareToWrite();
-                database.check();
-              }
-            });
+    Optional<String> damage = Damage.prove(file, () -> examine(file));
+    if (damage.isEmpty()) {
+      return;
+    }
+    if (Rebuild.succeeds(file)) {
+      monitor.event("disk_damaged", FILE_NAME + " is rebuilt whole: " + damage.get());
+      return;
+    }
+    Zeros.awaitFewer(file, pause);
+    damage = Damage.prove(file, () -> examine(file));
     if (damage.isPresent()) {
       Path aside = SetAside.database(file);
       monitor.event(
@@ -193,16 +224,26 @@ public final class SqliteDisk implements Disk, AutoCloseable {
 
   private Opened open(Path file) throws SQLException, IOException {
     Database writing = new Database(file);
+    Database reading = null;
+    Checkpoints moves = null;
     try {
       writing.prepareToWrite();
+      reading = new Database(file, Database.Access.READING);
+      // From its first read on, it keeps a writer that closes from moving the log unchecked.
+      long _ = reading.version();
+      moves = new Checkpoints(file, writing);
+      moves.requireRecovered();
       Stamps found = new Stamps(folder, writing);
       BlobMigration.run(writing, folder);
       long bytes = writing.usedBytes();
       OpenFiles files = new OpenFiles(file);
-      return new Opened(writing, new Database(file), found, files, bytes);
+      return new Opened(writing, reading, moves, found, files, bytes);
     } catch (IOException | UncheckedIOException | SQLException e) {
-      writing.close();
-      throw e;
+      try (Checkpoints _ = moves;
+          Database _ = reading;
+          writing) {
+        throw e;
+      }
     }
   }
 
@@ -247,29 +288,61 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public void getEach(
+      String table, List<ByteString> keys, BiConsumer<ByteString, @Nullable ByteString> row) {
+    for (int next = 0; next < keys.size(); ) {
+      List<ByteString> rest = keys.subList(next, keys.size());
+      for (Optional<ByteString> value : read(() -> getSome(table, rest))) {
+        row.accept(keys.get(next++), value.orElse(null));
+      }
+    }
+  }
+
+  /** For a moment only, so that a slow disk does not seem to hang. */
+  private List<Optional<ByteString>> getSome(String table, List<ByteString> keys)
+      throws SQLException {
+    List<Optional<ByteString>> values = new ArrayList<>();
+    long beganNanos = System.nanoTime();
+    do {
+      values.add(Optional.ofNullable(reader.get(table, keys.get(values.size()))));
+    } while (values.size() < keys.size() && System.nanoTime() - beganNanos < BATCH_NANOS);
+    return values;
+  }
+
+  @Override
   public List<ByteString> keys(String table) {
     return read(() -> reader.keys(table));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Raising an alarm cannot fail.
   private <T> T read(Database.Query<T> query) {
-    CompletableFuture<Boolean> returned = new CompletableFuture<>();
-    returned.completeOnTimeout(false, HUNG_READ_S, TimeUnit.SECONDS).thenAccept(this::alarmUnless);
     try {
-      return query.run();
+      return await(query);
     } catch (SQLException e) {
       needsReopening = true;
       // Null would say "never written", and a keeper might then vote twice.
       throw new UnreadableDisk(e);
-    } finally {
-      returned.complete(true);
     }
   }
 
-  private void alarmUnless(boolean readReturned) {
-    if (!readReturned) {
-      monitor.event("disk_reads_failed", "a read has not returned in " + HUNG_READ_S + " s");
+  /** It counts waits, not time, so that a sleep in the middle of a read is no hang. */
+  private <T> T await(Database.Query<T> query) throws SQLException {
+    if (!hasHungRead) {
+      Future<T> read = readingThread.submit(query::run);
+      for (int waits = 0; waits < HUNG_READ_S; waits++) {
+        try {
+          return read.get(1, TimeUnit.SECONDS);
+        } catch (TimeoutException notYet) {
+          // Counted.
+        } catch (InterruptedException | ExecutionException e) {
+          if (e.getCause() instanceof SQLException failure) {
+            throw failure;
+          }
+          throw new SQLException(e);
+        }
+      }
+      hasHungRead = true;
     }
+    throw new SQLException("a read has not returned in " + HUNG_READ_S + " s");
   }
 
   @Override
@@ -321,12 +394,41 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   /** Finishes the queued writes. The peer's thread must have stopped. */
   @Override
   public void close() throws IOException {
+    if (thread.isShutdown()) {
+      return;
+    }
     thread.close();
-    try (writer;
-        reader) {
-      // Both close, even if one fails.
+    // A writer that closes last deletes the log.
+    try (checkpoints;
+        writer) {
+      if (!hasHungRead && hasMovedLog()) {
+        reader.close();
+      }
     } catch (SQLException e) {
       throw new IOException(e);
+    } finally {
+      closeReader();
+    }
+  }
+
+  private boolean hasMovedLog() {
+    try {
+      return checkpoints.make(Database.Effort.PASSIVE);
+    } catch (IOException | SQLException e) {
+      monitor.count("disk_tidying_failed", 1);
+      return false;
+    }
+  }
+
+  private void closeReader() {
+    Future<?> _ =
+        readingThread.submit(() -> {
+          reader.close();
+          return true;
+        });
+    readingThread.shutdown();
+    if (!hasHungRead) {
+      readingThread.close();
     }
   }
 
@@ -467,11 +569,18 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private void tidy(boolean hadRoom) {
     try {
       if (!hadRoom) {
-        writer.emptyLog();
+        checkpoints.emptyLog();
       }
-      writer.giveSpaceBack();
-    } catch (SQLException e) {
+      if (writer.giveSpaceBack()) {
+        checkpoints.emptyLog();
+      }
+      checkpoints.makeIfDue();
+    } catch (IOException | SQLException e) {
       monitor.count("disk_tidying_failed", 1);
+      if (e instanceof SQLException failure && Damage.isSuspected(failure)) {
+        needsReopening = true;
+        monitor.event("disk_reads_failed", String.valueOf(e.getMessage()));
+      }
     }
   }
 }

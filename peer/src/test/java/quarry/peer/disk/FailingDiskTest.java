@@ -2,6 +2,7 @@ package quarry.peer.disk;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.blobs.Chunks;
 import quarry.core.kernel.Disk.Change;
 import quarry.peer.DiskFaults;
@@ -48,22 +49,22 @@ public class FailingDiskTest {
         Payloads.class,
         OldBlobs.class,
         StaleHandles.class,
-        BadSector.class
+        BadSector.class,
+        ZerosInTheLog.class,
+        ZerosAtAStart.class,
+        ZerosInAShrinkingFile.class,
+        ZerosInAPayload.class
       })
   void nothingIsLostOrMistaken(Class<?> episode, @TempDir Path scratch) throws Exception {
     DiskFaults.run(episode, scratch);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "SQLite's own pages have no checksums",
-      withExceptions = AssertionError.class)
   void aPageThatIsReadAsZerosIsNotWrittenBack(@TempDir Path scratch) throws Exception {
     DiskFaults.run(SilentZeros.class, scratch);
   }
 
   @Test
-  @ExpectedToFail(value = "reads run on the peer's thread", withExceptions = AssertionError.class)
   void aReadThatHangsIsGivenUp(@TempDir Path scratch) throws Exception {
     DiskFaults.run(HungRead.class, scratch);
   }
@@ -337,6 +338,94 @@ public class FailingDiskTest {
         DiskFaults.disarm();
         assertThat(ended).as("the read has ended soon after its alarm").isTrue();
       }
+    }
+  }
+
+  private static void readZeros(Path file, DiskFaults.Spell spell) throws Throwable {
+    DiskFaults.arm(file, DiskFaults.EVERY_PAGE, spell, DiskFaults.ZEROS);
+  }
+
+  private static void assertHas(Path folder, String table) throws IOException {
+    try (SqliteDisk disk = open(folder)) {
+      assertThat(disk.get(table, KEY)).isEqualTo(ByteString.copyFrom(BYTES));
+      assertThat(disk.lineage()).isZero();
+    }
+    assertThat(SetAside.files(folder)).isEmpty();
+  }
+
+  /** Closing moves the log into the file. */
+  public static final class ZerosInTheLog implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      for (DiskFaults.Spell spell :
+          List.of(DiskFaults.Spell.FOR_GOOD, DiskFaults.Spell.FOR_GOOD_ON_THAT_CALL)) {
+        try (SqliteDisk disk = open(folder)) {
+          assertThat(pledge(disk, spell.name(), ByteString.copyFrom(BYTES))).isTrue();
+          readZeros(Database.logOf(folder.resolve(SqliteDisk.FILE_NAME)), spell);
+        }
+        DiskFaults.disarm();
+        assertHas(folder, spell.name());
+      }
+    }
+  }
+
+  /** After a crash, the file or its log reads as zeros for a second. */
+  public static final class ZerosAtAStart implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      SoundDatabase crashed = new SoundDatabase(folder);
+      crashed.verify();
+      Path file = folder.resolve(SqliteDisk.FILE_NAME);
+      for (Path zeroed : List.of(Database.logOf(file), file)) {
+        readZeros(zeroed, DiskFaults.Spell.FOR_GOOD);
+        FutureTask<SqliteDisk> start =
+            new FutureTask<>(
+                () -> new SqliteDisk(folder, 1 << 30, Runnable::run, new Metrics(_ -> {})));
+        Thread.ofPlatform().start(start).join(1_000);
+        DiskFaults.disarm();
+        start.get().close();
+        crashed.verify();
+      }
+      byte[] log = Files.readAllBytes(Database.logOf(file));
+      DiskFaults.arm(Database.logOf(file), 1, DiskFaults.Spell.FOR_GOOD, DiskFaults.ZEROS);
+      try (SqliteDisk disk = open(folder)) {
+        DiskFaults.disarm();
+        assertThat(disk.keys("old")).containsExactly(KEY);
+        assertThat(disk.lineage()).as("after zeros that last").isNotZero();
+      }
+      assertThat(folder.resolve("damaged.db-wal")).hasBinaryContent(log);
+    }
+  }
+
+  /** The last page of a row is moved into a gap, and nothing in it shows that it is false. */
+  public static final class ZerosInAShrinkingFile implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      Path file = folder.resolve(SqliteDisk.FILE_NAME);
+      try (SqliteDisk disk = open(folder)) {
+        assertThat(pledge(disk, "gap", ByteString.copyFrom(new byte[5 << 20]))).isTrue();
+        assertThat(pledge(disk, "t", ByteString.copyFrom(BYTES))).isTrue();
+      }
+      int lastPage = (int) (Files.size(file) / Database.PAGE_BYTES) - 1;
+      try (SqliteDisk disk = open(folder)) {
+        DiskFaults.arm(file, lastPage, DiskFaults.Spell.FOR_GOOD, DiskFaults.ZEROS);
+        disk.write(List.of(new Change("gap", KEY, null)), _ -> {});
+      }
+      DiskFaults.disarm();
+      assertHas(folder, "t");
+    }
+  }
+
+  public static final class ZerosInAPayload implements DiskFaults.Script {
+    @Override
+    public void run(Path folder) throws Throwable {
+      Payloads payloads = new Payloads(folder);
+      readZeros(
+          requireNonNull(payloads.files.locate(payloads.kept)).file(), DiskFaults.Spell.FOR_GOOD);
+      assertThatThrownBy(() -> payloads.assertReads(payloads.kept, BYTES))
+          .isInstanceOf(IOException.class);
+      DiskFaults.disarm();
+      payloads.verify();
     }
   }
 }
