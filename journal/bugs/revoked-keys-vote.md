@@ -7,9 +7,10 @@
 **Cause.** Votes count by the revocations that the submission records, so that a result verifies for ever.
 
 **Fix.** That stays the rule for verifying. But no holder or keeper now takes a fact from a loan or a ledger if it needs a revoked key's vote.
+Keepers treat such an outcome as discredited, so a lying keeper cannot propose it either.
 
-**Test.** `KnownForgeriesTest.norCanOneWhoWasRevokedBeforeAnyTaskRan`.
+**Test.** `KnownForgeriesTest.norCanOneWhoWasRevokedBeforeAnyTaskRan` and `norCanAKeeperThatProposesTheValueItself`.
 
-**Cost.** Work whose last certificate has that vote may be done again, after a crash or a conviction.
+**Cost.** Work whose last certificate has that vote may be done again, after a crash or a conviction. So is an outcome with that vote that is not final yet.
 
-**Still open.** A lying keeper can still propose such an outcome. Refusing those would let `revoke` destroy the value of a job that has lost its quorum. Jobs of a 0.4.0 runtime keep the old rule.
+**Still open.** Jobs of a 0.4.0 runtime keep the old rule.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
+import quarry.core.identity.Identity;
 import quarry.core.job.Job;
 import quarry.core.job.Runtimes;
 import quarry.core.members.Eligibility;
@@ -80,17 +81,21 @@ public final class Provenance {
         || (redo && lies.hasAny() && !FactSources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
   }
 
-  /**
-   * Whether a running job may take a verified fact in. A revoked key may be a thief's, so its vote
-   * counts only in what the keepers have already. Hosts of protocol 4 would bring such facts anew.
-   */
+  /** Whether a running job may take a verified fact in. */
   public boolean isFitForUse(Job job, Certified fact) {
-    return !isDiscredited(job, fact.fact())
-        && (fact.voters().stream().noneMatch(lies::isRevoked)
-            || Runtimes.isOfProtocol4(job)
-            || job.electorate()
-                    .count(fact.voters().stream().filter(it -> !lies.isRevoked(it)).toList())
-                > Math.max(1, job.collusion()));
+    return !isDiscredited(job, fact.fact()) && !needsRevokedVote(job, fact.fact());
+  }
+
+  /** A revoked key may be a thief's. Hosts of protocol 4 would bring such facts anew for ever. */
+  public boolean needsRevokedVote(Job job, Fact verified) {
+    List<Identity> left =
+        verified.getVotesList().stream()
+            .map(Facts::signerOf)
+            .filter(it -> !lies.isRevoked(it))
+            .toList();
+    return left.size() < verified.getVotesCount()
+        && !Runtimes.isOfProtocol4(job)
+        && job.electorate().count(left) <= Math.max(1, job.collusion());
   }
 
   /**

@@ -108,6 +108,7 @@ final class KeptRoots implements Roots {
   @Override
   public boolean isDiscredited(Job job, Fact outcome) {
     // A job that does not repeat convicts the very members who sign that it does not.
-    return !NondeterminismTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome);
+    return (!NondeterminismTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome))
+        || provenance.needsRevokedVote(job, outcome);
   }
 }

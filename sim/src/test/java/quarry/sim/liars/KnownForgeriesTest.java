@@ -21,6 +21,7 @@ import quarry.sim.world.Cooperative;
 import quarry.wire.Charter;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
+import quarry.wire.Message;
 
 /** A thief who has a friend's key too, and is lent the root of a job at f = 1. */
 class KnownForgeriesTest {
@@ -61,12 +62,7 @@ class KnownForgeriesTest {
     Host thief = grid.pick(1, it -> !keepers.contains(it.machine().id())).getFirst();
     thief.markDishonest();
     Env env = thief.machine().env();
-    Fact truth =
-        Fact.newBuilder()
-            .setTaskId(order.chain().job().rootId().bytes())
-            .setOutcome(order.answer().outcome())
-            .build();
-    Fact lie = new Plot(1, List.of(env.signer(), friend)).invent(truth);
+    Fact lie = forgedBy(env);
     boolean[] isLent = {false};
     grid.world()
         .network()
@@ -83,10 +79,46 @@ class KnownForgeriesTest {
     thief.peer().work().setSlots(1);
     SetUp.require(grid.world().runUntil(() -> isLent[0], 60_000), "the thief is lent the root");
     grid.world().runFor(3_000);
+    assertThatTheJobEndsRightly();
+  }
+
+  private void assertThatTheJobEndsRightly() {
     grid.hosts().forEach(it -> it.peer().work().setSlots(1));
     SetUp.require(grid.finish(600_000), "the job ends");
 
     assertThat(grid.report("forgery").violations())
         .noneMatch(it -> it.kind() == Violation.Kind.WRONG);
+  }
+
+  @Test
+  void norCanAKeeperThatProposesTheValueItself() {
+    Charter charter = cooperative.amend(it -> it.addRevoked(friend.identity().owner().bytes()));
+    grid.world().machines().forEach(it -> it.env().trust().update(charter));
+    List<PeerId> keepers = order.chain().committee().peers();
+    Host liar = grid.pick(1, it -> keepers.contains(it.machine().id())).getFirst();
+    liar.markDishonest();
+    Env env = liar.machine().env();
+    Message.Builder message = Message.newBuilder();
+    message
+        .getKeepersBuilder()
+        .getProposalBuilder()
+        .setJobId(order.chain().id().bytes())
+        .getMotionBuilder()
+        .setOutcome(forgedBy(env));
+    keepers.stream()
+        .filter(it -> !it.equals(env.self().peer()))
+        .forEach(it -> env.network().send(it, message.build()));
+    grid.world().runFor(60_000);
+
+    assertThatTheJobEndsRightly();
+  }
+
+  private Fact forgedBy(Env env) {
+    Fact truth =
+        Fact.newBuilder()
+            .setTaskId(order.chain().job().rootId().bytes())
+            .setOutcome(order.answer().outcome())
+            .build();
+    return new Plot(1, List.of(env.signer(), friend)).invent(truth);
   }
 }
