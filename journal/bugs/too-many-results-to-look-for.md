@@ -1,4 +1,4 @@
-# A gateway looked for only 62 of a job's input results (partly open)
+# A gateway looked for only 62 of a job's input results
 
 **How it showed.** It did not show, since on a small grid every peer is asked anyway.
 
@@ -7,7 +7,10 @@
 **Cause.** A large result stays on the grid, and the gateway asks only the peers near 64 jobs for it. Small results, which the client sends itself, took those places too.
 
 **Fix.** Only results with parts on the grid take a place. The client fetches those after the 62nd, up to 32 MiB, and sends them like files. Raising the gateway's limit would let one request reach the whole grid.
+For the rest, the client names the next 62 jobs whenever the gateway lacks a chunk of theirs.
 
-**Test.** `JobInputsTest.resultsThatAGatewayWouldNotLookForComeFromTheClient`.
+The first test on 100 peers showed a second fault, with only 40 results. An offer names 16 sources, and a segment's chunks lay with more. The gateway now fetches such a segment itself.
 
-**Cost.** That download. Past 32 MiB, a large grid may still fail to save the job.
+**Test.** `JobInputsTest.resultsThatAGatewayWouldNotLookForComeFromTheClient` and `HardUploadsTest.resultsAreFoundWhereverTheyLie`.
+
+**Cost.** Those downloads, and half a second for each 62 jobs.

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ final class TicketData implements JobData {
   private final Ticket ticket;
   private final List<ByteString> relatedJobs;
   private final InputPacker.Progress progress;
+  private final Map<ByteString, ByteString> sources = new HashMap<>();
   private @Nullable String loss;
   private boolean isAbandoned;
 
@@ -28,6 +31,11 @@ final class TicketData implements JobData {
     this.ticket = ticket;
     this.relatedJobs = relatedJobs;
     this.progress = progress;
+    ticket
+        .inputs()
+        .local()
+        .getSourcesList()
+        .forEach(it -> sources.put(it.getChunkHash(), it.getJob()));
   }
 
   /** Gives no more bytes, which ends an upload that nobody waits for. */
@@ -61,6 +69,11 @@ final class TicketData implements JobData {
   @Override
   public List<ByteString> relatedJobs() {
     return relatedJobs;
+  }
+
+  @Override
+  public @Nullable ByteString sourceOf(Hash chunk) {
+    return sources.get(chunk.bytes());
   }
 
   @Override

@@ -29,6 +29,7 @@ final class InputPlacementTimeout {
   private long creditMs;
   private long sentBytes;
   private long sendingMs;
+  private long waitingMs;
 
   // The last real progress, and how long the gateway has had something to pass on since.
   private long progressBytes;
@@ -47,6 +48,7 @@ final class InputPlacementTimeout {
     long earnedMs = (nowPlaced - placedBytes) / RequestSizer.USUAL_BYTES_PER_MS;
     placedBytes = nowPlaced;
     stalledMs += waitedMs;
+    waitingMs += waitedMs;
     if (placedBytes >= progressBytes + InputIndex.SEGMENT_BYTES / 2) {
       progressBytes = placedBytes;
       stalledMs = 0;
@@ -63,6 +65,7 @@ final class InputPlacementTimeout {
 
   /** The gateway says that the keepers are still copying. */
   void copying(long waitedMs) {
+    waitingMs += waitedMs;
     stalledMs += waitedMs;
   }
 
@@ -80,11 +83,15 @@ final class InputPlacementTimeout {
         inputBytes > InputIndex.SEGMENT_BYTES + Chunks.CHUNK_BYTES / 2
             ? FIRST_STALL_MS
             : LONE_STALL_MS;
-    return sentBytes == 0
-        ? Long.MAX_VALUE
-        : (progressBytes == 0 ? firstMs : STALL_MS)
-            + Math.min(sendingMs, sendingMs * InputIndex.SEGMENT_BYTES / sentBytes)
-            - stalledMs;
+    if (sentBytes == 0) {
+      return STALL_MS - waitingMs;
+    }
+    long segmentMs = Math.min(sendingMs, sendingMs * InputIndex.SEGMENT_BYTES / sentBytes);
+    // Progress may be a lie, so all waits together get little more than sending everything again
+    // would take.
+    return Math.min(
+        (progressBytes == 0 ? firstMs : STALL_MS) + segmentMs - stalledMs,
+        STALL_MS + sendingMs - waitingMs);
   }
 
   long placedBytes() {

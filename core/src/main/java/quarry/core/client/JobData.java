@@ -20,6 +20,11 @@ public interface JobData {
     return List.of();
   }
 
+  /** The job whose result has this chunk, if that is where it comes from. */
+  default @Nullable ByteString sourceOf(Hash chunk) {
+    return null;
+  }
+
   /** A gateway says that the keepers have so much of the inputs. */
   default void placed(long bytes) {}
 }

@@ -1,6 +1,10 @@
 package quarry.core.client;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
@@ -10,8 +14,10 @@ import quarry.core.keepers.Committee;
 import quarry.core.keepers.FaultTolerance;
 import quarry.core.keepers.Keepers;
 import quarry.core.keepers.SeatTokens;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputIndex;
+import quarry.model.inputs.InputPacker;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 
@@ -35,6 +41,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   private final Dates dates;
   private final Chain signed;
   private final JobData chunks;
+  private final List<ByteString> relatedJobs;
   private final RequestSizer uplink = new RequestSizer();
   private final long bytes;
   private final UploadStallBudget stalls;
@@ -56,6 +63,9 @@ final class SaveRequest extends GatewayRetry<Submitted> {
 
   /** When it ends unless some gateway answers. It runs from the first unanswered request. */
   private long silenceEndsMs = Long.MAX_VALUE;
+
+  /** When it ends unless some gateway reaches the keepers again. */
+  private long cutEndsMs = Long.MAX_VALUE;
 
   /** What the keepers last said, which tells the user more than a dead gateway does. */
   private @Nullable String shortfall;
@@ -87,6 +97,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     this.dates = dates;
     this.signed = signed;
     this.chunks = chunks;
+    relatedJobs = new ArrayList<>(chunks.relatedJobs());
     bytes = signed.job().blobBytes() + signed.job().inputBytes();
     stalls = new UploadStallBudget(bytes);
     if (bytes > Chunks.CHUNK_BYTES) {
@@ -135,7 +146,20 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   }
 
   private ClientRequest.Save.Builder named(ClientRequest.Save.Builder save) {
-    return save.setRecord(signed.record()).addAllRelatedJobs(chunks.relatedJobs());
+    return save.setRecord(signed.record())
+        .addAllRelatedJobs(
+            relatedJobs.subList(0, Math.min(relatedJobs.size(), InputPacker.MAX_SOURCE_JOBS)));
+  }
+
+  /** A gateway looks near only so many jobs at once. The next are those from its first gap on. */
+  private void nameSourceOf(ClientReply.Missing missing) {
+    missing.getChunkHashesList().stream()
+        .map(hash -> chunks.sourceOf(Hash.from(hash)))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(relatedJobs::indexOf)
+        .filter(at -> at >= InputPacker.MAX_SOURCE_JOBS)
+        .ifPresent(at -> Collections.rotate(relatedJobs, -at));
   }
 
   /** A small job goes along unasked, which saves a round trip. */
@@ -171,7 +195,10 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       allow(
           Math.max(
               0,
-              Math.min(deadlineMs + extraMs, Math.max(deadlineMs, silenceEndsMs)) - clock.nowMs()));
+              Math.min(
+                      deadlineMs + extraMs,
+                      Math.max(deadlineMs, Math.min(silenceEndsMs, cutEndsMs)))
+                  - clock.nowMs()));
     }
   }
 
@@ -196,6 +223,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     private long pollMs = POLL_MS;
     private boolean hasAnswered;
     private boolean wasCopying;
+    private boolean isCutOff;
     private boolean hasAskedNext;
     private boolean nextAnswers;
 
@@ -270,6 +298,14 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       long bytesLeft = upload.bytesLeft(missing);
       boolean isHeldUp = missing.getChunkHashesCount() == 0;
       if (missing.hasPlacedInputBytes() && isCurrent()) {
+        isCutOff = missing.getCutOff();
+        cutEndsMs =
+            isCutOff
+                ? Math.min(
+                    cutEndsMs,
+                    clock.nowMs() + LONGEST_SILENCE_MS - Keepers.CUT_OFF_MS - PATIENCE_MS / 2)
+                : Long.MAX_VALUE;
+        nameSourceOf(missing);
         notePlaced(missing.getPlacedInputBytes());
         if (leavesIfStalled()) {
           return;
@@ -310,10 +346,10 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     }
 
     private boolean leavesIfStalled() {
-      if (mayLeave() && placing.msUntilStalled() < PATIENCE_MS) {
+      if (mayLeave() && (isCutOff || placing.msUntilStalled() < PATIENCE_MS)) {
         askNext();
       }
-      boolean leaves = mayLeave() && nextAnswers && placing.isStalled();
+      boolean leaves = mayLeave() && nextAnswers && (isCutOff || placing.isStalled());
       if (leaves) {
         hasLeftStalledGateway = true;
         moveOn(turn, "a peer does not pass the job's inputs on");
@@ -429,6 +465,8 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       copyingMsLeft -= copiedMs;
       overtimeMs += copiedMs;
       wasCopying = true;
+      isCutOff = false;
+      cutEndsMs = Long.MAX_VALUE;
       resetDeadline(0);
       placing.copying(copiedMs);
       if (!leavesIfStalled()) {

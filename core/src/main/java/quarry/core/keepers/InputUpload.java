@@ -20,6 +20,7 @@ import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.inputs.InputIndex;
 import quarry.wire.InputTree;
+import quarry.wire.KeepersMessage;
 import quarry.wire.Payload;
 import quarry.wire.SegmentMessage;
 
@@ -32,6 +33,7 @@ final class InputUpload {
   private static final int WINDOW_SEGMENTS = 12;
   private static final int MAX_WANTED = 64;
   private static final int MAX_RELATED_JOBS = 64;
+  private static final long ROLL_CALL_MS = Keepers.CUT_OFF_MS / 3;
 
   private sealed interface State {}
 
@@ -74,19 +76,30 @@ final class InputUpload {
   private State state;
   private int nextSegment;
   private long placedBytes;
+  private @Nullable List<ByteString> relatedJobs;
+  private long heardMs;
+  private long calledMs;
 
   /** {@code hasRoom} says whether the gateway may hold one more segment. */
-  InputUpload(
-      KeeperContext context,
-      Chain chain,
-      List<ByteString> relatedJobs,
-      BooleanSupplier hasRoom,
-      Runnable changed) {
+  InputUpload(KeeperContext context, Chain chain, BooleanSupplier hasRoom, Runnable changed) {
     this.context = context;
     this.chain = chain;
     this.hasRoom = hasRoom;
     this.changed = changed;
+    heardMs = context.nowMs();
+    List<Payload> root = List.of(chain.job().body().getInputTree().getRoot());
+    state = new Indexing(root, null);
+    hold(root);
+  }
+
+  /** One request must not reach the whole grid, so a client with many jobs names them in turn. */
+  void lookNear(List<ByteString> jobs) {
+    if (jobs.equals(relatedJobs)) {
+      return;
+    }
+    relatedJobs = jobs;
     int seats = chain.committee().shape().size();
+    neighbours.clear();
     neighbours.addAll(chain.committee().seatedPeers());
     Stream.concat(
             Stream.of(chain.id().bytes(), chain.job().body().getResumes()), relatedJobs.stream())
@@ -94,9 +107,30 @@ final class InputUpload {
         .limit(MAX_RELATED_JOBS)
         .map(id -> context.closest(Hash.from(id).a(), seats + FirstCommitteeSearch.SPARES))
         .forEach(near -> neighbours.addAll(KeeperContext.peers(near)));
-    List<Payload> root = List.of(chain.job().body().getInputTree().getRoot());
-    state = new Indexing(root, null);
-    hold(root);
+    window.values().forEach(SegmentUpload::askNewcomers);
+  }
+
+  boolean isCutOff() {
+    return context.nowMs() - heardMs >= Keepers.CUT_OFF_MS;
+  }
+
+  /**
+   * Only a few keepers may be awaited, or none, so it asks them all before it counts on a silence.
+   */
+  private void callRoll() {
+    List<PeerId> others =
+        chain.committee().seatedPeers().stream().filter(it -> !it.equals(context.self())).toList();
+    if (others.isEmpty() || others.stream().anyMatch(context.env().network()::isCrowded)) {
+      heardMs = context.nowMs();
+    } else if (context.nowMs() - Math.max(heardMs, calledMs) >= ROLL_CALL_MS) {
+      calledMs = context.nowMs();
+      SegmentMessage.Builder ask =
+          SegmentMessage.newBuilder()
+              .setJobId(chain.id().bytes())
+              .setSegment(InputIndex.MAX_SEGMENTS)
+              .setAsk(SegmentMessage.Ask.getDefaultInstance());
+      others.forEach(it -> context.send(it, KeepersMessage.newBuilder().setSegment(ask)));
+    }
   }
 
   boolean isOver() {
@@ -145,6 +179,9 @@ final class InputUpload {
     if (message.hasHave() ? !neighbours.contains(from) : !isKeeper) {
       return;
     }
+    if (isKeeper && !from.equals(context.self())) {
+      heardMs = context.nowMs();
+    }
     if (message.hasHave()) {
       silent.remove(from);
       if (isKeeper) {
@@ -173,6 +210,9 @@ final class InputUpload {
     }
     if (state instanceof Placing(InputIndex index)) {
       place(index);
+    }
+    if (!isOver()) {
+      callRoll();
     }
     changed.run();
   }

@@ -48,14 +48,10 @@ final class InputUploads {
     final List<Waiter> waiters = new ArrayList<>();
     long dropAtMs = keeperContext.nowMs() + IDLE_MS;
 
-    Open(Chain chain, List<ByteString> relatedJobs) {
+    Open(Chain chain) {
       upload =
           new InputUpload(
-              keeperContext,
-              chain,
-              relatedJobs,
-              InputUploads.this::hasRoom,
-              () -> answer(chain.id()));
+              keeperContext, chain, InputUploads.this::hasRoom, () -> answer(chain.id()));
     }
   }
 
@@ -86,7 +82,8 @@ final class InputUploads {
       call.busy(Busy.Cause.OVERLOAD, "you have too many uploads at this peer");
       return;
     }
-    Open open = uploads.computeIfAbsent(chain.id(), _ -> new Open(chain, relatedJobs));
+    Open open = uploads.computeIfAbsent(chain.id(), _ -> new Open(chain));
+    open.upload.lookNear(relatedJobs);
     if (!open.upload.isOver()) {
       open.dropAtMs = keeperContext.nowMs() + IDLE_MS;
     }
@@ -191,7 +188,9 @@ final class InputUploads {
 
   private void askFor(InputUpload upload, List<Payload> wanted, GatewayRequest call) {
     ClientReply.Missing.Builder missing =
-        ClientReply.Missing.newBuilder().setPlacedInputBytes(upload.placedBytes());
+        ClientReply.Missing.newBuilder()
+            .setPlacedInputBytes(upload.placedBytes())
+            .setCutOff(upload.isCutOff());
     wanted.forEach(chunk -> missing.addChunkHashes(chunk.getHash()));
     if (!wanted.isEmpty()) {
       missing.setHeldBytes(partialChunks.held(upload.chain.id(), missing.getChunkHashes(0)).size());

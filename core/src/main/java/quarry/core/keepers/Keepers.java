@@ -30,6 +30,9 @@ public final class Keepers {
   /** How long a gateway waits for receipts before it answers with those that it has. */
   public static final long SAVE_ANSWER_MS = CommitteeQuery.LIMIT_MS;
 
+  /** After so long with no word from the keepers, a gateway tells an uploading client so. */
+  public static final long CUT_OFF_MS = 3_000;
+
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
 

@@ -44,10 +44,15 @@ import quarry.wire.Payload;
  * throws {@link Malformed}, in words fit for the submitter, before it has read anything.
  */
 public final class InputPacker {
-  /** A gateway looks for chunks near 64 jobs, among them the new one and one that it resumes. */
-  private static final int MAX_SOURCE_JOBS = 62;
+  /**
+   * A gateway looks for chunks near 64 jobs at once, among them the new one and one that it
+   * resumes.
+   */
+  public static final int MAX_SOURCE_JOBS = 62;
 
-  /** They stay in memory, and in the ticket. */
+  /**
+   * A gateway of release 0.4.0 looks near no further jobs. These stay in memory, and in the ticket.
+   */
   private static final long MAX_FETCHED_BYTES = 32 << 20;
 
   /** Smaller files share chunks, since each chunk costs a keeper a file and a sync. */
@@ -73,6 +78,7 @@ public final class InputPacker {
   private final SortedMap<String, InputFile> files = new TreeMap<>();
   private final Map<Payload, Piece> onGrid = new HashMap<>();
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
+  private final List<LocalInputs.Source> sources = new ArrayList<>();
   private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
@@ -153,6 +159,11 @@ public final class InputPacker {
         append(sliceOf(piece.bytes()));
       } else {
         sourceJobs.add(job.bytes());
+        sources.add(
+            LocalInputs.Source.newBuilder()
+                .setChunkHash(piece.name().getHash())
+                .setJob(job.bytes())
+                .build());
         endSharedChunk();
         chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
         onGrid.put(piece.name(), piece);
@@ -173,7 +184,8 @@ public final class InputPacker {
       // Also the true cause of a file that has shrunk or gone.
       stamps.requireUnchanged();
     }
-    LocalInputs.Builder local = LocalInputs.newBuilder().addAllSourceJobs(sourceJobs);
+    LocalInputs.Builder local =
+        LocalInputs.newBuilder().addAllSourceJobs(sourceJobs).addAllSources(sources);
     InputRoot.Builder root = InputRoot.newBuilder();
     addSegments(root, local);
     for (List<InputFile> page :

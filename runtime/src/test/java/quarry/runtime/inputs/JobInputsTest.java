@@ -26,7 +26,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.model.PayloadReader;
@@ -285,21 +284,6 @@ class JobInputsTest {
                 .flatMap(it -> it.getSlicesList().stream())
                 .map(it -> it.getData().toStringUtf8()))
         .contains("62;".repeat(5000), "69;".repeat(5000));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the client holds what it fetches in memory",
-      withExceptions = AssertionError.class)
-  void andAlsoIfTheyAreLarge() throws Exception {
-    ByteString bytes = ByteString.copyFrom(new byte[Piece.MAX_BYTES]);
-    Rope value =
-        new Rope.Builder().add(new Piece(Rope.role(1), bytes.size(), () -> bytes, null)).build();
-    InputPacker packer = new InputPacker();
-    for (int i = 0; i < 72; i++) {
-      packer.addResult("r" + i, new Hash(1, 0, 0, i), value);
-    }
-    assertThat(pack(packer).local().getSourceJobsCount()).isEqualTo(62);
   }
 
   @Test
