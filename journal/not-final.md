@@ -74,4 +74,4 @@ Reading the code again found one bug that those missed: a stand-in that restarte
 
 ## What is left
 
-A stranded job is still never final, keeps its seats, and counts against its researcher's limits. `LastFiveTest.andMakeItFinal` is the expected failure for that.
+A stranded job is still [never final](limits-of-stranded-jobs.md). `LastFiveTest.andMakeItFinal` is the expected failure for that.

@@ -137,7 +137,7 @@ public final class Chain {
 
   /**
    * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation, or a
-   * retirement or revocation. Those rest on a charter, so only their voters can judge them.
+   * retirement, revocation or lack of room. Only their voters can judge those.
    */
   void requireEnding(Motion motion) {
     requireEnding(motion, job.electorate());
@@ -161,7 +161,7 @@ public final class Chain {
           "the job's runtime is still in use");
       return;
     }
-    if (motion.hasRevocation()) {
+    if (motion.hasRevocation() || motion.hasNoRoom()) {
       return;
     }
     Malformed.unless(
@@ -270,6 +270,9 @@ public final class Chain {
     if (end.hasRevocation()) {
       return Revocation.OUTCOME;
     }
+    if (end.hasNoRoom()) {
+      return NoRoom.OUTCOME;
+    }
     if (!end.hasOutcome()) {
       return null;
     }
@@ -277,7 +280,7 @@ public final class Chain {
     return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);
   }
 
-  /** Keepers alone end a cancelled, retired or revoked job, and nothing about it is certified. */
+  /** Keepers alone give a job any other end, and nothing about that is certified. */
   public boolean hasRunToItsEnd() {
     return record.getEnd().getMotion().hasOutcome();
   }
@@ -310,7 +313,10 @@ public final class Chain {
 
   public JobListing.State state() {
     Motion end = record.getEnd().getMotion();
-    if (end.hasRetirement() || end.hasRevocation() || end.getOutcome().getOutcome().hasFailure()) {
+    if (end.hasRetirement()
+        || end.hasRevocation()
+        || end.hasNoRoom()
+        || end.getOutcome().getOutcome().hasFailure()) {
       return JobListing.State.FAILED;
     } else if (end.hasOutcome()) {
       return JobListing.State.DONE;

@@ -132,7 +132,12 @@ final class CommitteeSeat {
     reconfiguration =
         new Reconfiguration(keeperContext, chain, self, keeperFailureDetector, this::hasTurnedAway);
     motions =
-        new Motions(chain, keeperContext.env().trust(), reconfiguration, keeperFailureDetector);
+        new Motions(
+            chain,
+            keeperContext.env().trust(),
+            reconfiguration,
+            keeperFailureDetector,
+            () -> entry.noRoom.isDue(chain, keeperContext));
     boolean loose = fresh || (stored != null && stored.getValueIsLoose());
     pendingOutcomes = new PendingOutcomes(keeperContext, valuePins, chain, loose, this::consider);
     CatchUp catchUp =
@@ -251,6 +256,24 @@ final class CommitteeSeat {
         > question.quorum();
   }
 
+  /** Whether too few keepers can vote, now that all have had time to answer. */
+  boolean isStranded() {
+    return ticks > EAGER_TICKS && voters() < question.quorum();
+  }
+
+  /**
+   * Whether so many first keepers have left in good order that no quorum can ever meet. They could
+   * not have left a saved job without handing it over.
+   */
+  boolean canNeverBeSaved() {
+    Committee committee = chain.committee();
+    return !hasSeenQuorum()
+        && keeperContext.members().gone().stream()
+                .filter(it -> committee.seatOf(it.peer()) >= 0)
+                .count()
+            > committee.voters() - question.quorum();
+  }
+
   /** Whether it cannot store its votes, and so casts none. */
   boolean isMute() {
     return mute || (writing && keeperContext.disk().isFailing());
@@ -274,7 +297,7 @@ final class CommitteeSeat {
   }
 
   /** Any decision is then younger than the retention, so its signed record can still be had. */
-  private boolean hadQuorumWithinRetention() {
+  boolean hadQuorumWithinRetention() {
     long sinceMs = keeperContext.wallMs() - keeperContext.charter().getRetentionMs();
     return status() == Stand.Status.VOTING
         && 1 + LongStream.of(votingAtMs).filter(ms -> ms > sinceMs).count() >= question.quorum();
@@ -424,6 +447,7 @@ final class CommitteeSeat {
         consensusReplica.noteSave();
       }
       parkIfCramped();
+      entry.noRoom.tick(keeperContext.nowMs(), isShortOfRoom());
       if (stuckBytes() > 0) {
         consensusReplica.setValueLoose(true);
       }
@@ -439,6 +463,8 @@ final class CommitteeSeat {
         move(Revocation.MOTION);
       } else if (Runtimes.isRetired(chain.job().runtime(), keeperContext.env().trust().inForce())) {
         move(Retirement.MOTION);
+      } else if (entry.noRoom.isDue(chain, keeperContext)) {
+        move(NoRoom.MOTION);
       }
     }
     advance();
@@ -466,8 +492,21 @@ final class CommitteeSeat {
 
   /** The size of the job's value, if it is here, may be let go, and cannot get to a quorum. */
   long stuckBytes() {
-    int able = chain.committee().shape().fullSize() - keeperFailureDetector.lost().cardinality();
-    return able < question.quorum() ? pendingOutcomes.waitingBytes() : 0;
+    return able() < question.quorum() ? pendingOutcomes.waitingBytes() : 0;
+  }
+
+  private int able() {
+    return chain.committee().shape().fullSize() - keeperFailureDetector.lost().cardinality();
+  }
+
+  /**
+   * Whether a quorum is there and only room is lacking, on the word of more keepers than may lie.
+   */
+  private boolean isShortOfRoom() {
+    long cramped = keeperFailureDetector.cramped();
+    return cramped > chain.committee().shape().lying()
+        && able() < question.quorum()
+        && able() + cramped >= question.quorum();
   }
 
   /** Gives the room of {@link #stuckBytes} to another job. */

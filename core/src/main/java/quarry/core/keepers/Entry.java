@@ -61,6 +61,12 @@ final class Entry {
   /** The furthest report of a running job that this peer has shown. A crash can set them back. */
   Progress shown = Progress.getDefaultInstance();
 
+  /** For how long its value has lacked room, through hand-overs. */
+  NoRoom noRoom = new NoRoom();
+
+  /** It has no quorum, and nothing runs for it here. Only the store changes this. */
+  boolean isIdle;
+
   /** A client has asked for the job's result in this run. */
   boolean isAskedFor;
 

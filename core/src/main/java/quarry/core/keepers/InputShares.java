@@ -53,6 +53,14 @@ final class InputShares {
   /** An heir is a better repair, and has usually come by then. */
   private static final long AWAY_MS = 30_000;
 
+  /** A short job is over by then, and a long one has begun to read. */
+  private static final long COPY_ALL_MS = 15_000;
+
+  /**
+   * Copies beyond the shares take only so small a part of the room and traffic that new jobs need.
+   */
+  private static final int SPARE_PER_COPIED = 4;
+
   private static final int MAX_REPAIR_DOUBLINGS = 6;
   private static final int MAX_OFFERED_SOURCES = 16;
 
@@ -79,6 +87,7 @@ final class InputShares {
     /** A closed share calls nobody back, and a twin may be among those who wait for it. */
     final List<Consumer<Blobs.Result>> waitingEnds = new ArrayList<>(0);
 
+    int seatedReviews;
     long leasedUntilMs = Long.MIN_VALUE;
     long repairAtMs = Long.MIN_VALUE;
     int failedRepairs;
@@ -117,6 +126,7 @@ final class InputShares {
   private final Map<Hash, Kept> keptForTwins = new HashMap<>();
   private Predicate<Hash> isNeeded = _ -> true;
   private long spareTrafficBytes = Long.MAX_VALUE;
+  private boolean affordsAll;
   private final Repeater reviews;
 
   InputShares(KeeperContext keeperContext, RecordStore recordStore, ValuePins valuePins) {
@@ -546,14 +556,31 @@ final class InputShares {
     List.copyOf(jobs.keySet()).forEach(this::tidy);
     mergeTwins();
     releaseStrayPins();
+    affordsAll = affordsAll();
     for (Kept kept : jobs.values()) {
       Entry entry = recordStore.find(kept.share.job.id());
       Chain chain = entry != null && entry.durable ? entry.chain : null;
       if (chain != null) {
+        kept.seatedReviews = ownSeat(chain).isEmpty() ? 0 : kept.seatedReviews + 1;
         keeperContext.env().monitor().guard(() -> repair(kept, chain));
       }
     }
     keeperContext.env().monitor().gauge("keepers_input_bytes", roomBytesOf(_ -> true));
+  }
+
+  private boolean affordsAll() {
+    long bytes =
+        SPARE_PER_COPIED * jobs.values().stream().mapToLong(it -> it.share.job.inputBytes()).sum();
+    return bytes <= keeperContext.env().payloadDisk().roomBytes() - valuePins.bytes()
+        && affordsTraffic(bytes);
+  }
+
+  /** Its share first, and then the rest, so that any one keeper can still give the job's value. */
+  private InputShare.Selection dueWhileRunning(Kept kept, Chain chain) {
+    InputShare.Selection share = sharesOf(chain, ownSeat(chain), longAway(kept, chain));
+    return affordsAll && kept.seatedReviews * REVIEW_MS > COPY_ALL_MS && kept.share.has(share)
+        ? InputShare.Selection.ALL
+        : share;
   }
 
   /** An addition that was under way when its share closed leaves one, and so does a crash. */
@@ -563,10 +590,7 @@ final class InputShares {
 
   /** Fetches what was damaged, and stands in for seats that have been away with no heir. */
   private void repair(Kept kept, Chain chain) {
-    InputShare.Selection due =
-        chain.hasEnded()
-            ? dueAfterEnd(kept)
-            : sharesOf(chain, ownSeat(chain), longAway(kept, chain));
+    InputShare.Selection due = chain.hasEnded() ? dueAfterEnd(kept) : dueWhileRunning(kept, chain);
     if (!kept.share.isIdle()
         || keeperContext.nowMs() < kept.repairAtMs
         || kept.share.has(due)

@@ -133,6 +133,11 @@ final class KeeperFailureDetector {
     return away;
   }
 
+  /** How many are lost only for want of room. */
+  long cramped() {
+    return lost().stream().filter(seat -> !isGone(seat)).count();
+  }
+
   /** The room that heirs need: none, unless all seats are lost only for want of it. */
   long neededBytes() {
     return lost().stream()

@@ -129,7 +129,8 @@ final class LeaveHandOver {
     }
     if (seatManager.isSeated(id)) {
       CommitteeSeat tenure = seatManager.tenure(id);
-      return tenure != null && !tenure.hasHeirs() && tenure.hasVoteToSpare();
+      return tenure != null
+          && (seatManager.isNeedless(tenure) || (!tenure.hasHeirs() && tenure.hasVoteToSpare()));
     }
     Holding own = seatManager.holding(entry);
     RecordPlacement recordPlacement = RecordPlacement.afterLeaving(keeperContext, entry, own);

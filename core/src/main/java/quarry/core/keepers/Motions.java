@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.model.Hash;
@@ -33,6 +34,7 @@ final class Motions implements ConsensusReplica.Agenda {
   private final Trust trust;
   private final Reconfiguration reconfiguration;
   private final KeeperFailureDetector keeperFailureDetector;
+  private final BooleanSupplier lacksRoom;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
@@ -40,7 +42,9 @@ final class Motions implements ConsensusReplica.Agenda {
       Chain chain,
       Trust trust,
       Reconfiguration reconfiguration,
-      KeeperFailureDetector keeperFailureDetector) {
+      KeeperFailureDetector keeperFailureDetector,
+      BooleanSupplier lacksRoom) {
+    this.lacksRoom = lacksRoom;
     this.trust = trust;
     this.chain = chain;
     this.reconfiguration = reconfiguration;
@@ -145,10 +149,11 @@ final class Motions implements ConsensusReplica.Agenda {
         && (!entry.proposal().getMotion().hasRevocation()
             || Revocation.appliesTo(chain.job(), trust))
         && (!entry.proposal().getMotion().hasRetirement() || Retirement.isDue(chain.job(), trust))
+        && (!entry.proposal().getMotion().hasNoRoom() || lacksRoom.getAsBoolean())
         && (entry.successor() == null || reconfiguration.isFair(entry.successor()));
   }
 
-  /** The outcome, else the cancellation, else a successor, else a retirement or revocation. */
+  /** The outcome, else the cancellation, else a successor, else the keepers' own failures. */
   @Override
   public @Nullable Hash favourite() {
     Hash best = null;

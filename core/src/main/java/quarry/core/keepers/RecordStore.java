@@ -42,6 +42,11 @@ final class RecordStore {
   /** Each job that repeats some code lists its chunks again, which takes memory. */
   private static final int CODE_PER_LIST = 64;
 
+  /**
+   * Nobody can end an idle job, so it must not lock its researcher out. Its seat does take memory.
+   */
+  private static final int IDLE_PER_RUNNING = 8;
+
   /** Stored once, however many of a researcher's jobs have it. Each repeat saves so many bytes. */
   record Data(OwnerId owner, Hash name, long savedBytes) {}
 
@@ -53,6 +58,7 @@ final class RecordStore {
   private final NavigableMap<Hash, Entry> entries = new TreeMap<>();
   private final Map<OwnerId, Load> loads = new HashMap<>();
   private final Map<OwnerId, Long> heapBytesByOwner = new HashMap<>();
+  private final Map<OwnerId, Integer> idleJobs = new HashMap<>();
   private final Map<Data, Integer> uses = new HashMap<>();
   private long heapBytes;
   private @Nullable Long failedAtMs;
@@ -173,7 +179,7 @@ final class RecordStore {
   }
 
   Collection<Load> loads() {
-    return loads.values();
+    return loads.keySet().stream().map(this::loadOf).toList();
   }
 
   long heapBytes() {
@@ -185,7 +191,18 @@ final class RecordStore {
   }
 
   Load loadOf(OwnerId owner) {
-    return loads.getOrDefault(owner, Load.NONE);
+    int idle = idleJobs.getOrDefault(owner, 0);
+    return loads
+        .getOrDefault(owner, Load.NONE)
+        .plus(new Load(idle - idle / IDLE_PER_RUNNING, 0, 0), -1);
+  }
+
+  void setIdle(Entry entry, boolean isIdle) {
+    if (entry.isIdle != isIdle && isLatest(entry)) {
+      account(entry, -1);
+      entry.isIdle = isIdle;
+      account(entry, 1);
+    }
   }
 
   /** Empty if the row is damaged. */
@@ -249,6 +266,7 @@ final class RecordStore {
     if (old != null && !entry.hasEnded()) {
       entry.wasSaved = old.wasSaved;
       entry.shown = old.shown;
+      entry.noRoom = old.noRoom;
     }
     entry.replacesKeptFiles =
         old != null && (old.keepsBlobs || old.isPromised() || old.replacesKeptFiles);
@@ -376,7 +394,10 @@ final class RecordStore {
       uses.merge(data, times, (a, b) -> a + b == 0 ? null : a + b);
       load = load.less(others > 0 ? data.savedBytes() : 0);
     }
-    loads.put(entry.owner, loadOf(entry.owner).plus(load, times));
+    if (entry.isIdle) {
+      idleJobs.merge(entry.owner, times, (a, b) -> a + b == 0 ? null : a + b);
+    }
+    loads.put(entry.owner, loads.getOrDefault(entry.owner, Load.NONE).plus(load, times));
     loads.remove(entry.owner, Load.NONE);
   }
 }

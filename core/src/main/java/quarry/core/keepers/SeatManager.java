@@ -565,10 +565,29 @@ final class SeatManager implements CommitteeSeat.Holder {
       abandon(entry);
     } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
       forget(entry);
+    } else if (entry != null && hasExpiredCancelled(entry, tenure)) {
+      // Its votes go too, so it must never sit in this committee again.
+      forget(entry, entry.rank + 1);
     } else if (entry != null) {
       runningJobs.review(entry, tenure);
+      recordStore.setIdle(
+          entry, tenure.isStranded() && (!runningJobs.has(id) || undecided.outcome(id) != null));
     }
     return tenure.tick();
+  }
+
+  /** Had the cancellation been decided, its record would have expired by now. */
+  private boolean hasExpiredCancelled(Entry entry, CommitteeSeat tenure) {
+    return undecided.isCancelledForARetention(entry.id)
+        && recordStore.hasOutlivedRetention(entry)
+        && tenure.isStranded()
+        && !tenure.hadQuorumWithinRetention();
+  }
+
+  /** Whether the seat serves no job that anyone has been promised, and still wants. */
+  boolean isNeedless(CommitteeSeat tenure) {
+    return tenure.isStranded()
+        && (undecided.isCancelling(tenure.chain().id()) || tenure.canNeverBeSaved());
   }
 
   private void endTenure(Hash id) {

@@ -47,6 +47,7 @@ public final class Statements {
       case CANCELLATION -> Hasher.of("cancelled 1").hash();
       case RETIREMENT -> Hasher.of("retired 1").hash();
       case REVOCATION -> Hasher.of("revoked 1").hash();
+      case NO_ROOM -> Hasher.of("no room 1").hash();
       case SUCCESSOR -> seating(motion.getSuccessor());
       case KIND_NOT_SET -> throw new Malformed("a motion is empty");
     };

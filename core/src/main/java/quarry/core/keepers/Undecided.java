@@ -87,6 +87,15 @@ final class Undecided {
     return overdue(id).anyMatch(waiting -> cancels(waiting.motion()));
   }
 
+  boolean isCancelledForARetention(Hash id) {
+    return overdue(id)
+        .map(Waiting::motion)
+        .filter(this::cancels)
+        .anyMatch(it ->
+            recordStore.ages.since(it.getAccount().getEndedMs())
+                > keeperContext.charter().getRetentionMs());
+  }
+
   /** Drops the overdue outcome, and returns it, if it may rest on convicted members alone. */
   @Nullable Waiting dropDiscredited(Job job) {
     Waiting waiting = of(job.id()).get(KindCase.OUTCOME);

@@ -116,8 +116,10 @@ public final class SqliteDisk implements Disk, AutoCloseable {
       monitor.event("disk_restored", FILE_NAME + " is a copy, or has taken another's place");
     }
     openFiles = opened.files();
-    stamp(Kind.PLEDGE);
-    tidy(true);
+    tidy(false);
+    if (!needsReopening) {
+      stamp(Kind.PLEDGE);
+    }
     openFiles.noteWrite();
     thread = DiskThreads.start("quarry-disk", 1, monitor);
     readingThread = DiskThreads.start("quarry-disk-reads", 1, monitor);
@@ -566,9 +568,9 @@ public final class SqliteDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void tidy(boolean hadRoom) {
+  private void tidy(boolean keepsLog) {
     try {
-      if (!hadRoom) {
+      if (!keepsLog) {
         checkpoints.emptyLog();
       }
       if (writer.giveSpaceBack()) {

@@ -65,6 +65,63 @@ class HalfSavedTest {
     assertThat(bequeath(bench, keepers.getFirst())).isOne();
   }
 
+  @Test
+  void keepersMayLeaveAHalfSavedJobOnceFourOthersHaveLeftInGoodOrder() {
+    Bench bench = new Bench(1, 13).start();
+    Chain job = sign(bench);
+    List<Station> keepers = bench.keepersOf(job);
+    keepers.subList(4, 8).forEach(it -> it.membership.leaveForGood(it.machine::powerOff));
+    bench.world.runFor(5_000);
+    assertThat(retry(bench, job)).isInstanceOf(Submitted.Unknown.class);
+    assertThat(keepers.subList(0, 4))
+        .allMatch(it -> it.sitsIn(job))
+        .allMatch(it -> bequeath(bench, it) == 0);
+  }
+
+  @Test
+  void orOnceItsOwnerHasCancelledIt() {
+    Bench bench = new Bench(1, 13).start();
+    Chain job = cancelHalfSaved(bench);
+    assertThat(bench.keepersOf(job).subList(0, 4))
+        .allMatch(it -> it.sitsIn(job))
+        .allMatch(it -> bequeath(bench, it) == 0);
+  }
+
+  @Test
+  void aCancelledJobWithNoQuorumExpiresAndNeverGetsAnotherEnd() {
+    Bench bench = new Bench(1, 13);
+    bench.world.cooperative().amend(charter -> charter.setRetentionMs(120_000));
+    Chain job = bench.start().save();
+    bench.world.runFor(5_000);
+    List<Station> away = bench.keepersOf(job).subList(4, 8);
+    away.forEach(it -> it.machine.powerOff());
+    bench.<Answer<JobStatus>>await(done -> bench.client().cancel(job.id(), done), 10_000);
+    bench.world.runFor(150_000);
+    assertThat(bench.up()).noneMatch(it -> it.sitsIn(job));
+
+    away.forEach(it -> it.machine.restart());
+    bench.finish(job.id());
+    bench.world.runFor(60_000);
+    assertThat(bench.count("keepers_ends")).isZero();
+  }
+
+  @Test
+  void jobsThatNobodyCanEndDoNotLockTheirResearcherOut() {
+    KeeperLimits.Load one = new KeeperLimits.Load(1, 1000, 1 << 30);
+    Bench bench = new Bench(1, 12, new KeeperLimits(one, one)).start();
+    cancelHalfSaved(bench);
+    bench.save();
+  }
+
+  private static Chain cancelHalfSaved(Bench bench) {
+    Chain job = sign(bench);
+    bench.keepersOf(job).subList(4, 8).forEach(keeper -> keeper.machine.powerOff());
+    assertThat(retry(bench, job)).isInstanceOf(Submitted.Unknown.class);
+    bench.<Answer<JobStatus>>await(done -> bench.client().cancel(job.id(), done), 10_000);
+    bench.world.runFor(10_000);
+    return job;
+  }
+
   private static int bequeath(Bench bench, Station keeper) {
     return bench.<Integer>await(done -> keeper.keepers.bequeath(done::accept), 90_000);
   }

@@ -54,9 +54,6 @@ class KnownLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only five of eight keepers have each chunk of a large input",
-      withExceptions = AssertionError.class)
   void threeKeepersStillHaveAllOfALargeInput() {
     Bench bench = new Bench(SetUp.SEED, 8).start();
     Chain job;

@@ -62,7 +62,6 @@ class KnownSilencesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it waits for room without end", withExceptions = AssertionError.class)
   void aJobEndsThoughNoKeeperButOneHasRoomForItsValue() {
     Chain job = SetUp.get(bench::save);
     bench.stations.stream()
@@ -76,6 +75,35 @@ class KnownSilencesTest {
 
     JobStatus status = SetUp.get(() -> bench.status(job.id()));
     assertThat(status.chain().hasEnded()).as(status.progress().getWaitReason()).isTrue();
+    assertThat(status.chain().outcome().getFailure().getKind()).isEqualTo("no room");
+  }
+
+  @Test
+  void andAlsoIfTwoLackRoomAndTwoAreLost() {
+    Chain job = finishWithRoomLackingAt(2);
+    bench.stations.subList(3, 5).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(3_600_000);
+    assertThat(bench.end(job.id()).outcome().getFailure().getKind()).isEqualTo("no room");
+  }
+
+  @Test
+  void butItGetsItsValueIfRoomComesInTime() {
+    Chain job = finishWithRoomLackingAt(7);
+    bench.world.runFor(2_700_000);
+    bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(1 << 30));
+    assertThat(bench.end(job.id()).hasRunToItsEnd()).isTrue();
+  }
+
+  private Chain finishWithRoomLackingAt(int keepers) {
+    Chain job = bench.save();
+    bench
+        .stations
+        .subList(1, 1 + keepers)
+        .forEach(it -> it.machine.disk().payloads().setRoomBytes(1 << 20));
+    Payload value =
+        bench.stations.getFirst().machine.disk().payloads().make(Content.synthetic(1, 3 << 20));
+    bench.finish(job.id(), Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value).build());
+    return job;
   }
 
   private Submission.Body.Builder upload(long salt) {

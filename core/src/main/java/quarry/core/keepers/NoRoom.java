@@ -1,0 +1,53 @@
+package quarry.core.keepers;
+
+import java.time.Duration;
+import quarry.core.job.Runtimes;
+import quarry.wire.Failure;
+import quarry.wire.Motion;
+import quarry.wire.Outcome;
+
+/**
+ * How a saved job ends if no quorum finds room for its value. Each keeper votes by what it has seen
+ * itself, so the quorum's signatures are the proof.
+ */
+final class NoRoom {
+  static final Motion MOTION = Motion.newBuilder().setNoRoom(true).build();
+
+  /** Exports quote these words, so they cannot change. */
+  static final Outcome OUTCOME =
+      Outcome.newBuilder()
+          .setFailure(
+              Failure.newBuilder()
+                  .setKind("no room")
+                  .setMessage(
+                      "too few peers had room to keep the job's value, in all or in its researcher's"
+                          + " share. Return less, or resume the job once older results have expired"
+                          + " or volunteers give more disk"))
+          .build();
+
+  /** Running jobs may free room, and meanwhile the value can be read as not final. */
+  private static final long PATIENCE_MS = Duration.ofMinutes(50).toMillis();
+
+  /** A longer gap between two ticks is a sleep, in which nothing was seen. */
+  private static final long LONGEST_TICK_MS = 60_000;
+
+  private long waitedMs;
+  private long tickedMs;
+
+  /**
+   * A hand-over or a restart hides the shortage for seconds, so the wait only runs backwards then.
+   */
+  void tick(long nowMs, boolean isShort) {
+    long passedMs = Math.min(nowMs - tickedMs, LONGEST_TICK_MS);
+    tickedMs = nowMs;
+    waitedMs = Math.clamp(waitedMs + (isShort ? passedMs : -passedMs), 0, PATIENCE_MS);
+  }
+
+  /** Release 0.4.0 can read no such end, so its jobs and its keepers' go on waiting. */
+  boolean isDue(Chain chain, KeeperContext keeperContext) {
+    return waitedMs == PATIENCE_MS
+        && !Runtimes.isOfProtocol4(chain.job())
+        && chain.committee().seatedPeers().stream()
+            .noneMatch(keeper -> keeperContext.env().network().protocolWith(keeper) == 4);
+  }
+}
