@@ -10,5 +10,6 @@
 
 **Test.** `EndedInputsTest.whatFailedJobsHaveInCommonCountsOnce` and `inputsThatTwoJobsShareStayUntilTheLaterExpires`.
 
-**Cost.** A keeper at its limit reads its lists of chunks before it says "busy". Failed jobs with 4 GiB of different inputs keep jobs of over 1 MiB out until they expire, since only dropping inputs that were promised would make room.
+**Cost.** A keeper at its limit reads its lists of chunks before it says "busy". Failed jobs with 4 GiB of different inputs keep jobs of over 1 MiB out until they expire, or their owner runs `cancel --drop-files` (`untilTheirOwnerDropsTheirFiles`).
+Dropping the oldest unasked would destroy inputs that were promised. A holder that is away misses that word, and needs it again.
 Smaller jobs get half a share more: `EndedInputsTest.failedJobsThatFillAShareKeepOnlyLargeJobsOut`.

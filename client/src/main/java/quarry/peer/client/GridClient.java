@@ -399,6 +399,13 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.cancel(id, done));
   }
 
+  /**
+   * Frees the room of an ended job's code and inputs. Its chain says whether they are still kept.
+   */
+  public JobStatus dropFiles(Chain ended) throws IOException {
+    return answer(done -> client.dropFiles(ended, done));
+  }
+
   /** Finds a job by its ID, or one of this member's by its name or the start of its ID. */
   public Hash resolve(String text) throws IOException {
     return answer(done -> client.resolve(text, done));

@@ -281,6 +281,18 @@ public final class Client {
         done);
   }
 
+  /** Has the holders of an ended job let its code and inputs go. The end stays. */
+  public void dropFiles(Chain ended, Consumer<Answer<JobStatus>> done) {
+    if (!ended.job().owner().equals(signer.identity().owner())) {
+      clock.after(
+          0, () -> done.accept(new Answer.Refused<>("only its owner can drop a job's files")));
+      return;
+    }
+    ends.handBack(
+        ended.withoutFiles(signer.sign(Statements.dropFiles(ended.id()))),
+        () -> status(ended.id(), done));
+  }
+
   /**
    * The finished parts of the job's top join. It need not find those before {@code from}, or from
    * {@code to} on. It takes a request for each open loan of a range.

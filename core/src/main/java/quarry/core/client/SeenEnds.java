@@ -153,7 +153,7 @@ final class SeenEnds {
   }
 
   /** It waits for the gateways, since a command exits as soon as it has its answer. */
-  private void handBack(Chain seen, Runnable then) {
+  void handBack(Chain seen, Runnable then) {
     int count = Math.min(GATEWAYS_TOLD, gatewayRotation.count());
     if (count == 0) {
       then.run();

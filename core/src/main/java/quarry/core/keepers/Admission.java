@@ -19,6 +19,8 @@ import quarry.wire.KeepersMessage;
 final class Admission {
   static final Busy DISK_FULL = busy(Busy.Cause.DISK_FULL, "the keepers' disks are full");
 
+  static final String HOW_TO_FREE = "; `quarry cancel --drop-files ID` frees a job's inputs";
+
   private static final int MAX_WAITING = 4096;
 
   // Any member can call a job saved, so even saved work has bounds, far beyond the limits.
@@ -217,7 +219,8 @@ final class Admission {
     } else if (all.runningJobs() >= times * keeperLimits.perKeeper().runningJobs()) {
       return busy(Busy.Cause.OVERLOAD, "the grid has too many unfinished jobs");
     } else if (isFull(mine, keeperLimits.perResearcher(), times)) {
-      return busy(Busy.Cause.DISK_FULL, "your jobs and results fill your share of the disks");
+      return busy(
+          Busy.Cause.DISK_FULL, "your jobs and results fill your share of the disks" + HOW_TO_FREE);
     } else if (isFull(all, keeperLimits.perKeeper(), times)) {
       return busy(Busy.Cause.DISK_FULL, "the keepers have no room for more results");
     } else if (valuePins.isCrowded(times)) {

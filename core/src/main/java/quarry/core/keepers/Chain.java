@@ -26,6 +26,7 @@ import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Seating;
+import quarry.wire.Signature;
 import quarry.wire.Submission;
 
 /** A job's record, verified from its ID through every hand-over to its end, if it has one. */
@@ -97,6 +98,14 @@ public final class Chain {
     Malformed.unless(
         Statements.seating(record.getFirst()).bytes().equals(job.body().getCommittee()),
         "the first committee is not this job's");
+    Malformed.unless(
+        !record.hasFilesDropped()
+            || (record.hasEnd()
+                && signatures
+                    .signer(Statements.dropFiles(job.id()), record.getFilesDropped())
+                    .owner()
+                    .equals(job.owner())),
+        "only its owner can drop a job's files, after its end");
     Committee first =
         new Committee(record.getFirst(), signatures).drawnFrom(job.electorateOfRecord());
     JobRecord signed = record.toBuilder().clearHandovers().clearEnd().build();
@@ -326,12 +335,20 @@ public final class Chain {
 
   /** Whether its keepers hold its code and inputs: to run it, to replay it or to resume it. */
   public boolean keepsBlobs() {
+    if (record.hasFilesDropped()) {
+      return false;
+    }
     return switch (state()) {
       case RUNNING, FAILED -> true;
       // Cancelling a large job must give its room back.
       case CANCELLED -> job.blobBytes() + job.inputBytes() <= MAX_CANCELLED_BLOB_BYTES;
       default -> false;
     };
+  }
+
+  /** Throws {@link Malformed} unless the job has ended, and its owner signed that word. */
+  public Chain withoutFiles(Signature word) {
+    return verify(record.toBuilder().setFilesDropped(word).build(), signatures);
   }
 
   JobListing listing() {

@@ -189,7 +189,7 @@ final class FindInquiry extends CommitteeQuery {
           < shape.quorum()) {
         progress.setWaitReason(
             "its value is ready, but too few peers have room to keep it, in all or in its"
-                + " researcher's share. It ends when older results expire or volunteers give more disk");
+                + " researcher's share. It may fail within the hour, unless older results expire or volunteers give more disk");
       } else if (serving.size() - mute < shape.quorum()) {
         progress.setWaitReason(
             mute

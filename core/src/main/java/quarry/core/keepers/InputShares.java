@@ -195,7 +195,8 @@ final class InputShares {
     } else if (ownBytes > roomBytes / 2
         || (ownBytes > roomBytes / 16 && shareBytes > roomBytes / 2 - ownBytes)) {
       return Admission.busy(
-          Busy.Cause.DISK_FULL, "your other jobs' inputs fill your share of the disks");
+          Busy.Cause.DISK_FULL,
+          "your other jobs' inputs fill your share of the disks" + Admission.HOW_TO_FREE);
     } else if (!affordsTraffic(allBytes + shareBytes)) {
       return Admission.busy(
           Busy.Cause.DISK_FULL, "the job's inputs would use up its keepers' traffic for today");

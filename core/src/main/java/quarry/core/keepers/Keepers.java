@@ -184,6 +184,9 @@ public final class Keepers {
       }
       case INVENTORY -> antiEntropy.receive(peer, message.getInventory());
       case COPY -> antiEntropy.receive(peer, message.getCopy());
+      case DROP_FILES ->
+          seatManager.dropFiles(
+              Hash.from(message.getDropFiles().getJobId()), message.getDropFiles().getWord(), peer);
       case LISTING -> antiEntropy.receive(peer, message.getListing());
       case VALUE_SOUGHT -> valueDelivery.sought(peer, Hash.from(message.getValueSought()));
       case VALUE_HELD -> valueDelivery.held(peer, Hash.from(message.getValueHeld()));

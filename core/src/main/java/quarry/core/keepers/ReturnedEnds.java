@@ -2,12 +2,14 @@ package quarry.core.keepers;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.JobRecord;
+import quarry.wire.KeepersMessage;
 
 /**
  * Takes ends back from clients that have seen them, after the keepers' disks went back in time.
@@ -41,6 +43,9 @@ final class ReturnedEnds {
     Chain chain = Chain.verify(record, keeperContext.signatures());
     Malformed.unless(chain.hasEnded(), "the job has not ended");
     Hash id = chain.id();
+    if (record.hasFilesDropped()) {
+      tellHolders(chain);
+    }
     Entry entry = recordStore.find(id);
     if (entry != null && entry.hasEnded()) {
       if (!Chain.verify(recordStore.record(entry), keeperContext.signatures()).endsAs(chain)) {
@@ -64,6 +69,19 @@ final class ReturnedEnds {
             valuePins.tidy(id);
           });
     }
+  }
+
+  /** Repair compares only ranks, so it would not spread the owner's word. */
+  private void tellHolders(Chain chain) {
+    Set<PeerId> holders = new LinkedHashSet<>(chain.committee().peers());
+    holders.addAll(KeeperContext.peers(keeperContext.closest(chain.id().a(), KeeperContext.REACH)));
+    holders.add(keeperContext.self());
+    KeepersMessage.Builder message = KeepersMessage.newBuilder();
+    message
+        .getDropFilesBuilder()
+        .setJobId(chain.id().bytes())
+        .setWord(chain.record().getFilesDropped());
+    holders.forEach(holder -> keeperContext.send(holder, message));
   }
 
   private void learn(Chain chain) {

@@ -30,6 +30,7 @@ import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.Motion;
 import quarry.wire.Payload;
+import quarry.wire.Signature;
 import quarry.wire.Votes;
 
 /** Acts on each job's latest record: takes a seat, gives one up, or just stores the record. */
@@ -235,6 +236,20 @@ final class SeatManager implements CommitteeSeat.Holder {
     Chain chain = verifyNews(record);
     if (chain != null) {
       admit(chain, source, Math.min(endedMs, keeperContext.wallMs()));
+    }
+  }
+
+  /** Lets an ended job's code and inputs go. Throws {@link Malformed} unless its owner signed. */
+  void dropFiles(Hash id, Signature word, PeerId source) {
+    Entry entry = recordStore.find(id);
+    if (entry != null
+        && entry.hasEnded()
+        && entry.keepsBlobs
+        && !keeperContext
+            .env()
+            .trust()
+            .isRevoked(keeperContext.signatures().identify(word.getSigner()))) {
+      adopt(chainOf(entry).withoutFiles(word), source, entry.sinceMs);
     }
   }
 

@@ -40,6 +40,10 @@ public final class Statements {
     return Hasher.of("cancellation 1").add(job).hash();
   }
 
+  public static Hash dropFiles(Hash job) {
+    return Hasher.of("drop files 1").add(job).hash();
+  }
+
   /** What a motion means. Two proofs of the same outcome are the same motion. */
   public static Hash motion(Motion motion) {
     return switch (motion.getKindCase()) {

@@ -9,12 +9,15 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.KeeperLimits;
 import quarry.core.keepers.KeeperLimits.Load;
+import quarry.core.keepers.Statements;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Failure;
+import quarry.wire.Message;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
@@ -51,6 +54,39 @@ class EndedInputsTest {
     Chain small = bench.save();
     bench.finish(small.id());
     bench.assertAnswer(small.id());
+  }
+
+  @Test
+  void untilTheirOwnerDropsTheirFiles() {
+    Load share = new Load(256, 50_000, 4 * MB);
+    Bench bench =
+        new Bench(1, 9, new KeeperLimits(share, KeeperLimits.DEFAULT.perKeeper())).start();
+    Chain job = save(bench, bytes(5 * MB));
+    fail(bench, job);
+    Chain failed = bench.end(job.id());
+    Station stranger = bench.stations.getFirst();
+    Message.Builder forged = Message.newBuilder();
+    forged
+        .getKeepersBuilder()
+        .getDropFilesBuilder()
+        .setJobId(job.id().bytes())
+        .setWord(stranger.signer().sign(Statements.dropFiles(job.id())));
+    bench.stations.forEach(
+        it -> stranger.machine.env().network().send(it.machine.id(), forged.build()));
+    var large = bench.draft().setInputTree(bench.inputs(bytes(3 * MB)));
+    assertThat(bench.submit(bench.client(), large).reply)
+        .isInstanceOf(Submitted.Busy.class)
+        .asString()
+        .contains("--drop-files");
+
+    JobStatus dropped =
+        Bench.got(bench.await(done -> bench.client().dropFiles(failed, done), 10_000));
+    assertThat(dropped.chain().keepsBlobs()).isFalse();
+    bench.world.runFor(2_000);
+    restartAll(bench);
+    assertThat(bench.stations).noneMatch(EndedInputsTest::pinsInputs);
+    assertThat(bench.end(job.id()).endsAs(failed)).isTrue();
+    bench.save(large);
   }
 
   @Test

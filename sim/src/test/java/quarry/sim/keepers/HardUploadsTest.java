@@ -147,12 +147,12 @@ class HardUploadsTest {
         };
     assertThat(bench.world.runUntil(() -> placedBytes >= 8 * MB, 30_000)).isTrue();
     Machine gateway = bench.stations.getFirst().machine;
+    // Real member lists can take 20 s to show a cut.
     return bench
         .world
         .network()
-        .cut((from, to) ->
-            from.equals(gateway) != to.equals(gateway)
-                && !List.of(from, to).contains(bench.laptop.machine));
+        .filter((from, to, message) ->
+            from.equals(gateway) == to.equals(gateway) || message.hasMembers());
   }
 
   private static Submitted replyWithin(Bench bench, Bench.Attempt attempt, long limitMs) {

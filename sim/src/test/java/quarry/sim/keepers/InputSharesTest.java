@@ -249,6 +249,8 @@ class InputSharesTest {
   @Test
   void withNoHeirsTheOtherKeepersMakeUpForTwoLossesAndForDamage() {
     Bench bench = new Bench(9, 8).start();
+    // With more room, each would copy all of the inputs anyway.
+    bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(300 * MB));
     List<Station> keepers = bench.keepersOf(saved(bench, begin(bench, bench.client())));
     keepers.subList(0, 2).forEach(keeper -> keeper.machine.powerOff());
     bench.world.runFor(150_000);
