@@ -9,8 +9,6 @@
 **Fix.** Only results with parts on the grid take a place. The client fetches those after the 62nd, up to 32 MiB, and sends them like files. Raising the gateway's limit would let one request reach the whole grid.
 For the rest, the client names the next 62 jobs whenever the gateway lacks a chunk of theirs.
 
-The first test on 100 peers showed a second fault, with only 40 results. An offer names 16 sources, and a segment's chunks lay with more. The gateway now fetches such a segment itself.
-
 **Test.** `JobInputsTest.resultsThatAGatewayWouldNotLookForComeFromTheClient` and `HardUploadsTest.resultsAreFoundWhereverTheyLie`.
 
 **Cost.** Those downloads, and half a second for each 62 jobs.

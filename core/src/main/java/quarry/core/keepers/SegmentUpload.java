@@ -1,7 +1,5 @@
 package quarry.core.keepers;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quarry.core.identity.PeerId;
@@ -42,11 +39,7 @@ final class SegmentUpload {
   private static final long STALL_MS = 1_000;
 
   private static final long LAG_MS = 20_000;
-
-  /** An offer names at most 16 sources, among them this peer and keepers that have the segment. */
-  private static final int MAX_SOURCES = 16;
-
-  private static final int MAX_CLAIMANTS = 12;
+  private static final int MAX_CLAIMANTS = 8;
 
   private sealed interface State {}
 
@@ -74,7 +67,6 @@ final class SegmentUpload {
   /** Those that owe an answer to the question of how far they are, and since when. */
   private final Map<PeerId, Long> unansweredMs = new HashMap<>();
 
-  private final Map<Payload, Payloads.Hold> gathered = new LinkedHashMap<>();
   private State state = new Reading();
   private List<Payload> chunks = List.of();
   private Payloads.Hold hold = () -> {};
@@ -141,7 +133,6 @@ final class SegmentUpload {
 
   /** Says whether the gateway is done with it. */
   boolean advance() {
-
     long nowMs = context.nowMs();
     if (state instanceof Asking(long untilMs)
         && (nowMs >= untilMs || unanswered().allMatch(upload.silent::contains))) {
@@ -149,7 +140,7 @@ final class SegmentUpload {
       state = new Receiving(nowMs + ASK_AGAIN_MS);
     }
     if (state instanceof Receiving(long askAgainMs)) {
-      if (fromClient().allMatch(context.payloads()::isHere) && hasGathered()) {
+      if (fromClient().allMatch(context.payloads()::isHere)) {
         state = new Offering();
       } else if (nowMs >= askAgainMs) {
         unanswered().forEach(this::ask);
@@ -175,45 +166,12 @@ final class SegmentUpload {
   void close() {
     state = new Closed();
     hold.release();
-    gathered.values().forEach(Payloads.Hold::release);
   }
 
   void askNewcomers() {
     if (state instanceof Asking || state instanceof Receiving) {
       unanswered().forEach(this::ask);
     }
-  }
-
-  /** Results of many jobs lie with more peers than an offer can name, so this peer fetches them. */
-  private boolean hasGathered() {
-    if (gathered.isEmpty() && claimants().size() <= MAX_CLAIMANTS) {
-      return true;
-    }
-    for (int i = 0; i < chunks.size(); i++) {
-      if (!context.payloads().isHere(chunks.get(i)) && !gathered.containsKey(chunks.get(i))) {
-        gather(i);
-      }
-    }
-    return isHere();
-  }
-
-  private void gather(int index) {
-    Payload chunk = chunks.get(index);
-    List<PeerId> sources =
-        claims.entrySet().stream()
-            .filter(it -> it.getValue().get(index))
-            .map(Map.Entry::getKey)
-            .toList();
-    Consumer<Payloads.Fetched> done =
-        end -> {
-          if (!end.missing().isEmpty()) {
-            claims.values().forEach(has -> has.clear(index));
-            requireNonNull(gathered.remove(chunk)).release();
-            context.env().clock().after(ASK_MS, () -> sources.forEach(this::ask));
-          }
-        };
-    gathered.put(
-        chunk, context.payloads().fetchFiles(upload.chain.id(), List.of(chunk), sources, done));
   }
 
   private void begin(List<Payload> listed) {
@@ -323,10 +281,8 @@ final class SegmentUpload {
   private void sendOffer(PeerId keeper) {
     Set<PeerId> sources =
         new LinkedHashSet<>(keptBy.subList(0, Math.min(keptBy.size(), shape.lying() + 1)));
-    if (gathered.isEmpty()) {
-      claimants().forEach(sources::add);
-    }
-    List<PeerId> listed = new ArrayList<>(sources.stream().limit(MAX_SOURCES - 1L).toList());
+    claimants().forEach(sources::add);
+    List<PeerId> listed = new ArrayList<>(sources.stream().limit(2L * MAX_CLAIMANTS - 1).toList());
     if (keptBy.isEmpty() || failed.contains(keeper)) {
       listed.add(context.self());
     }
