@@ -1,6 +1,7 @@
 package quarry.peer.net;
 
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -44,6 +45,16 @@ import quarry.wire.MemberCertificate;
  * faster than Netty's. Whichever side has the newer charter gives it to the other.
  */
 public final class ClientConnection implements AutoCloseable {
+  private static final int MAX_DIALS = 4;
+
+  /** Closing the TLS socket would wait for a frozen peer. */
+  private record Dialled(Socket tcp, SSLSocket tls) implements Closeable {
+    @Override
+    public void close() throws IOException {
+      tcp.close();
+    }
+  }
+
   private final Profile profile;
   private final Socket tcp;
   private final DataInputStream in;
@@ -59,14 +70,14 @@ public final class ClientConnection implements AutoCloseable {
   private ClientConnection(
       Profile profile,
       Contact contact,
-      Socket tcp,
+      Dialled sockets,
       Frame.Hello.Purpose purpose,
       boolean asksCharter)
       throws IOException {
     this.profile = profile;
-    this.tcp = tcp;
+    tcp = sockets.tcp();
     TlsKey key = profile.tlsKey();
-    SSLSocket tls = secure(tcp, contact.address(), key);
+    SSLSocket tls = sockets.tls();
     in = new DataInputStream(new BufferedInputStream(tls.getInputStream()));
     out = tls.getOutputStream();
     Greeter greeter =
@@ -91,15 +102,15 @@ public final class ClientConnection implements AutoCloseable {
    */
   public static ClientConnection open(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    Socket tcp = connect(contact.address().resolveAll(), timeout);
+    Dialled sockets = dial(profile, contact, timeout);
     try {
       ClientConnection connection =
-          new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, false);
-      tcp.setSoTimeout(0);
+          new ClientConnection(profile, contact, sockets, Frame.Hello.Purpose.CLIENT, false);
+      sockets.tcp().setSoTimeout(0);
       Thread.ofPlatform().daemon().name("quarry-client").start(connection::readAnswers);
       return connection;
     } catch (IOException e) {
-      tcp.close();
+      sockets.close();
       throw e;
     }
   }
@@ -110,9 +121,9 @@ public final class ClientConnection implements AutoCloseable {
   /** Neither side adopts the other's. */
   public static HeldCharters chartersAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    try (Socket tcp = connect(contact.address().resolveAll(), timeout)) {
+    try (Dialled sockets = dial(profile, contact, timeout)) {
       ClientConnection connection =
-          new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.CLIENT, true);
+          new ClientConnection(profile, contact, sockets, Frame.Hello.Purpose.CLIENT, true);
       List<Charter> charters = new ArrayList<>(List.of(connection.read().getCharter()));
       var request =
           ClientRequest.newBuilder().setListRivals(ClientRequest.ListRivals.getDefaultInstance());
@@ -130,10 +141,34 @@ public final class ClientConnection implements AutoCloseable {
   /** What the peer says is this member's latest certificate. It is not verified. */
   public static MemberCertificate renewalAt(Profile profile, Contact contact, Duration timeout)
       throws IOException {
-    try (Socket tcp = connect(contact.address().resolveAll(), timeout)) {
-      return new ClientConnection(profile, contact, tcp, Frame.Hello.Purpose.RENEWAL, true)
+    try (Dialled sockets = dial(profile, contact, timeout)) {
+      return new ClientConnection(profile, contact, sockets, Frame.Hello.Purpose.RENEWAL, true)
           .read()
           .getRenewal();
+    }
+  }
+
+  /**
+   * A flooded peer closes the sockets that are slow to speak, as a JVM's first is. The next is
+   * quick.
+   */
+  private static Dialled dial(Profile profile, Contact contact, Duration timeout)
+      throws IOException {
+    TlsKey key = profile.tlsKey();
+    List<InetSocketAddress> addresses = contact.address().resolveAll();
+    long deadlineMs = nowMs() + timeout.toMillis();
+    for (int dials = 1; ; dials++) {
+      Socket tcp = connect(addresses, Duration.ofMillis(deadlineMs - nowMs()));
+      try {
+        SSLSocket tls = secure(tcp, contact.address(), key);
+        tls.startHandshake();
+        return new Dialled(tcp, tls);
+      } catch (IOException e) {
+        tcp.close();
+        if (dials == MAX_DIALS || nowMs() >= deadlineMs) {
+          throw e;
+        }
+      }
     }
   }
 

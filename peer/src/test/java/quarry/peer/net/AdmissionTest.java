@@ -7,12 +7,15 @@ import static quarry.peer.Eventually.eventually;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -20,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.kernel.Protocols;
 import quarry.peer.TestCooperative;
+import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.keys.TlsKey;
@@ -202,6 +206,29 @@ class AdmissionTest extends NodeFixture {
     } finally {
       for (Socket socket : mute) {
         socket.close();
+      }
+    }
+  }
+
+  @Test
+  void aClientDialsAgainIfItsSocketIsTakenForAMuteOne() throws Exception {
+    Node peer = listed("peer");
+    Profile user = cooperative.join("user");
+    try (ServerSocket door = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      door.setSoTimeout(5_000);
+      var _ =
+          threads.submit(() -> {
+            door.accept().close();
+            try (Socket near = door.accept();
+                Socket far = new Socket(peer.address.host(), peer.address.port())) {
+              var _ = threads.submit(() -> far.getInputStream().transferTo(near.getOutputStream()));
+              return near.getInputStream().transferTo(far.getOutputStream());
+            }
+          });
+      Address address = new Address(door.getInetAddress().getHostAddress(), door.getLocalPort());
+      try (var client = ClientConnection.open(user, new Contact(address, peer.id()), PATIENCE)) {
+        assertThat(client.server().peer()).isEqualTo(peer.id());
       }
     }
   }
