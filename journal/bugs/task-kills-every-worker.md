@@ -4,7 +4,7 @@
 
 **Cause.** Machines differ in heap and stack, so such a death was never an outcome.
 
-**Fix.** After six minutes of trouble, a death is followed by a last try, which a special cut names. The task then runs without its subtree, and only on a machine with 2 GiB or the declared memory, whichever is more.
+**Fix.** After six minutes of trouble, a death is followed by a last try, which a special cut names. The task then runs without its subtree. A full stack counts on any machine, and a full heap or a crash only on one with 2 GiB or the declared memory, whichever is more.
 If it dies again, the step's outcome is a failure, which f checkers must find too. So liars and small machines cannot make one, and a task that the job does not need fails nothing.
 A checker that survives gives no vote, since a differing one would convict the host. No attempt catches the failure, an `any` puts it before others, and a resumed job does not inherit it.
 
@@ -15,3 +15,5 @@ A checker that survives gives no vote, since a differing one would convict the h
 **Cost.** A job that declares too little can fail, though a few larger machines might in time have run it.
 
 **Left.** A job of 0.4.0's runtimes still waits, as does one in a grid where no f + 1 members have that much memory, or whose worker the system kills.
+Small machines cannot end that wait. They see the same death for a task of 1.5 GiB, which has a value, as for one that fits nowhere. If their deaths counted, one liar and one small checker could fail a right job for good.
+The job says why it waits, and ends once larger machines come (`smallMachinesAndOneMemberCannotFailIt`).

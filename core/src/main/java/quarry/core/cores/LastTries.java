@@ -8,7 +8,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.Reasons;
-import quarry.core.kernel.TimedStep;
 import quarry.core.kernel.Workers;
 import quarry.model.Cuts;
 import quarry.wire.StepOrder;
@@ -16,8 +15,8 @@ import quarry.wire.StepReport;
 
 /**
  * Gives a task that kills its worker a failure, if the step's cut says that this is its last try.
- * The task runs without its subtree, and only on a machine with all the heap that it may count on.
- * A checker that survives it gives no vote, so a larger machine convicts nobody.
+ * The task runs without its subtree. A checker that survives it gives no vote, so a larger machine
+ * convicts nobody.
  */
 public final class LastTries extends ForwardingWorkers {
   /** What a task may count on if its job declares less. */
@@ -34,9 +33,9 @@ public final class LastTries extends ForwardingWorkers {
     this.clock = clock;
   }
 
-  /** Whether a death on this machine says anything of the job's task. */
-  public static boolean mayJudge(Workers workers, Job job) {
-    return MemoryFailures.arePossibleIn(job) && workers.heapMib() >= allowedMib(job);
+  /** If not, only a full stack is the task's own fault: that is as large on every machine. */
+  public static boolean hasAllTheHeapFor(Workers workers, Job job) {
+    return workers.heapMib() >= allowedMib(job);
   }
 
   /** It carries the host's words for the death, since each machine would find others. */
@@ -49,13 +48,6 @@ public final class LastTries extends ForwardingWorkers {
     if (!order.getCut().startsWith(MARK) || !MemoryFailures.arePossibleIn(job)) {
       return workers.run(job, order, done);
     }
-    if (!mayJudge(workers, job)) {
-      StepReport refusal =
-          StepReport.newBuilder()
-              .setTrouble("a machine has less than " + allowedMib(job) + " MiB for jobs")
-              .build();
-      return new TimedStep(clock.after(0, () -> done.accept(refusal)));
-    }
     StepOrder alone = order.toBuilder().setCut(Cuts.after(1)).clearAdvice().clearLeads().build();
     long startMs = clock.nowMs();
     return workers.run(job, alone, report -> done.accept(judge(job, order, report, startMs)));
@@ -66,7 +58,7 @@ public final class LastTries extends ForwardingWorkers {
     StepReport.Builder verdict = StepReport.newBuilder().setCpuMicros(micros);
     if (report.getFatal()) {
       String why =
-          "a task brings down workers that have %d MiB or more. One of their peers says: %s"
+          "a task fills the stack, or brings down workers that have %d MiB or more. One of their peers says: %s"
               .formatted(
                   allowedMib(job),
                   Reasons.clipped(order.getCut().substring(MARK.size()).toStringUtf8()));

@@ -9,6 +9,7 @@ import quarry.core.cores.QueuedStep;
 import quarry.core.cores.TroubledTasks;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
+import quarry.core.facts.MemoryFailures;
 import quarry.core.graph.Node;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
@@ -295,7 +296,7 @@ final class Place implements QueuedStep.Errand {
    */
   boolean tryLast(String reason) {
     if (Math.max(inheritedMs, troubledMs()) < LAST_TRY_MS
-        || !LastTries.mayJudge(site.env().workers(), site.job())) {
+        || !MemoryFailures.arePossibleIn(site.job())) {
       return false;
     }
     site.services().scheduler().troubled().note(node.id(), LAST_TRY_MS);

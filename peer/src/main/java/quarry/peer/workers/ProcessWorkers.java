@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.LastTries;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Join;
@@ -426,6 +427,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     // A signal says nothing of the task, nor does a heap in which another job has left its data.
     boolean isFatal =
         (death.exitStatus() == ChildJvm.OUT_OF_MEMORY || death.exitStatus() == ChildJvm.CRASHED)
+            && LastTries.hasAllTheHeapFor(this, step.job)
             && worker.hasStarted()
             && worker.hasServedOneJob();
     step.done.accept(StepReport.newBuilder().setTrouble(trouble).setFatal(isFatal).build());

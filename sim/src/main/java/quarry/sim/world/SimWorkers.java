@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.LastTries;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
@@ -211,7 +212,9 @@ final class SimWorkers implements Workers {
           machine.world().engine().step(job, order, machine.speed(), eagerFromFuel);
       if (planned.report().getFuel() >= FATAL_FUEL && machine.heap().isTooSmallFor(job)) {
         StepReport.Builder death =
-            StepReport.newBuilder().setTrouble("a task needs more memory").setFatal(true);
+            StepReport.newBuilder()
+                .setTrouble("a task needs more memory")
+                .setFatal(LastTries.hasAllTheHeapFor(SimWorkers.this, job));
         return new Engine.Step(death.build(), DYING_FUEL, List.of());
       }
       return planned;

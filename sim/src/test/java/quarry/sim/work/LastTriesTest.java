@@ -52,6 +52,18 @@ class LastTriesTest {
   }
 
   @Test
+  void aFullStackFailsItOnSmallMachinesToo() {
+    Grid grid = Grid.fast(1, Fleet.uniform(4));
+    StepReport overflow = StepReport.newBuilder().setTrouble("stack").setFatal(true).build();
+    grid.forEveryHost(host -> Misconduct.changeReports(host, _ -> overflow));
+    grid.start().hosts().forEach(it -> it.machine().heap().setMib(512));
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 2, 50), 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 900_000)).isTrue();
+    assertThat(order.chain().outcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  @Test
   void deathsThatAreNotTheTasksDoingNeverFailIt() {
     Grid grid = Grid.fast(1, Fleet.uniform(4));
     StepReport death = StepReport.newBuilder().setTrouble("killed").build();
