@@ -15,6 +15,9 @@ while fewer than six are known. Its pauses grow with its age, from 1 to 45 s, wh
 
 Random segments still took up to a minute, and a peer whose estimate of the unlisted was 0 sampled none. `Sweep` now also asks the registrars in turn. Five pairs among 240 peers met after 5 to 23 s (`KnownWaitsTest.itDoesSoInHalfAMinute`).
 
-`FewVolunteersTest` allows 90 s. Its first limit of 180 s passed without the fix: we had expected such a job to wait for much longer, and did not trace what ended it.
+That time went on refusals, one round trip after another. After eight, a host now asks as many at once as have refused, up to 48, and takes a bid that comes late. Panels are drawn as before.
+Thirty pairs met after 2.5 to 4.5 s (`KnownWaitsTest.aCheckSoonFindsTheOnlyOtherPeerWithCores`). The cost is that a liar who bids quickly is up to twice as likely to get such a check.
 
-**Left.** The search begins only when the crew has widened to the whole grid and every listed peer has refused. Nobody knows which peers give cores, so each is asked.
+`FewVolunteersTest` allows 30 s. Its first limit of 180 s passed without the fix: we had expected such a job to wait for much longer, and did not trace what ended it.
+
+**Left.** The search begins only when the crew has widened to the whole grid. Nobody knows which peers give cores, so each is asked.

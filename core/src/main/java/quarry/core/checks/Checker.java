@@ -194,7 +194,7 @@ public final class Checker {
 
   /** Not 0 unless a core is idle: a check that takes one from a step delays that. */
   private long waitMs(OwnerId researcher, long attainedMicros, long micros) {
-    long waitMs = slots.waitMs();
+    long waitMs = Math.max(slots.waitMs(), slots.hasIdleCore() ? 0 : 1);
     if (batches.size() >= slots.count()) {
       for (Batch batch : batches.values()) {
         waitMs += batch.delayMs() > 0 ? 0 : batch.microsLeft / 1000 / Math.max(1, slots.count());

@@ -132,6 +132,12 @@ final class CheckerDraw {
     return drawn;
   }
 
+  /** Straight from the grid or the crew, since a pool is too small for so many. */
+  List<Card> drawMany(int count, Predicate<Identity> wanted) {
+    List<Member> many = sample(count, it -> wanted.test(it.identity()));
+    return many.isEmpty() ? draw(count, wanted) : many.stream().map(it -> new Card(it, 0)).toList();
+  }
+
   /** The same witness as last time, if it will do: only it can tell how long ago an audit was. */
   List<Card> drawWitness(Predicate<Identity> wanted) {
     if (witness != null && !isGone(witness) && wanted.test(witness.identity())) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
@@ -27,6 +28,8 @@ final class CheckerSearch {
   /** A crew is so small that asking all of it for each batch would cost more than the batches. */
   private static final int SPARE_CARDS_IN_CREW = 2;
 
+  private static final int MAX_STILL_WELCOME = 128;
+
   /**
    * A checker, and how long it expects the check to wait there.
    *
@@ -38,9 +41,14 @@ final class CheckerSearch {
   private final VoterRounds voterRounds;
 
   private final Map<PeerId, CheckerDraw.Card> asked = new LinkedHashMap<>();
+
+  /** Those who were asked widely and were late. One of them may be the only peer with cores. */
+  private final Map<PeerId, CheckerDraw.Card> stillWelcome = new Lru<>(MAX_STILL_WELCOME);
+
   private final List<Bid> bids = new ArrayList<>();
   private CheckerDraw checkerDraw;
   private long dueMs;
+  private boolean isWide;
 
   CheckerSearch(Env env, CheckerDraw checkerDraw, VoterRounds voterRounds) {
     this.voterRounds = voterRounds;
@@ -52,6 +60,8 @@ final class CheckerSearch {
   void drawFrom(CheckerDraw next) {
     if (next != checkerDraw) {
       end();
+      isWide = false;
+      stillWelcome.clear();
       checkerDraw = next;
     }
   }
@@ -78,7 +88,19 @@ final class CheckerSearch {
         checkerDraw.draw(
             needed + (checkerDraw.isOfCrew() ? Math.min(spare, SPARE_CARDS_IN_CREW) : spare),
             wanted);
+    return canvass(cards, needed, ask);
+  }
+
+  /** Asks so many more at once, where nearly all refuse. */
+  boolean startWidely(int needed, int spare, Predicate<Identity> wanted, CheckMessage.Builder ask) {
+    isWide = true;
+    return canvass(checkerDraw.drawMany(needed + spare, wanted), needed, ask);
+  }
+
+  private boolean canvass(
+      List<CheckerDraw.Card> cards, int needed, CheckMessage.@Nullable Builder ask) {
     for (CheckerDraw.Card card : cards) {
+      stillWelcome.remove(card.member().peer());
       if (ask == null || card.isOverdue() || cards.size() <= needed) {
         bids.add(new Bid(card, 0, false));
       } else {
@@ -101,7 +123,8 @@ final class CheckerSearch {
 
   /** Says whether the peer had been asked. */
   boolean bid(PeerId from, long waitMs) {
-    CheckerDraw.Card card = asked.remove(from);
+    CheckerDraw.Card late = stillWelcome.remove(from);
+    CheckerDraw.Card card = asked.containsKey(from) ? asked.remove(from) : late;
     if (card != null) {
       bids.add(new Bid(card, waitMs, true));
     }
@@ -126,8 +149,10 @@ final class CheckerSearch {
     boolean late = env.clock().nowMs() >= dueMs;
     List<Member> silent =
         late ? asked.values().stream().map(CheckerDraw.Card::member).toList() : List.of();
-    if (!late) {
+    if (!late && !isWide) {
       asked.values().forEach(checkerDraw::putBack);
+    } else if (late && isWide) {
+      stillWelcome.putAll(asked);
     }
     bids.forEach(bid -> checkerDraw.putBack(bid.card()));
     asked.clear();

@@ -62,6 +62,11 @@ final class VoteCollector {
   /** After so many it looks among other unlisted peers, and does not first ask the whole list. */
   private static final int MANY_REFUSALS = 32;
 
+  /** After so many it asks several at once. */
+  private static final int FEW_REFUSALS = 8;
+
+  private static final int MAX_ASKED_AT_ONCE = 48;
+
   private static final long TINY_JOB_BYTES = 64 << 10;
 
   /** A crew that has no room gains none by being asked faster, and each try may cost a link. */
@@ -555,6 +560,10 @@ final class VoteCollector {
         .setResearcher(job.owner().bytes())
         .setCollusion(job.collusion())
         .setAttainedMicros(account.attainedMicros());
+    if (refusals >= FEW_REFUSALS && !checkerDraw.isOfCrew() && contestedMs == Long.MAX_VALUE) {
+      // No more than have refused, so a quick liar's odds at most double.
+      return checkerSearch.startWidely(missing, Math.min(refusals, MAX_ASKED_AT_ONCE), wanted, ask);
+    }
     // Bids in a crew would cost more traffic than its checks. Its busy members refuse instead.
     boolean takesBids =
         openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && checkerDraw.isOfCrew());

@@ -86,6 +86,11 @@ public final class Slots {
     return awaitingInput(_ -> true) >= MAX_STEPS_PER_SLOT * count ? 0 : Math.max(0, free);
   }
 
+  /** A spare step leaves its slot free, and still uses the core. */
+  public boolean hasIdleCore() {
+    return free() > steps.stream().filter(step -> step.spare && !rests(step)).count();
+  }
+
   /** Whose step each busy slot runs. */
   public List<JobQueue> running() {
     List<JobQueue> running = new ArrayList<>();

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -37,9 +36,6 @@ class VeryLongStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a check stays queued behind another: journal/bugs/very-long-steps.md",
-      withExceptions = AssertionError.class)
   void itTakesLittleMoreThanAStepAndItsCheck() {
     assertThat(tookMs).allMatch(ms -> ms < 5L * STEP_MS / 2);
   }
