@@ -18,6 +18,11 @@ public interface Offering {
   /** Lends the best task that the thief may have, and says whether there was one. */
   boolean lend(Identity thief, boolean orBackup);
 
+  /** The same for a further idle core of a thief that has just been given a task. */
+  default boolean lendToFurtherCore(Identity thief) {
+    return lend(thief, false);
+  }
+
   /** The same for a core that takes a backup in place of another job's work. */
   default boolean lendToBusyCore(Identity thief) {
     return lend(thief, true);

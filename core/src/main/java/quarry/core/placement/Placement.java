@@ -548,7 +548,7 @@ public final class Placement implements Placer {
         shelf.speculativeCount() == 0 || site.account().hasOwnTurns()
             ? 0
             : site.services().scheduler().idleSlots();
-    if (idle == 0 || graph.search().isLeftToRight() || isSpeculationTimed) {
+    if (idle == 0 || isSpeculationTimed) {
       return;
     }
     long dueMs =

@@ -30,7 +30,7 @@ final class StealableTasks implements Offering {
           .thenComparingLong(
               place -> place.node.kind() == Vertex.Kind.SPAWN ? -place.serial : place.serial);
 
-  /** A task far to the right of a leftmost answer is seldom needed, and may run for minutes. */
+  /** Tasks far to the right of a leftmost answer are seldom needed. Only idle cores get more. */
   private static final int MAX_LENT_AHEAD = 8;
 
   private static final int MAX_TILE_HOLDERS = 256;
@@ -103,7 +103,7 @@ final class StealableTasks implements Offering {
   }
 
   List<Place> speculative() {
-    return List.copyOf(speculative);
+    return List.copyOf(speculativeOnOffer());
   }
 
   @Nullable Place firstOverdue() {
@@ -141,8 +141,15 @@ final class StealableTasks implements Offering {
    */
   @Override
   public boolean lendToBusyCore(Identity thief) {
+    lentAhead.removeIf(place -> !place.isLentAhead());
     return lendNeeded(thief, true)
-        || (!speculativeOnOffer().isEmpty() && lendFrom(speculative.descendingSet(), thief));
+        || (lentAhead.size() < MAX_LENT_AHEAD && lendFrom(speculative.descendingSet(), thief));
+  }
+
+  /** A leftmost search lends its nearest tasks, of which each may fill only one core. */
+  @Override
+  public boolean lendToFurtherCore(Identity thief) {
+    return lend(thief, false) || (search.isLeftToRight() && lendFrom(speculativeOnOffer(), thief));
   }
 
   boolean offersUnder(Root root) {
@@ -166,11 +173,7 @@ final class StealableTasks implements Offering {
   }
 
   private Set<Place> speculativeOnOffer() {
-    if (!search.isLeftToRight()) {
-      return speculative;
-    }
-    lentAhead.removeIf(place -> !place.isLentAhead());
-    return lentAhead.size() < MAX_LENT_AHEAD ? speculative.descendingSet() : Set.of();
+    return search.isLeftToRight() ? speculative.descendingSet() : speculative;
   }
 
   private boolean hasTile(PeerId peer) {
@@ -192,6 +195,7 @@ final class StealableTasks implements Offering {
           tiles.put(thief.peer(), place);
         }
         if (search.isLeftToRight() && place.isLentAhead()) {
+          lentAhead.removeIf(it -> !it.isLentAhead());
           lentAhead.add(place);
         }
         return true;

@@ -170,7 +170,8 @@ final class Victim {
     int lent = 0;
     for (Room left = room; lent < ask.getTasks(); lent++) {
       // A backup is for a thief that gets nothing else.
-      Backups orBackup = ask.getBackups() && lent == 0 ? core : Backups.NONE;
+      Backups orBackup =
+          !ask.getBackups() ? Backups.NONE : lent == 0 ? core : Backups.ON_FURTHER_CORE;
       Demand taken =
           lend(thief, wanted.and(left::fits), loaded, orBackup, mustTakeAny && lent == 0);
       if (taken == null) {

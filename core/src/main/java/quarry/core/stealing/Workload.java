@@ -18,7 +18,9 @@ public interface Workload {
     NONE,
     /** The core leaves other work, since the job's researcher is owed it. */
     ON_BUSY_CORE,
-    ON_IDLE_CORE
+    ON_IDLE_CORE,
+    /** Another of the thief's idle cores has just been given a task. */
+    ON_FURTHER_CORE
   }
 
   /**

@@ -144,9 +144,11 @@ final class Offers implements Workload {
   }
 
   private static boolean lend(Offering offering, Identity thief, Backups backups) {
-    return backups == Backups.ON_BUSY_CORE
-        ? offering.lendToBusyCore(thief)
-        : offering.lend(thief, backups == Backups.ON_IDLE_CORE);
+    return switch (backups) {
+      case ON_BUSY_CORE -> offering.lendToBusyCore(thief);
+      case ON_FURTHER_CORE -> offering.lendToFurtherCore(thief);
+      case ON_IDLE_CORE, NONE -> offering.lend(thief, backups == Backups.ON_IDLE_CORE);
+    };
   }
 
   @Override

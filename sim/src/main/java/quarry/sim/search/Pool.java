@@ -215,7 +215,10 @@ public final class Pool implements Workload, Program {
       return false;
     }
     Piece piece = take(job, true);
-    piece = piece == null && orBackup != Backups.NONE ? backups.poll() : piece;
+    piece =
+        piece == null && orBackup != Backups.NONE && orBackup != Backups.ON_FURTHER_CORE
+            ? backups.poll()
+            : piece;
     if (piece == null) {
       return false;
     }

@@ -44,9 +44,6 @@ class KnownWaitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a first lends only eight of its far tasks",
-      withExceptions = AssertionError.class)
   void andThoseOfAFirst() {
     assertAllCoresSoonWork(Shape.FIRST);
   }
@@ -58,9 +55,6 @@ class KnownWaitsTest {
 
   /** Only two unlisted peers give cores at a time. One pair may meet by luck, but not all five. */
   @Test
-  @ExpectedToFail(
-      value = "a host looks among unlisted peers only after all listed ones have refused",
-      withExceptions = AssertionError.class)
   void aCheckSoonFindsTheOnlyOtherPeerWithCores() {
     assertPairsMeetWithin(5_000);
   }
