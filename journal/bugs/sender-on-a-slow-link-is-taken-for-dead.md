@@ -22,3 +22,8 @@ reader counted as such too. A second tester showed that dead keepers then stayed
 Asking every peer as a witness would find the sender, but would let one liar vouch for any dead keeper.
 
 **Still open.** A peer whose link is full can briefly be taken for dead by those that it sends no long message. `aPeerWhoseLinkIsFullOfWhatItReceivesIsNotTakenForDeadAndAccusesNobody` is expected to fail.
+
+**Why no fix exists.** In that test only the sender hears the peer for 15 s. Take a second run, in which the peer is a keeper that dies, and the sender is a liar that says all the same things. No other member can tell the two apart,
+and the second must have a verdict within seconds, or the next pair of losses strands the job.
+Signs of life that the peer signs and the sender passes on would part the two runs only while that one connection moves. On a full link it too stalls for longer than a verdict takes, and then nobody at all can tell.
+So the verdict stays quick, and a false one stays safe: it costs a seat's hand-over, and the peer undoes it with its next message.

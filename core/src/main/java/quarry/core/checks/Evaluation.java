@@ -71,6 +71,7 @@ final class Evaluation implements QueuedStep.Errand {
   private final Derivation derivation;
   private StepOrder order = StepOrder.getDefaultInstance();
   private long fuelLeft;
+  private long fuelUsed;
   private boolean isRefused;
 
   /** Throws {@link Malformed} if the item is not sound. */
@@ -79,11 +80,7 @@ final class Evaluation implements QueuedStep.Errand {
     this.item = item;
     this.batch = batch;
     claimedMicros = item.getCpuMicros();
-    fuelLeft =
-        Math.min(
-            item.getFuel(),
-            (1 + Math.clamp(item.getCpuMicros(), 0, MAX_CLAIMED_MICROS))
-                * OwnEvidence.MAX_FUEL_PER_MICRO);
+    fuelLeft = fuelOf(item);
     derivation = new Derivation(job, item.getTask(), item.getStepsList(), item.getWitnessesList());
     derivation.limitCopies(room, this::mayHold);
     Items.verify(job, item, signatures).forEach(derivation::know);
@@ -92,6 +89,23 @@ final class Evaluation implements QueuedStep.Errand {
   /** For a caller that bounds its time. */
   void liftFuelBound() {
     fuelLeft = MAX_CLAIMED_MICROS * OwnEvidence.MAX_FUEL_PER_MICRO;
+  }
+
+  /** The same item, with bounds within which others can repeat this run. */
+  CheckItem withTrueBounds() {
+    return fuelUsed <= fuelOf(item)
+        ? item
+        : item.toBuilder()
+            .setFuel(fuelUsed)
+            .setCpuMicros(Math.max(cpuMicros, fuelUsed / OwnEvidence.MAX_FUEL_PER_MICRO))
+            .build();
+  }
+
+  private static long fuelOf(CheckItem item) {
+    return Math.min(
+        item.getFuel(),
+        (1 + Math.clamp(item.getCpuMicros(), 0, MAX_CLAIMED_MICROS))
+            * OwnEvidence.MAX_FUEL_PER_MICRO);
   }
 
   void advance() {
@@ -168,6 +182,7 @@ final class Evaluation implements QueuedStep.Errand {
     turn = null;
     cpuMicros += report.getCpuMicros();
     fuelLeft -= report.getFuel();
+    fuelUsed += report.getFuel();
     trouble = report.getTrouble();
     batch.ran(report.getCpuMicros());
     if (fuelLeft < 0 || !(report.hasOutcome() || report.hasGraph())) {

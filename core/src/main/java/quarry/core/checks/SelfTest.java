@@ -308,7 +308,9 @@ public final class SelfTest implements Certifier.Screening {
   public void arbitrate(
       Job job, LieProof votes, CheckItem item, long longestStepMs, Consumer<Boolean> ran) {
     SpecimenRun.Listener listener =
-        (fact, _) -> ran.accept(fact != null && !certifier.contradicts(job, item, fact, votes));
+        (fact, run) ->
+            ran.accept(
+                fact != null && !certifier.contradicts(job, run.withTrueBounds(), fact, votes));
     long maxMs = longestItemMs(longestStepMs);
     new SpecimenRun(certifier, job, votes, item, maxMs, maxMs, listener)
         .start(votes.getPanelCount() > 0 ? votes.getPanel(0) : votes.getLie());
@@ -438,13 +440,14 @@ public final class SelfTest implements Certifier.Screening {
     Consumer<CheckItem> run =
         item -> {
           SpecimenRun.Listener listener =
-              (fact, micros) -> {
+              (fact, ran) -> {
+                long micros = ran.cpuMicros;
                 running.remove(given.name());
                 charge(Math.max(0, micros / 1000 - claimedMs));
                 if (fact == null) {
                   record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
                 } else {
-                  answered(given, item, rival, fact, 1 + micros / 1000);
+                  answered(given, ran.withTrueBounds(), rival, fact, 1 + micros / 1000);
                 }
               };
           SpecimenRun trial =

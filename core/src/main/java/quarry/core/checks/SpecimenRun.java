@@ -26,7 +26,7 @@ final class SpecimenRun implements Evaluation.Within {
   /** Hears once that the run has ended. */
   interface Listener {
     /** {@code fact} is null if the run reached no answer. */
-    void ended(@Nullable Fact fact, long cpuMicros);
+    void ended(@Nullable Fact fact, Evaluation run);
   }
 
   private final Env env;
@@ -147,7 +147,7 @@ final class SpecimenRun implements Evaluation.Within {
     if (!ended) {
       ended = true;
       watch.cancel();
-      listener.ended(fact, evaluation.cpuMicros);
+      listener.ended(fact, evaluation);
       library.close(job);
       scheduler.close(jobQueue);
     }
