@@ -186,6 +186,16 @@ public final class Scheduler {
     }
   }
 
+  /** Whether a free core would go to this turn. */
+  public boolean isNext(QueuedStep turn) {
+    return turn.account.queue.contains(turn)
+        && firstOf(turn.account) == turn
+        && accounts.values().stream()
+            .filter(it -> it != turn.account && !it.queue.isEmpty())
+            .map(this::firstOf)
+            .noneMatch(it -> it != null && compare(it, turn) < 0);
+  }
+
   /** Pauses a running step and frees its slot, or lets it go on. */
   public void setResting(QueuedStep queuedStep, boolean resting) {
     queuedStep.resting = resting;

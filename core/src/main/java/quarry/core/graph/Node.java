@@ -299,6 +299,14 @@ public final class Node {
         && RemainingGraph.isTail(parents.getFirst().from.graph(), parents.getFirst().vertex);
   }
 
+  /** Whether it is a tail whose parent has spawned nothing else, as in a loop. */
+  public boolean isLink() {
+    return isTail()
+        && parents.getFirst().from.graph().getVerticesList().stream()
+            .limit(parents.getFirst().vertex)
+            .noneMatch(it -> it.getKind() == Vertex.Kind.SPAWN);
+  }
+
   /** Whether it can be checked as a part of its one parent, and needs no certificate of its own. */
   public boolean isFoldable() {
     return isVouched()

@@ -175,7 +175,8 @@ final class Place implements QueuedStep.Errand {
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
       boolean isOwed = overtakes || placement.rota.owes(this) || placement.trials.has(this);
-      boolean isUrgent = ((isJoin || !movable) && queuedAs == node) || isOwed;
+      // A loop whose every step was urgent would never give up its core.
+      boolean isUrgent = ((isJoin || !movable) && queuedAs == node && !node.isLink()) || isOwed;
       turn =
           new QueuedStep(
               site.account(),

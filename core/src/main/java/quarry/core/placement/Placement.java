@@ -499,7 +499,10 @@ public final class Placement implements Placer {
     }
     Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
     Place next = begun == null ? null : places.get(begun);
-    if (next != null && next.turn != null && !rota.owesAny()) {
+    if (next != null
+        && next.turn != null
+        && !rota.owesAny()
+        && (!next.node.isLink() || site.services().scheduler().isNext(next.turn))) {
       site.services().scheduler().carryOn(next.turn);
     }
   }
