@@ -1,6 +1,7 @@
 package quarry.core.keepers;
 
 import java.time.Duration;
+import java.util.stream.Stream;
 import quarry.core.job.Runtimes;
 import quarry.wire.Failure;
 import quarry.wire.Motion;
@@ -43,11 +44,13 @@ final class NoRoom {
     waitedMs = Math.clamp(waitedMs + (isShort ? passedMs : -passedMs), 0, PATIENCE_MS);
   }
 
-  /** Release 0.4.0 can read no such end, so its jobs and its keepers' go on waiting. */
+  /** Release 0.4.0 can read no such end, so its jobs go on waiting, and any that it would hold. */
   boolean isDue(Chain chain, KeeperContext keeperContext) {
     return waitedMs == PATIENCE_MS
         && !Runtimes.isOfProtocol4(chain.job())
-        && chain.committee().seatedPeers().stream()
-            .noneMatch(keeper -> keeperContext.env().network().protocolWith(keeper) == 4);
+        && Stream.concat(
+                chain.committee().seatedPeers().stream().map(keeperContext.members()::find),
+                keeperContext.closest(chain.id().a(), chain.committee().shape().size()).stream())
+            .noneMatch(holder -> holder != null && holder.abilities().protocol() == 4);
   }
 }
