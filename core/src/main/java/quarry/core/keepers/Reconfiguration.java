@@ -368,8 +368,7 @@ final class Reconfiguration {
             .sorted(Comparator.comparingInt(this::chanceOfReturn))
             .toList()) {
       if ((seat == spare
-              || (keeperFailureDetector.isAway(seat)
-                  && !accepted.containsKey(keepers.get(seat).peer())))
+              || (isWorthVacating(seat, lean) && !accepted.containsKey(keepers.get(seat).peer())))
           && voters(seating) > shape.leastVoters()) {
         seating.getSeatsBuilder(seat).setVacant(true);
       }
@@ -385,6 +384,12 @@ final class Reconfiguration {
         .setMotion(Motion.newBuilder().setSuccessor(seating))
         .addAllReceipts(receipts)
         .build();
+  }
+
+  /** One that only cannot write may soon vote again, so it stays if its receipt can be spared. */
+  private boolean isWorthVacating(int seat, boolean lean) {
+    return keeperFailureDetector.isSilent(seat)
+        || (keeperFailureDetector.isAway(seat) && (lean || committee.shape().lying() == 0));
   }
 
   /** An heir may get any of the lost seats, so it copies the inputs of them all. */

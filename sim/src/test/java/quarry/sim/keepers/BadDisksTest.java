@@ -159,4 +159,33 @@ class BadDisksTest {
   private static void set(List<Station> stations, DiskFault fault, boolean isOn) {
     stations.forEach(it -> fault.set(it.machine.disk(), isOn));
   }
+
+  /** Its vote is worth more than a vacancy, since it is still there and its disk may come back. */
+  @ParameterizedTest
+  @EnumSource
+  void oneWithNoHeirKeepsItsSeatInAHandOver(DiskFault fault) {
+    Bench bench = new Bench(2, 9).start();
+    Chain job = bench.save();
+    bench.world.runFor(10_000);
+    List<Station> keepers = bench.keepersOf(job);
+    Station heir = bench.strangersTo(job).getFirst();
+    heir.machine.powerOff();
+    set(keepers.subList(0, 2), fault, true);
+    assertThat(
+            bench.world.runUntil(
+                () ->
+                    keepers.subList(0, 2).stream()
+                        .allMatch(it -> it.machine.monitor().value(Keepers.DISK_FAILING) == 1),
+                30_000))
+        .isTrue();
+    heir.machine.restart();
+    assertThat(bench.world.runUntil(() -> heir.sitsIn(bench.seated(job.id())), 12_000)).isTrue();
+    keepers.subList(2, 5).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(30_000);
+
+    set(keepers.subList(0, 2), fault, false);
+    bench.finish(job.id());
+    bench.world.runFor(120_000);
+    bench.assertAnswer(job.id());
+  }
 }
