@@ -142,6 +142,17 @@ class JobsTest {
   }
 
   @Test
+  void aLinkedFolderWithJavaAndCIsAJavaJob(@TempDir Path scratch) throws Exception {
+    Path job = Files.createDirectory(scratch.resolve("job"));
+    Files.copy(Tools.ROOT.resolve("examples/Fib.java"), job.resolve("Fib.java"));
+    Files.writeString(
+        job.resolve("old.c"),
+        "#include <quarry.h>\nquarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int(1)); }");
+    assertThat(Tools.run(Files.createSymbolicLink(scratch.resolve("link"), job), "10"))
+        .isEqualTo("55");
+  }
+
+  @Test
   void theCompilerRefusesAStateThatHoldsPointersOfItsOwn() throws Exception {
     Path job =
         Files.writeString(

@@ -62,7 +62,7 @@ final class Toolchain {
     if (!Files.isDirectory(job)) {
       return isClangs(job.toString()) || job.toString().matches(".*\\.(wasm|rs)");
     }
-    try (Stream<Path> all = Files.walk(job)) {
+    try (Stream<Path> all = Files.walk(job.toRealPath())) {
       return !sourcesIn(job).isEmpty() && all.noneMatch(file -> file.toString().endsWith(".java"));
     }
   }
