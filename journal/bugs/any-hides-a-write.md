@@ -10,6 +10,8 @@
 
 The first fix asked who could read the data, and knew only the continuations of the same task. A write stayed hidden from siblings and outer tasks, and in jobs with shared tasks.
 
+A task that writes and is then stopped, by a limit or another rule, counts like one that throws.
+
 **Test.** `OrderedAnyTest`, and the `Any` cases of `arrivals.java.txt`.
 
-**Cost.** Such a join waits for the tasks to the left of the true one, has them checked, and runs one more continuation for each. That includes a search that changes shared data and undoes the change.
+**Cost.** Such a join waits for the tasks to the left of the true one, has them checked, and runs one more continuation for each. That includes a search that changes shared data and undoes the change, or that the analysis cannot clear. A search of tiny tasks with such a board took 18 s on four peers, and 6 s in 0.4.0 (one run each, on shared cores).

@@ -3,8 +3,9 @@ package quarry.runtime.codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task that throws takes its writes with it, where plain Java would keep them. That shows only if
- * the job goes on, so the failure says it, and a task that gets it from an attempt fails too.
+ * A task that throws or is stopped takes its writes with it, where plain Java would keep them. That
+ * shows only if the job goes on, so the failure says it, and a task that gets it from an attempt
+ * fails too.
  */
 final class LostWrites {
   private static final String START = "(before it threw, a task";
@@ -14,7 +15,8 @@ final class LostWrites {
 
   /** What to add to the message of the run's exception. */
   static String noteOn(Throwable thrown, RunState run) {
-    return Blame.isTheJobs(thrown)
+    return !(thrown instanceof TaskFailure
+            && String.valueOf(thrown.getMessage()).startsWith(Watch.CHANGES))
         ? run.watch
             .firstChanged()
             .map(name -> " " + START + run.place() + " changed " + name + END)

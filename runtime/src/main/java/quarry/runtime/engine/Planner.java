@@ -160,7 +160,8 @@ final class Planner {
 
   /** One of the runtime's own continuations. */
   Node then(Node input, byte use) {
-    Body body = counted(new Body(use, codec.pack(null, Style.TASK)));
+    Body body = new Body(use, codec.pack(null, Style.TASK));
+    encodedBytes += VERTEX_BYTES + body.size();
     Node node = new Node(Vertex.Kind.THEN, new Object[] {input, body}, depth);
     node.use = use;
     return node;

@@ -36,7 +36,8 @@ final class SecondPass {
       return Held.of(input);
     }
     Body root = Body.parse(again.parcel().rope());
-    Object[] call = {planner.spawned(new Body(root.kind(), root.parcel().unordered()))};
+    Object[] call = {new Body(root.kind(), root.parcel().unordered())};
+    planner.add(again.size());
     return planner.then(new Node(Vertex.Kind.SPAWN, call, childDepth), Body.PROOFREAD);
   }
 }

@@ -97,6 +97,7 @@ class OrderedAnyTest {
       strings = {
         "Step.any(2, i -> () -> Step.done(i == 0 ? found[0]++ > 0 : found[0] < 0))",
         "Step.any(10, i -> new Try(i, 3, 3, 7, found))",
+        "Step.any(2, i -> () -> Step.done(i == 1 || new long[(found[0] = 1) << 27].length == 0))",
         "Step.any(2, i -> () -> Step.done(i == 0 ? !SEEN.add(1) : SEEN.isEmpty()))",
         "Step.any(2, i -> () -> Step.done(i == 0 ? !list.add(1) : list.isEmpty()))",
         "Step.any(2, i -> () -> Step.done(i == 1 || java.util.stream.Stream.of(1).collect(java.util.stream.Collectors.toCollection(() -> list)).isEmpty()))",
@@ -109,6 +110,18 @@ class OrderedAnyTest {
                     + join
                     + ").then(yes -> Step.done(\"\" + yes));"))
         .containsPattern("a task changes|read-only");
+  }
+
+  @Test
+  void itsStepsPassTheirChecksThoughItsTasksShareALargeArray() throws Exception {
+    assertThat(
+            end(
+                """
+                int[] large = new int[100_000];
+                Task<Boolean> search = () -> Step.any(3, i -> () -> Step.done(i == 2 + (large[5] = 0)));
+                return Step.forward(search).then(yes -> Step.done("gives " + yes + large[5]));
+                """))
+        .contains("gives true0");
   }
 
   private static final String RING =
