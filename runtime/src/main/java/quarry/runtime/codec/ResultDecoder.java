@@ -2,15 +2,20 @@ package quarry.runtime.codec;
 
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.AddedNames;
+import quarry.runtime.sandbox.support.IdentityHashes;
+import quarry.runtime.sandbox.support.Meter;
 
 /**
  * Reads the value of another job. That job numbered its constants, lambdas and anonymous classes by
@@ -33,10 +38,43 @@ final class ResultDecoder extends Decoder {
   /** Throws {@link Malformed}. */
   static @Nullable Object read(Schema schema, ByteString bytes) {
     Map<Integer, Object> copies = new LinkedHashMap<>();
-    Object value = new ResultDecoder(schema, bytes, copies).readWhole();
+    ResultDecoder decoder = new ResultDecoder(schema, bytes, copies);
+    Object value = decoder.readWhole();
+    decoder.refuseCopiedRecords(value);
     // An object has its fields only at the value's end, too late to put another in its place.
     Map<Integer, Object> own = new Namesakes(schema).of(copies);
     return own.isEmpty() ? value : new ResultDecoder(schema, bytes, own).readWhole();
+  }
+
+  /** A job that compares no records hands them over as copies, and its value does not say so. */
+  private void refuseCopiedRecords(@Nullable Object value) {
+    if (built.stream().noneMatch(this::isCompared)) {
+      return;
+    }
+    Set<Object> held = Reachable.from(value, schema.constants);
+    constants.values().forEach(held::remove);
+    Map<Integer, List<Object>> alike =
+        built.stream()
+            .filter(it -> isCompared(it) && held.remove(it))
+            .collect(
+                Collectors.groupingBy(
+                    IdentityHashes::identityHashCode, LinkedHashMap::new, Collectors.toList()));
+    for (List<Object> records : alike.values()) {
+      Set<ByteString> contents = new HashSet<>();
+      for (Object record : records.size() > 1 ? records : List.of()) {
+        ByteString bytes = Encoder.unnumbered(record, schema);
+        Meter.current().charge(bytes.size());
+        Malformed.unless(
+            contents.add(bytes),
+            "it holds two equal records of the class "
+                + Names.ofClass(record.getClass())
+                + ", and does not say if they were one object: compare them with equals in place of ==, or give each a number");
+      }
+    }
+  }
+
+  private boolean isCompared(Object object) {
+    return schema.handover.comparesRecordsOf(object.getClass());
   }
 
   @Override

@@ -2,11 +2,15 @@ package quarry.runtime.sandbox;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Conversions;
 import quarry.runtime.sandbox.classes.HashUses;
@@ -44,6 +48,52 @@ final class Comparisons {
             method -> isOwnEquals(method) || comparesObjects(method, reach.classes, hashUses));
   }
 
+  /**
+   * The records whose identity may decide something, unless it is a static object's. The short cut
+   * in an {@code equals} decides nothing.
+   */
+  static Set<String> ofRecords(Reach reach) {
+    Set<String> records = new HashSet<>();
+    for (JobClass.Method method : reach.methods()) {
+      if (!reach.classes.isAuthors(method.owner.name) || method.name.equals("equals")) {
+        continue;
+      }
+      for (int at = 0; at < method.code().size(); at++) {
+        // A new map has no operands, and so may be for any class.
+        if (isSameTest(method, at)
+            || (method.code().get(at) instanceof NewObjectInstruction made
+                && made.className().name().equalsString(Platform.STAND_INS + "IdentityHashMap"))) {
+          List<Set<Integer>> sides = method.values().operandsOf(at);
+          reach.present().stream()
+              .filter(type ->
+                  type.isRecord()
+                      && sides.stream()
+                          .allMatch(side ->
+                              side.stream().anyMatch(it -> mayBe(type, method, it, reach.classes))))
+              .forEach(type -> records.add(type.displayName()));
+        }
+      }
+    }
+    return records;
+  }
+
+  private static boolean mayBe(
+      JobClass record, JobClass.Method method, int origin, JobClasses classes) {
+    ClassDesc type = method.castTypeOf(origin);
+    boolean isConstant =
+        origin >= 0
+            && (method.code().get(origin) instanceof ConstantInstruction
+                || method.values().instruction(origin).opcode() == Opcode.GETSTATIC);
+    return !isConstant
+        && (type.equals(ConstantDescs.CD_Object)
+            || classes.ancestry(record).own().stream().anyMatch(it -> it.type().equals(type)));
+  }
+
+  private static boolean isSameTest(JobClass.Method method, int at) {
+    return method.code().get(at) instanceof Instruction test
+        && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE);
+  }
+
   /** It may deny that a copy is equal, where the JDK's hash tables would not have asked. */
   private static boolean isOwnEquals(JobClass.Method method) {
     if (!method.signature().equals("equals(Ljava/lang/Object;)Z")) {
@@ -60,8 +110,7 @@ final class Comparisons {
   private static boolean comparesObjects(
       JobClass.Method method, JobClasses classes, HashUses hashUses) {
     for (int at = 0; at < method.code().size(); at++) {
-      if (method.code().get(at) instanceof Instruction test
-          && (test.opcode() == Opcode.IF_ACMPEQ || test.opcode() == Opcode.IF_ACMPNE)) {
+      if (isSameTest(method, at)) {
         if (method.values().operandsOf(at).stream()
             .allMatch(
                 side -> side.stream().anyMatch(o -> mayBeCopied(method.typeOf(o), classes)))) {

@@ -73,6 +73,11 @@ public final class Handover {
     return code.comparesObjects;
   }
 
+  /** Whether the author's code asks if two records of this class are the same one. */
+  public boolean comparesRecordsOf(Class<?> type) {
+    return code.comparedRecords.contains(type.getName());
+  }
+
   /**
    * The classes of primitive array that a task, continuation or maker of this class may write to,
    * other than arrays that it has just made. It needs no copy of the rest. {@link Footprints} adds

@@ -50,6 +50,7 @@ public final class Rewritten implements Serializable {
   final Set<String> withReviewedCaches = new HashSet<>();
   final boolean assumesTheWorst;
   final boolean comparesObjects;
+  final Set<String> comparedRecords;
   private final Set<TypeKind> tableKinds;
 
   Rewritten(Reach reach) {
@@ -60,6 +61,7 @@ public final class Rewritten implements Serializable {
     WritesBelow below = new WritesBelow(reach);
     UnseenOrders orders = new UnseenOrders(reach);
     assumesTheWorst = reach.classes.assumesTheWorst();
+    comparedRecords = Comparisons.ofRecords(reach);
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
       writtenBelow.put(type.displayName(), below.of(type));

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Hash;
 import quarry.model.Rope;
 import quarry.model.inputs.InputPacker;
@@ -120,8 +119,7 @@ class EarlierResultTest {
   }
 
   @Test
-  @ExpectedToFail("a job that compares no records hands them over with no identity")
-  void aRecordIsStillItselfIfOnlyTheReaderAsks() throws Exception {
+  void aRecordThatMayBeACopyIsRefusedIfTheReaderAsks() throws Exception {
     String types =
         """
         record City(int x) {}
@@ -129,10 +127,23 @@ class EarlierResultTest {
         """;
     String body =
         "var city = new City(1); return Step.forward(new Pick(city)).then(it -> Step.done(List.of(city, it)));";
-    assertThat(
-            answer(
-                run(types, body, new InputPacker()), types, "List<City>", "it.get(0) == it.get(1)"))
-        .isEqualTo(true);
+    Outcome copied = run(types, body, new InputPacker());
+    String same = "it.get(0) == it.get(1)";
+    assertThat(failure(copied, types, "List<City>", same)).contains("two equal records");
+    assertThat(answer(copied, types, "List<City>", "it.get(0).equals(it.get(1))")).isEqualTo(true);
+    Outcome kept =
+        run(types, body.replace("(city, it)", "(city, it == city ? it : null)"), new InputPacker());
+    assertThat(answer(kept, types, "List<City>", same)).isEqualTo(true);
+  }
+
+  @Test
+  void alsoIfItAsksThroughAnIdentityMap() throws Exception {
+    String types = "record City(int x) {}";
+    String body =
+        "var city = new City(1); return Step.done(city).then(it -> Step.done(List.of(city, it)));";
+    String asks = "it.stream().allMatch(Collections.newSetFromMap(new IdentityHashMap<>())::add)";
+    assertThat(failure(run(types, body, new InputPacker()), types, "List<City>", asks))
+        .contains("two equal records");
   }
 
   /** A value that is one constant, under a number in place of its name. */

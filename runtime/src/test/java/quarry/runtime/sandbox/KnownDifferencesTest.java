@@ -250,6 +250,56 @@ class KnownDifferencesTest {
     assertThat(complaintAbout(statements)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a code that holds only in its task may be cached",
+      withExceptions = AssertionError.class)
+  void aCachedHashBreaksTiesBetweenAlikeObjects() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class State { Kind at; int hash; State(Kind it) { at = it; } public int hashCode() { return hash == 0 ? hash = at.hashCode() : hash; } }
+                return Step.<Kind>all(2, _ -> () -> Step.done(new Kind())).then(all -> {
+                  var states = all.stream().map(State::new).sorted((a, b) -> Integer.compare(a.hashCode(), b.hashCode())).toList();
+                  return Step.done(states.size() + " " + new HashSet<>(all).size());
+                });
+                """))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only values are searched for such arrays",
+      withExceptions = AssertionError.class)
+  void aMarkedArrayIsPassedDownAndMeetsItsTwinInAStream() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final int[] UP = {0, 1}; }
+                int[] move = Marked.UP;
+                return Step.forward(() -> Step.done("" + List.of(move, Marked.UP).stream().distinct().count()));
+                """))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(value = "a job's HashSet is a linked one", withExceptions = AssertionError.class)
+  void theJdkStoresAHashSetInAnArrayOfLinkedOnes() throws IOException {
+    assertThat(
+            complaintAbout(
+                "System.arraycopy(new Object[] {new HashSet<>()}, 0, new LinkedHashSet<?>[1], 0, 1); return Step.done(\"\");"))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a search pays for one text's length",
+      withExceptions = AssertionError.class)
+  void aSearchOfATextPaysForItsNearMatches() throws Exception {
+    String statements = "return \"a\".repeat(20_000).contains(\"a\".repeat(10_000) + 'b');";
+    assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
+  }
+
   private void assertPlainOrStopped(String statements) throws IOException {
     var _ = complaintAbout(statements);
   }

@@ -13,6 +13,7 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -116,6 +117,13 @@ public final class JobClass {
                 .orElse(ConstantDescs.CD_Object);
         default -> ConstantDescs.CD_Object;
       };
+    }
+
+    /** The same, but for a value that is cast at once, as an element of a collection is. */
+    public ClassDesc castTypeOf(int origin) {
+      return origin >= 0 && code().get(origin + 1) instanceof TypeCheckInstruction cast
+          ? cast.type().asSymbol()
+          : typeOf(origin);
     }
 
     private ClassDesc typeOfParameter(int origin) {

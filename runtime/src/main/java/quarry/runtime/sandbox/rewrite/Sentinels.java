@@ -7,7 +7,6 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
@@ -202,13 +201,7 @@ final class Sentinels {
   private static boolean isAnElement(JobClass.Method method, int origin) {
     return origin >= 0
         && method.code().get(origin) instanceof InvokeInstruction
-        && castTypeOf(method, origin).equals(CD_Object);
-  }
-
-  private static ClassDesc castTypeOf(JobClass.Method method, int origin) {
-    return origin >= 0 && method.code().get(origin + 1) instanceof TypeCheckInstruction cast
-        ? cast.type().asSymbol()
-        : method.typeOf(origin);
+        && method.castTypeOf(origin).equals(CD_Object);
   }
 
   private static boolean givesAPart(Instruction user) {
@@ -229,7 +222,7 @@ final class Sentinels {
             .noneMatch(
                 it -> it >= 0 && method.values().instruction(it).opcode() == Opcode.GETSTATIC)) {
       origins.stream()
-          .map(origin -> castTypeOf(method, origin))
+          .map(method::castTypeOf)
           .flatMap(type -> byEquals ? withComponents(type) : Stream.of(type))
           .filter(ClassDesc::isArray)
           .forEach(type -> arrays.add(type.descriptorString().replace('/', '.')));
