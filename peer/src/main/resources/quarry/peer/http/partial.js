@@ -18,14 +18,18 @@ export function partialState(job) {
 /** JavaScript would round large integers. */
 const exact = (_, value, { source }) => (typeof value === "number" ? JSON.rawJSON(source) : value);
 
+/** It would also sort keys that are whole numbers, so they pass through it with one more underscore. */
+const masked = (json) => json.replace(/([{,]")(_*\d+":)/g, "$1_$2");
+const unmasked = (json) => json.replace(/([{,]")_(_*\d+":)/g, "$1$2");
+
 function lineOf({ index, value }) {
-  const text = JSON.stringify(value);
+  const text = unmasked(JSON.stringify(value));
   return `${index.rawJSON}: ${text.length > MAX_CHARS ? `${text.slice(0, MAX_CHARS)}…` : text}`;
 }
 
 async function read(id, offset) {
   const response = await request(`jobs/${id}/partial?offset=${offset}&limit=${PAGE}`, "GET", AbortSignal.timeout(PATIENCE_MS));
-  const { total, assurance, parts } = JSON.parse(await response.text(), exact);
+  const { total, assurance, parts } = JSON.parse(masked(await response.text()), exact);
   return { total: total && Number(total.rawJSON), assurance, lines: parts.map(lineOf) };
 }
 

@@ -164,6 +164,31 @@ class PageTest {
   }
 
   @Test
+  void aPartsMapKeepsItsOrder() throws IOException {
+    String source =
+        """
+        import java.util.*;
+        import quarry.api.*;
+        public record Ranks() implements Task<List<Object>> {
+          public Step<List<Object>> run() {
+            return Step.all(2, i -> () -> {
+              if (i == 1) throw new IllegalStateException();
+              var ranks = new LinkedHashMap<String, Integer>();
+              for (String id : List.of("30", "_2", "2")) ranks.put(id, ranks.size());
+              return Step.done(ranks);
+            });
+          }
+        }
+        """;
+    String id = api.save(Map.of("sources", Map.of("Ranks.java", source)));
+    api.await(id);
+    choose(id);
+    await("#partial", "Read the finished parts");
+    click("read-parts");
+    await("#parts", "{\"30\":0,\"_2\":1,\"2\":2}");
+  }
+
+  @Test
   void aSearchsBestIsProvisionalAndOutlastsACancel() throws IOException {
     String id = api.save(job("Score", "game", 7, 7, "-"));
     choose(id);
