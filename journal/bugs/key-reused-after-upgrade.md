@@ -14,4 +14,4 @@
 
 **Since 0.5.0** a hash of the request is stored, and the same bytes are the same job under any release: `theSameBytesAreTheSameJobWhateverAnotherReleaseMakesOfThem`.
 
-**Still open** for keys that an earlier release stored. If such a root holds a list or a longer text, or a new JDK compiles other bytes, the reply is 409 with the first job's ID, and says that it may be the same job. The old file has no hash of the request, and only the old runtime can read its root, so ignoring that could give another job's answer. `andAlsoIfThatRootHoldsAList` is expected to fail.
+**Still open** for keys that an earlier release stored. Eighteen kinds of request that a real 0.4.0 had stored, with lists, long texts and sweeps, all got 201 from 0.5.0. But if a root with a list or a longer text does get other bytes, or the code does, as under a new JDK, the reply is 409 with the first job's ID, and says that it may be the same job. The old file has no hash of the request, and only the old runtime can read its root, so ignoring that could give another job's answer. `andAlsoIfThatRootHoldsAList` is expected to fail.
