@@ -16,5 +16,5 @@ Of 16 simulated `first` jobs, ten ended up to 38% sooner, and three up to 25% la
 **Still open.** `fleet --seed 1 --duration 4m` has a worst wait of 1.7 s on 250 peers, and of 2.5 s on 1,000 without inputs or drain. There, waits passed 2.2 s only while all jobs were being cancelled.
 The worst thief kept to its own crew for 0.8 s, and then asked three victims in vain, one after another.
 
-The long waits of the full run come in the drain, on 1,000 peers only: 100 and 300 peers gave 1.2 to 1.6 s. One new job, with 86 MB of inputs, had the ready tasks, and the idle peers had all named it as one of which they wanted no more.
-A peer does so while it has more steps that wait for the job's inputs than it has cores. So those peers had work, and lacked its bytes. The meter counts their cores as idle. Before that, the worst wait was 3.3 s.
+The long waits of the full run come in the drain, on 1,000 peers only: six runs on 100 to 500 peers gave 1.2 to 2.0 s. One new job, with 86 MB of inputs, had the ready tasks, and the idle peers had all named it as one of which they wanted no more.
+A peer does so while it has more steps that wait for the job's inputs than it has cores, or just after such a wait has failed. The job's keepers could not serve so many readers. So those peers had work, and lacked its bytes: more tasks would not have helped. The meter counts their cores as idle. Before that, the worst wait was 3.3 s.

@@ -20,6 +20,7 @@ import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Round;
 import quarry.wire.Round.Known;
+import quarry.wire.RoundOrBuilder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -133,9 +134,8 @@ final class Rounds implements Tabling.Caller {
         || namedBy(next).stream().mapToLong(Payload::getSize).sum() > MAX_PAYLOAD_BYTES) {
       return handBack(goal);
     }
-    long usualFuel = state.getMadeFuel() / Math.max(1, state.getMade());
     Round.Builder calls = Round.newBuilder().addAllCalls(walk.wanted).setLeads(true);
-    calls.setFuelEach(Math.max(LEAST_FUEL_EACH, AVERAGES_EACH * usualFuel));
+    calls.setFuelEach(fuelEach(state));
     add(Vertex.Kind.THEN, List.of(spawn(calls.build())), task(next));
     return report.setGraph(graph);
   }
@@ -237,15 +237,23 @@ final class Rounds implements Tabling.Caller {
 
   private Round.Builder withResults(Round round) {
     Round.Builder state = round.toBuilder();
+    long givenUpFuel = 0;
     for (Known result : results()) {
       if (result.getName().isEmpty()) {
-        state.setSpentFuel(state.getSpentFuel() + result.getFuel());
+        givenUpFuel += result.getFuel();
       } else {
         state.setMade(state.getMade() + 1).setMadeFuel(state.getMadeFuel() + result.getFuel());
         state.addKnown(result.toBuilder().clearFuel());
       }
     }
-    return state;
+    // All the tries under limits that have since doubled cost less than one under the last.
+    boolean hasDoubled = fuelEach(state) >= 2 * fuelEach(round);
+    return state.setSpentFuel(state.getSpentFuel() + (hasDoubled ? 0 : givenUpFuel));
+  }
+
+  private static long fuelEach(RoundOrBuilder round) {
+    long usualFuel = round.getMadeFuel() / Math.max(1, round.getMade());
+    return Math.max(LEAST_FUEL_EACH, AVERAGES_EACH * usualFuel);
   }
 
   /** Messages in a row read as one. */
