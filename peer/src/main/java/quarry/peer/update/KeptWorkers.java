@@ -54,13 +54,12 @@ public final class KeptWorkers implements Hooks {
   public KeptWorkers(Profile profile) {
     Releases releases = new Releases(profile.folder());
     try {
+      copyInEarlierPrograms(profile, releases);
       int most = runtimes.size() * MAX_RELEASES;
       for (Path file : releases.workerFiles()) {
         read(file, releases)
-            .filter(it -> !isOfALaterRelease(it))
             .filter(it -> runtimes.size() < most && !runtimes.containsKey(it.getRuntime()))
-            .filter(it ->
-                isIntact(it) && !Runtimes.isRetired(it.getRuntime(), profile.charter().getBody()))
+            .filter(it -> isOfUse(it, profile))
             .ifPresent(it -> keep(withHashes(it, file)));
       }
       // Loose classes, as in a test, are no release.
@@ -72,6 +71,32 @@ public final class KeptWorkers implements Hooks {
     } catch (IOException fullOrFailing) {
       // A peer must start on such a disk, which it reports, and needs only its own workers.
     }
+  }
+
+  /** After an upgrade, people delete the old archive. */
+  private static void copyInEarlierPrograms(Profile profile, Releases releases) {
+    try {
+      for (Path file : releases.workerFiles()) {
+        List<String> jars =
+            read(file, releases)
+                .filter(it ->
+                    isOfUse(it, profile) && !Hooks.NONE.runtimes().containsKey(it.getRuntime()))
+                .map(KeptWorkers::programsOf)
+                .orElse(List.of());
+        if (jars.size() == 1
+            && !Path.of(jars.getFirst()).toRealPath().startsWith(profile.folder().toRealPath())) {
+          rescue(profile.folder(), Path.of(jars.getFirst()));
+        }
+      }
+    } catch (IOException fullOrFailing) {
+      // The worker runs from where it is, and the next start tries again.
+    }
+  }
+
+  private static boolean isOfUse(WorkerFile worker, Profile profile) {
+    return !isOfALaterRelease(worker)
+        && isIntact(worker)
+        && !Runtimes.isRetired(worker.getRuntime(), profile.charter().getBody());
   }
 
   @Override

@@ -171,7 +171,7 @@ class UpdateTest {
   void anEarlierWorkerIsKeptUntilItsFilesChangeOrItIsRetired() throws Exception {
     Cooperative cooperative = Cooperative.create(dir, "test", _ -> {});
     Profile profile = join(cooperative, 100);
-    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    Path jar = Files.writeString(profile.folder().resolve("old.jar"), "old");
     WorkerCommand old =
         options -> new ProcessBuilder("java", options.jvmFlags().getFirst(), jar.toString());
     var options = new ProcessWorkers.Options(300, List.of("-Da"));
@@ -194,7 +194,7 @@ class UpdateTest {
     Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
     String runtime = "java-" + Runtime.version().feature() + ".1";
     Path java = Files.writeString(dir.resolve("java"), "first");
-    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    Path jar = Files.writeString(profile.folder().resolve("old.jar"), "old");
     WorkerCommand old =
         options ->
             new ProcessBuilder(java.toString(), options.jvmFlags().getFirst(), jar.toString());
@@ -216,6 +216,23 @@ class UpdateTest {
     assertThat(new KeptWorkers(profile).runtimes()).doesNotContainKey(runtime);
     releases().erase();
     assertThat(profile.folder().resolve("releases")).doesNotExist();
+  }
+
+  @Test
+  void andTheDeletionOfItsArchive() throws Exception {
+    Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
+    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    KeptWorkers.save(
+        releases(),
+        "java-1",
+        options -> new ProcessBuilder("java", options.jvmFlags().getFirst(), jar.toString()));
+    WorkerCommand kept = requireNonNull(new KeptWorkers(profile).runtimes().get("java-1"));
+
+    Files.delete(jar);
+
+    assertThat(Path.of(kept.builder(ProcessWorkers.Options.DEFAULT).command().getLast()))
+        .hasContent("old");
+    assertThat(Path.of(commandOf(profile, "java-1").getLast())).hasContent("old");
   }
 
   private static List<String> commandOf(Profile profile, String runtime) throws IOException {
