@@ -309,6 +309,21 @@ class CommandOrdersTest {
     assertThat(rotated.err()).contains("is dropped");
   }
 
+  @Test
+  void anOldCopyNamesAMemberWhomItKnowsOnlyAsRevoked() throws Exception {
+    revoke("m0");
+    Profile again =
+        Cooperative.open(folder)
+            .invite("m0", "main", true, Instant.now().plusSeconds(3600))
+            .join(dir.resolve("again"));
+    restore(backups.getFirst());
+
+    assertThat(attempt("renew", "--all").expect(Exit.OK).err()).contains("left out: m0");
+    Cooperative.open(folder).invite("m0", "main", true, Instant.now().plusSeconds(3600));
+    renew("--all");
+    assertThat(isRenewedAt(0, again)).isTrue();
+  }
+
   private boolean isRenewedAt(int peer, Profile member) {
     try {
       var found = ClientConnection.renewalAt(member, addresses.get(peer), Duration.ofSeconds(5));

@@ -82,6 +82,20 @@ public final class RenewCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
+  /** A restored folder cannot know whom another copy has let back in, or with which rights. */
+  private void noteRevoked(Cooperative cooperative) {
+    List<String> revoked =
+        cooperative.members().stream()
+            .filter(it -> cooperative.isRevoked(it.getOwnerKey()))
+            .map(MemberCertificate.Body::getName)
+            .toList();
+    if (!revoked.isEmpty()) {
+      output.note(
+          "These are revoked, and were left out: %s. If another copy of this folder has invited one again, invite them here too."
+              .formatted(String.join("; ", revoked)));
+    }
+  }
+
   private List<Terms> chosen(Cooperative cooperative) throws IOException {
     GivenTerms options = new GivenTerms(null, null, null, valid, null);
     Map<String, GivenTerms> wanted = new LinkedHashMap<>();
@@ -92,6 +106,7 @@ public final class RenewCommand implements Callable<Integer> {
           .flatMap(List::stream)
           .forEach(it -> inForce.put(it.getBody().getName(), it.getBody()));
       inForce.keySet().forEach(name -> wanted.put(name, options));
+      noteRevoked(cooperative);
     }
     names.forEach(name -> wanted.put(name.strip(), options));
     if (roster != null) {
