@@ -12,7 +12,8 @@
 | the log or the file, at a start | It took the log for ended, or the file was set aside at once | A start waits up to 30 s for zeros to pass. A log with a lasting gap is kept aside, and the peer counts as restored |
 | a synced payload | Two reads found it wrong, so it was deleted | It counts as unreadable: it is fetched again, stays, and is tried again |
 
-A trial write is now read back, so such a peer gives its seats up.
+A trial write is now read back, so such a peer gives its seats up. On real processes, a minute of zeros still cost every peer its log.
+So a start now fails, and leaves everything as it is, while that trial fails, or the log has a gap and the file is all zeros.
 
 **Options that lost.** SQLite's own page checksums need native code that the driver lacks, and a file that 0.4.0 would spoil. A second copy of all rows would double what the database takes of a volunteer's limit.
 
@@ -20,4 +21,4 @@ A trial write is now read back, so such a peer gives its seats up.
 
 **Cost.** A checkpoint reads its pages twice more. Shrinking reads the whole file, so it waits until a sixteenth is free. Lasting zeros delay a start by 30 s.
 
-**What stays.** Zeros in only a part of a page of rows or keys can still be written back, and until the next start can hide a row. That start then sets the file aside, as it does if zeros outlast its wait. Either counts as one lost or old disk.
+**What stays.** Zeros in only a part of a page of rows or keys can still be written back, and until the next start can hide a row. That start then sets the file aside, as it does if zeros in that file alone outlast its wait. Either counts as one lost or old disk.

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.Presence;
+import quarry.peer.keys.PrivateFiles;
 
 /**
  * Some disks and file servers give zeros in place of an error. That looks just like lasting damage,
@@ -32,10 +34,12 @@ final class Zeros {
     return pages;
   }
 
-  /** Returns once the file has fewer pages of zeros, or none, or time is up. */
+  /** Returns once the file has fewer pages of zeros, or none, or they seem to be its own. */
   static void awaitFewer(Path file, Duration pause) throws IOException {
     long atFirst = pagesIn(file);
-    boolean _ = lasts(() -> atFirst > 0 && pagesIn(file) >= atFirst, pause);
+    if (lasts(() -> atFirst > 0 && pagesIn(file) >= atFirst, pause)) {
+      requireTrueReads(file);
+    }
   }
 
   /** Sets aside a log whose gap lasts, and goes on with a copy of what comes before that. */
@@ -45,6 +49,12 @@ final class Zeros {
     if (!Presence.exists(log) || !lasts(() -> read(log).hasGap(), pause)) {
       return false;
     }
+    long zeroPages = pagesIn(file);
+    if (zeroPages > 0 && zeroPages == Files.size(file) / Database.PAGE_BYTES) {
+      // Damage would hardly take all of one file and a part of another.
+      throw new IOException("the disk gives only zeros for it");
+    }
+    requireTrueReads(file);
     long soundBytes = read(log).bytes();
     if (Presence.exists(folder.resolve(Stamps.FOLDER_NAME), log)) {
       Stamps.outdateAll(folder);
@@ -54,6 +64,10 @@ final class Zeros {
       cut.transferFrom(whole, 0, soundBytes);
     }
     return true;
+  }
+
+  private static void requireTrueReads(Path file) throws IOException {
+    TrialWrite.make(file.resolveSibling(PrivateFiles.DRAFT_PREFIX + 0));
   }
 
   private static boolean lasts(DiskWait.Call<Boolean> trouble, Duration pause) throws IOException {

@@ -270,4 +270,15 @@ class SqliteDiskTest {
         };
     assertThat(Damage.prove(folder.resolve(SqliteDisk.FILE_NAME), unlucky)).isEmpty();
   }
+
+  @Test
+  void nothingIsSetAsideWhileBothFilesAreAllZeros() throws IOException {
+    disk.close();
+    Path file = folder.resolve(SqliteDisk.FILE_NAME);
+    Files.write(file, new byte[1 << 16]);
+    Files.write(Database.logOf(file), new byte[1 << 16]);
+    assertThatThrownBy(() -> new SqliteDisk(folder, 1 << 20, loop, metrics, Duration.ZERO))
+        .hasMessageContaining("only zeros");
+    assertThat(SetAside.files(folder)).isEmpty();
+  }
 }
