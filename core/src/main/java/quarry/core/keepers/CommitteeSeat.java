@@ -447,7 +447,10 @@ final class CommitteeSeat {
         consensusReplica.noteSave();
       }
       parkIfCramped();
-      entry.noRoom.tick(keeperContext.nowMs(), isShortOfRoom());
+      entry.noRoom.tick(
+          keeperContext.nowMs(),
+          isShortOfRoom(),
+          question.size() - keeperFailureDetector.cramped() >= question.quorum());
       if (stuckBytes() > 0) {
         consensusReplica.setValueLoose(true);
       }

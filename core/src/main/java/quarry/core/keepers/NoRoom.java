@@ -33,20 +33,28 @@ final class NoRoom {
   private static final long LONGEST_TICK_MS = 60_000;
 
   private long waitedMs;
+  private long waitedForAbsentMs;
   private long tickedMs;
+  private boolean isShort;
 
   /**
    * A hand-over or a restart hides the shortage for seconds, so the wait only runs backwards then.
    */
-  void tick(long nowMs, boolean isShort) {
+  void tick(long nowMs, boolean isShort, boolean absentWouldHelp) {
     long passedMs = Math.min(nowMs - tickedMs, LONGEST_TICK_MS);
     tickedMs = nowMs;
-    waitedMs = Math.clamp(waitedMs + (isShort ? passedMs : -passedMs), 0, PATIENCE_MS);
+    waitedMs =
+        Math.clamp(waitedMs + (isShort && !absentWouldHelp ? passedMs : -passedMs), 0, PATIENCE_MS);
+    waitedForAbsentMs = Math.max(0, waitedForAbsentMs + (isShort ? passedMs : -passedMs));
+    this.isShort = isShort;
   }
 
   /** Release 0.4.0 can read no such end, so its jobs go on waiting, and any that it would hold. */
   boolean isDue(Chain chain, KeeperContext keeperContext) {
-    return waitedMs == PATIENCE_MS
+    // Closed lids must not fail a job, so keepers that may have room get a whole retention.
+    long longestMs = Math.max(PATIENCE_MS, keeperContext.charter().getRetentionMs());
+    return isShort
+        && (waitedMs == PATIENCE_MS || waitedForAbsentMs >= longestMs)
         && !Runtimes.isOfProtocol4(chain.job())
         && Stream.concat(
                 chain.committee().seatedPeers().stream().map(keeperContext.members()::find),

@@ -14,6 +14,7 @@ import quarry.core.keepers.Chain;
 import quarry.core.keepers.KeeperLimits;
 import quarry.sim.grid.SetUp;
 import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Charter;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Submission;
@@ -79,7 +80,19 @@ class KnownSilencesTest {
   }
 
   @Test
-  void andAlsoIfTwoLackRoomAndTwoAreLost() {
+  void butNotWhileItOnlyWaitsForTwoThatSleep() {
+    Chain job = finishWithRoomLackingAt(2);
+    bench.stations.subList(3, 5).forEach(it -> it.machine.powerOff());
+    bench.world.runFor(3_600_000);
+    bench.stations.subList(3, 5).forEach(it -> it.machine.restart());
+    bench.world.runFor(60_000);
+    assertThat(bench.end(job.id()).hasRunToItsEnd()).isTrue();
+  }
+
+  @Test
+  void unlessTheyStayAwayForARetention() {
+    Charter charter = bench.world.cooperative().amend(it -> it.setRetentionMs(3_300_000));
+    bench.stations.forEach(it -> it.machine.env().trust().update(charter));
     Chain job = finishWithRoomLackingAt(2);
     bench.stations.subList(3, 5).forEach(it -> it.machine.powerOff());
     bench.world.runFor(3_600_000);
