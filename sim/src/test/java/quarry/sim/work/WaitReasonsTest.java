@@ -30,20 +30,23 @@ class WaitReasonsTest {
   /** One for each reading that gave one. */
   private final List<String> given = new ArrayList<>();
 
-  @Test
-  void aLoneJobOfLongTasksBlamesNothingElse() {
-    grid.start();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 18})
+  void aLoneJobOfLongTasksBlamesNothingElse(int seed) {
+    grid = new Grid(seed, Fleet.uniform(8)).start();
     Order order = submit(JobSpec.of(Shape.WIDE, 24, 20_000));
     assertThat(reasons(order, 600))
         .contains("long tasks are running")
-        .allMatch(reason -> reason.matches(".*(long task|check|changing hands|figures may lag).*"));
+        .allMatch(
+            reason -> reason.matches(".*(long task|check|chang(ing|ed) hands|figures may lag).*"));
     assertThat(given).filteredOn(it -> it.contains("may lag")).hasSizeLessThan(given.size() / 5);
     assertThat(order.isClosed()).isTrue();
   }
 
-  @Test
-  void aJobThatGetsOnHasNoReason() {
-    grid.start();
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aJobThatGetsOnHasNoReason(int seed) {
+    grid = new Grid(seed, Fleet.uniform(8)).start();
     assertThat(reasons(submit(JobSpec.of(Shape.BINARY, 2000, 100)), 600)).isEmpty();
   }
 
