@@ -357,6 +357,8 @@ public final class LedgerLookup {
       }
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);
+    } else if (!entry.getHintedCut().isEmpty()) {
+      store.addCut(entry.getTask(), entry.getHintedCut(), rank);
     }
     listener.heardSpan(entry.getTask(), entry.getSpanMicros());
     Malformed.unless(

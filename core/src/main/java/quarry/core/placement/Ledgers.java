@@ -188,6 +188,11 @@ public final class Ledgers {
             .setHolder(holder.bytes())
             .setSinceMs(clock(sinceMs))
             .setPlacedMs(clock(placedMs));
+    Place place = placement.placeOf(node);
+    ByteString cut = place == null ? node.cut() : place.loans.hintedCut;
+    if (cut != null && node.outcome() == null) {
+      entry.setHintedCut(cut);
+    }
     Outcome hint = node.isWanted() ? null : node.outcome();
     if (hint != null) {
       entry.setHint(hint);

@@ -121,6 +121,7 @@ final class Place implements QueuedStep.Errand {
     node.recallPath(fact != null);
     // A root never waits for another holder of itself, so holders cannot wait in a ring.
     if (!known.hasOutcome() && !node.isRoot() && loans.adopt(known.holders())) {
+      loans.hintedCut = Objects.requireNonNullElse(known.cut(), loans.hintedCut);
       return true;
     } else if (fact != null && !hasRoomFor(fact.fact().getGraph())) {
       site.store().add(fact, 0);

@@ -48,7 +48,8 @@ final class PlaceLoans implements LendableTask {
   /** Whether its holder may keep the certificate back for a moment: see {@link LoanStream}. */
   private boolean isUnhurried;
 
-  private ByteString hintedCut = ByteString.EMPTY;
+  /** Empty unless work may have gone on below a holder's step that is not certified. */
+  ByteString hintedCut = ByteString.EMPTY;
 
   /** The lost loans whose homes the latest holder was to read. */
   private List<LoanMessage.Ticket> passedOn = List.of();
@@ -339,6 +340,7 @@ final class PlaceLoans implements LendableTask {
       place.unread = List.of();
       place.makeReady();
     } else if (!isParked()) {
+      place.cut = hintedCut.isEmpty() ? place.cut : hintedCut;
       placement.graph.redo(node);
     }
   }
