@@ -8,7 +8,7 @@
 
 **Fix.** Three are followed further. Refusing each array of zeros that leaves unchanged also failed a right job whose task had counted nothing. So it counts as a constant only if no task writes to its field's arrays.
 
-Marked arrays also met unseen inside the JDK, as keys, in records and in `distinct`. A small one that is never written may no longer be a task's value if the job has such a call.
+Marked arrays also met unseen inside the JDK, as keys, in records and in `distinct`. A small one that is never written, and holds more than zeros, may no longer be a task's value if the job has such a call.
 
 **Test.** `KnownDifferencesTest` and `set-through-a-global.c` in `BoundaryTest`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** A table is sorted only if no code can ever look. Sorting a twin too was rejected, since a later task can make one. Sorting all tables at each look would change 0.4.0's values, and make a work list quadratic.
 
+A model testing this fix found two looks that it missed: a task's text through `String.format`, and the default of `getOrDefault`.
+
 **Test.** `EqualTablesTest.aTableKeepsAnOrderThatCanBeSeen`.
 
-**Cost.** Tasks that look at their table's order are not shared across orders, as in 0.4.0.
+**Cost.** Tasks that look at their table's order are not shared across orders, as in 0.4.0. Making a text of anything that could hold the task, such as any list, counts as a look.

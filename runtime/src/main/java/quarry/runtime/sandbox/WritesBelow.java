@@ -192,6 +192,13 @@ public final class WritesBelow {
           fresh.noteLambda(callee.owner, place);
         }
       }
+      case Checker.Call jdk when jdk.rule().has("writes") -> {
+        int target = jdk.rule().number("writes");
+        if (call.typeSymbol().parameterType(target).descriptorString().endsWith(";")) {
+          writes.add(
+              place, target + (call.opcode() == Opcode.INVOKESTATIC ? 0 : 1), Object[].class);
+        }
+      }
       case Checker.Call jdk -> visitPlatformCall(place, call, jdk.owner());
       default -> {}
     }

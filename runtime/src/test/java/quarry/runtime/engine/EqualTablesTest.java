@@ -25,6 +25,9 @@ class EqualTablesTest {
         "var tree = new TreeSet<Integer>((_, _) -> 0); tree.addAll(used); sum = tree.first();",
         "sum = (\"\" + this).hashCode();",
         "record Box(Set<Integer> in) {} sum = List.of(new Box(used)).toString().hashCode();",
+        "sum = String.format(\"%s\", this).hashCode();",
+        "sum = List.of(this).toString().hashCode();",
+        "sum = Map.of(0, Set.of(1)).getOrDefault(1, used).iterator().next();",
         "sum = alias.toString().hashCode();",
       })
   void aTableKeepsAnOrderThatCanBeSeen(String leaf) throws Exception {
@@ -37,6 +40,7 @@ class EqualTablesTest {
   @ValueSource(
       strings = {
         "for (int it : used) if (it > 1) sum += COSTS[it];",
+        "sum = String.format(\"%d %s\", used.size() + 1, \"of \" + Arrays.toString(COSTS)).length();",
         "for (int it : used()) sum = Math.max(sum, it);",
         "sum = used.stream().filter(it -> it > 1).mapToInt(it -> COSTS[it]).sum();",
         "for (int it : new TreeSet<>(used)) sum = 3 * sum + it;",

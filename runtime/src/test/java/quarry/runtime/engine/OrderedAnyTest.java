@@ -97,6 +97,7 @@ class OrderedAnyTest {
       strings = {
         "Step.any(2, i -> () -> Step.done(i == 0 ? found[0]++ > 0 : found[0] < 0))",
         "Step.any(10, i -> new Try(i, 3, 3, 7, found))",
+        "Step.any(2, i -> () -> Step.done(i == 1 || List.of(1).toArray(boxes) == null))",
         "Step.any(2, i -> () -> Step.done(i == 1 || new long[(found[0] = 1) << 27].length == 0))",
         "Step.any(2, i -> () -> Step.done(i == 0 ? !SEEN.add(1) : SEEN.isEmpty()))",
         "Step.any(2, i -> () -> Step.done(i == 0 ? !list.add(1) : list.isEmpty()))",
@@ -106,7 +107,7 @@ class OrderedAnyTest {
   void norIsOneThatNoContinuationReads(String join) throws Exception {
     assertThat(
             end(
-                "var list = new ArrayList<Integer>(); return Step.<Boolean>forward(() -> "
+                "var list = new ArrayList<Integer>(); var boxes = new Integer[1]; return Step.<Boolean>forward(() -> "
                     + join
                     + ").then(yes -> Step.done(\"\" + yes));"))
         .containsPattern("a task changes|read-only");

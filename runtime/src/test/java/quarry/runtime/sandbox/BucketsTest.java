@@ -28,6 +28,20 @@ class BucketsTest {
   }
 
   @Test
+  void alsoInASubmittersJvmWhichHasNoAgent() throws Exception {
+    String statements =
+        """
+        record Genome(int[] genes) implements Comparable<Genome> { public int compareTo(Genome o) { return Arrays.compare(genes, o.genes); } }
+        List<Genome> all = new ArrayList<>();
+        for (int i = 1; i <= 100; i++) all.add(new Genome(new int[] {i}));
+        Set<Genome> herd = new HashSet<>(all);
+        for (Genome one : all) one.genes[0] = one.genes[0] * 37 % 101;
+        return all.stream().filter(herd::contains).count();
+        """;
+    assertThat(Jobs.run(Jobs.load(statements, ""), "").text()).isEqualTo("100");
+  }
+
+  @Test
   void addressesDoNotDecideWhatAKeyIsAsked() throws Exception {
     assertThat(valuesOf(List.of("log"), RANDOM_ADDRESSES))
         .isEqualTo(valuesOf(List.of("log"), ONE_ADDRESS))

@@ -111,6 +111,22 @@ class KnownDifferencesTest {
   }
 
   @Test
+  void soIsAMarkedArrayInWhichNothingWasCounted() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final int[] LEAST = {99}; @PerTask static final int[] SUM = {0}; @PerTask static int[] best = {-1}; }
+                Task<int[][]> count = () -> {
+                  int[] least = Marked.LEAST;
+                  List.<Integer>of().stream().distinct().forEach(it -> { least[0] = it; Marked.best = new int[] {it}; });
+                  return Step.done(new int[][] {least, Marked.SUM, Marked.best});
+                };
+                return Step.forward(count).then(all -> Step.done(Arrays.deepToString(all)));
+                """))
+        .isEmpty();
+  }
+
+  @Test
   void aQueueBreaksTiesThatDoNotMatter() throws IOException {
     assertThat(
             complaintAbout(

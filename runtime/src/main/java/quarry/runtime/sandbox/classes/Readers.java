@@ -10,19 +10,19 @@ import java.util.Map;
 import quarry.runtime.sandbox.support.AddedNames;
 
 /** Where a job's code reads each field, and calls each method. */
-final class Readers {
+public final class Readers {
   /** A value, by its {@linkplain DataFlow origin}. */
-  record Value(JobClass.Method method, int origin) {}
+  public record Value(JobClass.Method method, int origin) {}
 
   private final Reach reach;
   private final Map<String, List<Value>> readers = new HashMap<>();
 
-  Readers(Reach reach) {
+  public Readers(Reach reach) {
     this.reach = reach;
   }
 
   /** Takes a field's ID or a method's signature. */
-  List<Value> of(String member) {
+  public List<Value> of(String member) {
     if (readers.isEmpty()) {
       reach.methods().forEach(this::addReadersIn);
     }

@@ -1,22 +1,28 @@
 package quarry.runtime.sandbox.classes;
 
+import java.io.PrintStream;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Task;
 import quarry.runtime.sandbox.classes.Readers.Value;
 import quarry.runtime.sandbox.support.Platform;
 
@@ -40,6 +46,8 @@ public final class UnseenOrders {
   private static final Pattern WRITES_TEXT =
       Pattern.compile("valueOf|append|insert|format.*|print.*|toString|deepToString");
 
+  private static final Pattern ATOMS = Pattern.compile("Ljava/(lang/String|math/|time/).*");
+
   private final Reach reach;
   private final Readers readers;
   private final OrderFreeWalks walks;
@@ -57,43 +65,91 @@ public final class UnseenOrders {
     return TABLES.matcher(field.type().descriptorString()).matches() && new Trail().isUnseen(field);
   }
 
-  /** A task lies within no other object that has a text. */
+  /** Whether the job may make a text of such a record, or of something that holds one. */
   private boolean mayBeShown(JobClass record) {
     if (shown == null) {
       shown =
           reach.methods().stream()
-              .filter(it -> reach.classes.isAuthors(it.owner.name) && !Readers.isGenerated(it))
+              .filter(it -> !Readers.isGenerated(it))
               .flatMap(this::shownBy)
               .collect(Collectors.toSet());
     }
-    boolean isTask =
-        record.methods.keySet().stream().anyMatch(it -> it.startsWith("run()Lquarry/api/"));
-    return isTask
-        ? shown.contains(record.type()) || shown.contains(Platform.describe(Task.class))
-        : !shown.isEmpty();
+    return shown.stream().anyMatch(type -> mayHold(type, record, new HashSet<>()));
+  }
+
+  private boolean mayHold(ClassDesc type, JobClass record, Set<ClassDesc> seen) {
+    if (type.isArray()) {
+      return mayHold(type.componentType(), record, seen);
+    } else if (type.isPrimitive()
+        || Conversions.isBox(type)
+        || ATOMS.matcher(type.descriptorString()).matches()
+        || !seen.add(type)) {
+      return false;
+    }
+    JobClass own = reach.classes.find(Platform.internalName(type));
+    return own == null
+        || own == record
+        || !own.is(AccessFlag.FINAL)
+        || !(own.isRecord() || reach.classes.isEnum(own))
+        || own.instanceFields().stream().anyMatch(it -> mayHold(it.type(), record, seen));
   }
 
   private Stream<ClassDesc> shownBy(JobClass.Method method) {
-    return IntStream.range(0, method.code().size())
-        .boxed()
-        .flatMap(at -> {
-          if (!(method.code().get(at) instanceof InvokeInstruction call
-              && WRITES_TEXT.matcher(call.name()).matches())) {
-            return Stream.empty();
+    List<ClassDesc> types = new ArrayList<>();
+    for (int at = 0; at < method.code().size(); at++) {
+      if (method.code().get(at) instanceof InvokeInstruction call
+          && reach.checker.check(call) instanceof Checker.Call jdk
+          && jdk.owner() != PrintStream.class
+          && (WRITES_TEXT.matcher(call.name()).matches() || jdk.rule().has("text"))) {
+        List<ClassDesc> declared = Checker.operands(call, jdk.owner());
+        for (int i = 0; i < declared.size(); i++) {
+          if (call.name().equalsString("toString")
+              || declared.get(i).descriptorString().endsWith("Ljava/lang/Object;")) {
+            types.addAll(typesOf(method, at, declared.size() - i));
           }
-          List<Set<Integer>> operands = method.values().operandsOf(at);
-          boolean takesAnObject =
-              call.typeSymbol().parameterCount() == 0
-                  ? call.name().equalsString("toString")
-                  : call.type().stringValue().contains("Ljava/lang/Object;)");
-          return takesAnObject && !operands.isEmpty()
-              ? operands.getLast().stream().map(method::typeOf)
-              : Stream.empty();
-        })
-        .filter(type ->
-            !type.isPrimitive()
-                && !Conversions.isBox(type)
-                && !type.descriptorString().startsWith("Ljava/lang/String"));
+        }
+      } else if (method.code().get(at) instanceof InvokeInstruction call
+          && call.name().equalsString("toString")) {
+        types.add(call.owner().asSymbol());
+      }
+    }
+    return types.stream();
+  }
+
+  /**
+   * Those of an operand, which is counted from the end. An array of arguments has its elements'.
+   */
+  private List<ClassDesc> typesOf(JobClass.Method method, int at, int fromEnd) {
+    List<Set<Integer>> operands =
+        reach.classes.isAuthors(method.owner.name) ? method.values().operandsOf(at) : List.of();
+    if (operands.size() < fromEnd) {
+      return List.of(ConstantDescs.CD_Object);
+    }
+    DataFlow values = method.values();
+    List<Integer> origins = new ArrayList<>();
+    for (int origin : operands.get(operands.size() - fromEnd)) {
+      List<DataFlow.Operand> others =
+          values.usersOf(origin).stream().filter(use -> use.at() != at).toList();
+      if (origin >= 0
+          && values.instruction(origin).opcode() == Opcode.ANEWARRAY
+          && others.stream()
+              .allMatch(use -> values.instruction(use.at()).opcode() == Opcode.AASTORE)) {
+        others.forEach(store -> origins.addAll(values.operandsOf(store.at()).getLast()));
+      } else {
+        origins.add(origin);
+      }
+    }
+    return origins.stream()
+        .filter(it -> it < 0 || mayGiveAnObject(values.instruction(it)))
+        .map(method::castTypeOf)
+        .toList();
+  }
+
+  private static boolean mayGiveAnObject(Instruction made) {
+    return !(made instanceof ConstantInstruction
+        || made instanceof OperatorInstruction
+        || made instanceof ConvertInstruction
+        || made instanceof IncrementInstruction);
   }
 
   private static boolean hasCall(JobClass.Method method, int origin, String signature) {
@@ -157,7 +213,9 @@ public final class UnseenOrders {
     private boolean noteCall(JobClass.Method method, InvokeInstruction call, DataFlow.Operand use) {
       String name = call.name().stringValue();
       String owner = call.owner().asInternalName();
-      if (BLIND_TO_ALL.matcher(name).matches()
+      if (name.equals("getOrDefault") && use.index() == 2) {
+        return follow(new Value(method, use.at()));
+      } else if (BLIND_TO_ALL.matcher(name).matches()
           || (use.index() == 0
               && call.opcode() != Opcode.INVOKESTATIC
               && BLIND_TO_RECEIVER.matcher(name).matches())) {

@@ -22,6 +22,7 @@ import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.classes.Readers;
 import quarry.runtime.sandbox.support.AddedNames;
 import quarry.runtime.sandbox.support.Platform;
 import quarry.runtime.sandbox.support.RemadeConstants;
@@ -37,10 +38,11 @@ final class Sentinels {
   /** These compare a collection's elements, whose type the code does not show. */
   private static final Pattern FINDS_ALL =
       Pattern.compile(
-          "java/util/(\\w*Set.(<init>|copyOf|addAll).Ljava/util/Coll|\\w+.(contains|remove|retain)All"
+          "java/util/((?!Tree)\\w*Set.(<init>|copyOf|addAll).Ljava/util/Coll|\\w+.(contains|remove|retain)All"
               + "|Collections.disjoint|stream/(Stream.distinct|Collectors.(to\\w*(Set|Map)|groupingBy))).*");
 
   private final Reach reach;
+  private final Readers readers;
   private final Set<String> fields = new HashSet<>();
   private final Set<String> arrays = new TreeSet<>();
   private final Set<JobClass> types = new HashSet<>();
@@ -50,6 +52,7 @@ final class Sentinels {
 
   Sentinels(Reach reach) {
     this.reach = reach;
+    readers = new Readers(reach);
     if (reach.present().stream().anyMatch(JobClass::isMarkedByTheJob)) {
       reach.methods().forEach(this::read);
     }
@@ -113,12 +116,11 @@ final class Sentinels {
       } else if (method.code().get(at) instanceof InvokeInstruction call) {
         read(method, at, call);
       } else if (method.code().get(at) instanceof FieldInstruction read
-          && read.opcode() == Opcode.GETSTATIC
           && !method.isInitialiser()
           && method != method.owner.perTaskInitialiser()
           && reach.checker.check(read) instanceof Checker.OwnField(JobClass.Field field)
           && field.isPerTask()
-          && isWritten(method, at, new HashSet<>())) {
+          && (read.opcode() == Opcode.PUTSTATIC || isWritten(method, at, new HashSet<>()))) {
         filled.add(field.id());
       }
     }
@@ -185,6 +187,11 @@ final class Sentinels {
                     !callee.code().isEmpty()
                         && isWritten(
                             callee, DataFlow.parameter(callee.slotOfOperand(use.index())), seen);
+                // A lambda or another object keeps it.
+                case Checker.OwnField(JobClass.Field field)
+                    when user.opcode() == Opcode.PUTFIELD && use.index() == 1 ->
+                    readers.of(field.id()).stream()
+                        .anyMatch(it -> isWritten(it.method(), it.origin(), seen));
                 case Checker.Call jdk when jdk.rule().has("writes") ->
                     use.index()
                         == jdk.rule().number("writes")

@@ -12,12 +12,15 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassSignature;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
 import java.lang.classfile.Label;
+import java.lang.classfile.Signature.ClassTypeSig;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.SignatureAttribute;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -45,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * a key which may hash by its address. Any other is a list. See journal/buckets.md.
  */
 public final class Buckets {
+  private static final String COMPARABLE = "java/lang/Comparable";
   private static final ClassDesc MAP = ClassDesc.of("java.util.HashMap");
   private static final ClassDesc NODE = MAP.nested("Node");
   private static final ClassDesc TREE = MAP.nested("TreeNode");
@@ -52,7 +56,41 @@ public final class Buckets {
   /** A loaded class can get no new field, so any other load factor marks a table as mixed. */
   private static final float UNMIXED = 0.75f;
 
+  private static volatile boolean isInstalled;
+
   private Buckets() {}
+
+  /**
+   * A job's class as this JVM may load it. A submitter's own program has no agent, and yet runs the
+   * root's constructor. The JDK's trees call no {@code compareTo} of a raw {@code Comparable}.
+   */
+  static byte[] safeForTrees(byte[] classFile) {
+    if (isInstalled) {
+      return classFile;
+    }
+    return ClassFile.of()
+        .transformClass(
+            ClassFile.of().parse(classFile),
+            (out, element) ->
+                out.with(
+                    element instanceof SignatureAttribute generics
+                        ? withRawComparable(generics)
+                        : element));
+  }
+
+  private static SignatureAttribute withRawComparable(SignatureAttribute generics) {
+    if (!generics.signature().stringValue().contains(COMPARABLE)) {
+      return generics;
+    }
+    ClassSignature old = generics.asClassSignature();
+    return SignatureAttribute.of(
+        ClassSignature.of(
+            old.typeParameters(),
+            old.superclassSignature(),
+            old.superinterfaceSignatures().stream()
+                .map(it -> it.className().equals(COMPARABLE) ? ClassTypeSig.of(COMPARABLE) : it)
+                .toArray(ClassTypeSig[]::new)));
+  }
 
   /** An agent's jar for one JVM that has this class on its class path, but not in a build's jar. */
   public static Path temporaryJar() throws IOException {
@@ -102,6 +140,7 @@ public final class Buckets {
             inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
             inMethod("tieBreakOrder", sameAddress)));
     jvm.redefineClasses(classes.toArray(ClassDefinition[]::new));
+    isInstalled = true;
     if (spentJar != null) {
       boolean _ = new File(spentJar).delete();
     }

@@ -29,6 +29,7 @@ public final class JobClassLoader extends ClassLoader implements BiPredicate<Obj
     Class<?> found = findLoadedClass(name);
     byte[] bytes = found == null ? classFiles.remove(name) : null;
     if (bytes != null) {
+      bytes = Buckets.safeForTrees(bytes);
       found = defineClass(name, bytes, 0, bytes.length);
     } else if (found == null && name.startsWith(Freezable.class.getName())) {
       found = CollectionClasses.freezableNamed(name).orElse(Platform.load(name));

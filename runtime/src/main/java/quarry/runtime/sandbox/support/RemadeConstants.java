@@ -144,6 +144,7 @@ public final class RemadeConstants {
       } else if (hasComparedClass && !isFilled) {
         remade.add(new Remade(next, field, place, _ -> isBlank(next)));
       } else if (!isFilled
+          && !isBlank(next)
           && next.getClass().isArray()
           && Array.getLength(next) <= MAX_ELEMENT_LENGTH
           && classes.contains(";" + ANY_ARRAY + ";")) {
