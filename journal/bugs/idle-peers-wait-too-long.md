@@ -10,6 +10,8 @@ Five cases, from the lists of known bugs.
 | The later tasks of an `any` filled one core of a peer each second | A holder's own idle cores waited two ticks for each level | They wait 300 ms, once, as a thief does | `KnownWaitsTest.idleCoresGetTheTasksOfAnAnyWithinTwoSeconds` |
 | A `first` left most of 256 cores idle | A holder lent eight far tasks at most, one to a request, and ran none itself | Idle cores get them without limit, the nearest first | `KnownWaitsTest.andThoseOfAFirst` |
 
+The last fix at first made a hang, which a model testing it found: the parts of a far task were deeper, and so took every core from the leftmost one. They now go last until all to their left has ended (`FarTasksTest`).
+
 **Cost.** After long steps, idle cores take backups sooner, so more steps run twice. Idle cores run more tasks that turn out needless.
 Of 16 simulated `first` jobs, ten ended up to 38% sooner, and three up to 25% later. Their CPU time grew by up to twice.
 

@@ -39,6 +39,9 @@ public final class Node {
 
   boolean dropped;
 
+  /** The nearest task at or above it that was begun here ahead of a leftmost search. */
+  @Nullable Node runAhead;
+
   /** Whether homes hold ledgers of it, which only its own certificate can clear. */
   boolean stored;
 
@@ -257,6 +260,19 @@ public final class Node {
       }
     }
     return !isRoot();
+  }
+
+  /** Whether it belongs to a task that was run ahead, and that one's elders have not all ended. */
+  public boolean isAhead() {
+    for (Node far = runAhead; far != null && !far.isRoot() && !far.parents.isEmpty(); ) {
+      Branches siblings = far.parents.getFirst().from;
+      Edge eldest = siblings.firstUntold();
+      if (eldest != null && eldest.child != far) {
+        return true;
+      }
+      far = siblings.node.runAhead;
+    }
+    return false;
   }
 
   /**

@@ -357,6 +357,12 @@ public final class TaskGraph {
     on(node, () -> placer().review(node));
   }
 
+  /** Promotes it for an idle core. In a leftmost search it is {@linkplain Node#isAhead ahead}. */
+  public void runAhead(Node node) {
+    node.runAhead = search.isLeftToRight() ? node : node.runAhead;
+    promote(node);
+  }
+
   /** Gets the node certified, with all that its outcome turns out to rest on. */
   public void want(Node node) {
     on(
@@ -584,6 +590,7 @@ public final class TaskGraph {
       child.start = branches.pathTo(place.getInputsList());
       child.path = child.start;
       child.earlier = parent.earlier;
+      child.runAhead = parent.runAhead;
       on(child, () -> placer().place(child));
     } else {
       on(child, () -> share(child, parent.root));

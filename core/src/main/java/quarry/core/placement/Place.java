@@ -77,6 +77,9 @@ final class Place implements QueuedStep.Errand {
   /** How many steps {@link AnyTimeSlices} has given it. */
   int trials;
 
+  /** Whether it was queued behind its root's other tasks, as one that may never be needed. */
+  boolean isQueuedLast;
+
   /** For how long others had it before it came here. */
   long inheritedMs;
 

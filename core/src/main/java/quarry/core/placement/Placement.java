@@ -559,7 +559,7 @@ public final class Placement implements Placer {
     isSpeculationTimed = true;
     site.env().clock().after(Math.max(1, dueMs - site.nowMs()), () -> isSpeculationTimed = false);
     if (site.nowMs() >= dueMs) {
-      shelf.speculative().stream().limit(idle).forEach(place -> graph.promote(place.node));
+      shelf.speculative().stream().limit(idle).forEach(place -> graph.runAhead(place.node));
     }
   }
 

@@ -33,7 +33,10 @@ final class TaskRoundRobin {
     // Only the job's root has come through no member. The others still get the steps they are owed.
     boolean isFirst = root.isCrowdedOut() && root.node().id().equals(place.site.job().rootId());
     long round = (isFirst ? LAST_ROUND : root.round()) + (root.isUnderDoubted(place.node) ? 1 : 0);
-    return -(round << Integer.SIZE) - place.queuedAs.task().getDepth();
+    place.isQueuedLast = place.node.isAhead();
+    return -(round << Integer.SIZE)
+        + (place.isQueuedLast ? Integer.MAX_VALUE : 0)
+        - place.queuedAs.task().getDepth();
   }
 
   boolean owes(Place place) {
@@ -52,6 +55,7 @@ final class TaskRoundRobin {
 
   /** Puts the root first if it has long been passed over. {@code nodes} are its own. */
   void review(Root root, List<Node> nodes) {
+    nodes.forEach(this::advanceIfReached);
     long nowMs = placement.site.nowMs();
     if (lastServed == null
         || lastServed.servedMs() - root.servedMs() < Timings.PASSED_OVER_MS
@@ -72,6 +76,17 @@ final class TaskRoundRobin {
         root.setRound(++rounds);
       }
       queued.forEach(Place::makeReady);
+    }
+  }
+
+  private void advanceIfReached(Node node) {
+    Place place = placement.placeOf(node);
+    if (place != null
+        && place.isQueuedLast
+        && place.state == Place.State.READY
+        && !node.isAhead()) {
+      place.isQueuedLast = false;
+      place.makeReady();
     }
   }
 }
