@@ -34,9 +34,9 @@ final class TaskRoundRobin {
     boolean isFirst = root.isCrowdedOut() && root.node().id().equals(place.site.job().rootId());
     long round = (isFirst ? LAST_ROUND : root.round()) + (root.isUnderDoubted(place.node) ? 1 : 0);
     place.isQueuedLast = place.node.isAhead();
-    return -(round << Integer.SIZE)
-        + (place.isQueuedLast ? Integer.MAX_VALUE : 0)
-        - place.queuedAs.task().getDepth();
+    // A loop is never deep at first, and the trees to its right may be needless.
+    int depth = place.queuedAs.isLink() ? Integer.MAX_VALUE : place.queuedAs.task().getDepth();
+    return -(round << Integer.SIZE) + (place.isQueuedLast ? Integer.MAX_VALUE : 0) - depth;
   }
 
   boolean owes(Place place) {
