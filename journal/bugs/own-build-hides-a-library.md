@@ -6,7 +6,7 @@
 
 **Cause.** Each jar in the folder is a library, the first by name wins, and a built jar holds all library classes.
 
-**Fix.** A jar whose main class has a source in the folder comes last. It is not left out, since it may be a fat jar that alone has some library.
+**Fix.** A jar that Quarry built, or whose main class has a source in the folder, comes last. It is not left out, since it may be a fat jar that alone has some library.
 
 **Test.** `JobPackageTest.anEarlierBuildInTheFolderHidesNoNewerLibrary`.
 

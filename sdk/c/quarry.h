@@ -210,7 +210,8 @@ static inline void *quarry_sized_(const void *state, size_t size, bool is_array,
   bool is_bare = !is_array && source[strspn(source, "( ")] != '&';
   quarry_own_.passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size ? size : 0;
   const char *index = strrchr(source, '[');
-  bool is_first = !is_bare && !is_array && index && !strcmp(index, "[0])");
+  bool is_first = !is_bare && !is_array && index && !strstr(source, "&*") &&
+                  !strncmp(index, "[0]", 3) && !index[3 + strspn(index + 3, ") ")];
   if (is_first && state == quarry_own_.start && size <= quarry_own_.size) quarry_own_.passed_on = size;
   quarry_own_.tail = is_first && known_size > size ? known_size - size : 0;
   bool is_open = is_bare || (is_first && !known_size);
@@ -238,7 +239,7 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
 #define QUARRY_SIZED_(state) \
   ((__typeof__(*state) *)quarry_sized_(state, sizeof(*state), QUARRY_IS_ARRAY_(state), \
                                        __builtin_classify_type(*state), \
-                                       __builtin_object_size(state, 3), #state))
+                                       __builtin_object_size(state, 2), #state))
 #define QUARRY_CALL_(function, args, ...) \
   QUARRY_CHECKED_(function, args), \
       quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), \

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -117,7 +118,7 @@ final class JobJar {
     if (Files.isDirectory(job)) {
       List<Path> files = filesIn(job);
       List<Path> sources = endingIn(".java", files);
-      return fromSources(name, sources, ownBuildsLast(endingIn(".jar", files), sources), cache);
+      return fromSources(name, sources, buildsLast(endingIn(".jar", files), sources), cache);
     } else if (!Files.exists(job)) {
       throw new RefusedJob("there is no file " + job);
     } else if (job.toString().endsWith(".java")) {
@@ -156,20 +157,23 @@ final class JobJar {
         .toList();
   }
 
-  /** An earlier build of these sources has the libraries as they were then. */
-  private static List<Path> ownBuildsLast(List<Path> jars, List<Path> sources) throws RefusedJob {
-    List<Path> libraries = new ArrayList<>();
-    List<Path> builds = new ArrayList<>();
+  /** A build has its libraries as they were then, and one of these sources is surely stale. */
+  private static List<Path> buildsLast(List<Path> jars, List<Path> sources)
+      throws RefusedJob, IOException {
+    Map<Path, Integer> ranks = new TreeMap<>();
     for (Path jar : jars) {
       String main = Objects.toString(manifestOf(jar).getValue(Attributes.Name.MAIN_CLASS), "");
-      String file = main.strip().replaceAll(".*\\.|\\$.*", "") + ".java";
-      (sources.stream().anyMatch(it -> file.equals(it.getFileName().toString()))
-              ? builds
-              : libraries)
-          .add(jar);
+      String file = "/" + main.strip().replace('.', '/') + ".java";
+      boolean isOwn = sources.stream().anyMatch(it -> it.toUri().getPath().endsWith(file));
+      ranks.put(jar, (isBuild(jar) ? 2 : 0) + (isOwn ? 1 : 0));
     }
-    libraries.addAll(builds);
-    return libraries;
+    return jars.stream().sorted(Comparator.comparing(ranks::get)).toList();
+  }
+
+  private static boolean isBuild(Path jar) throws IOException {
+    try (JarFile zip = new JarFile(jar.toFile(), false)) {
+      return zip.stream().allMatch(it -> FIXED_TIME.equals(it.getTimeLocal()));
+    }
   }
 
   private static byte[] fromSources(

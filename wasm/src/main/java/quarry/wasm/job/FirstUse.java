@@ -14,7 +14,10 @@ import quarry.wasm.job.LlvmProgram.Instruction;
 /** What a task does first with a global, on each path through its code. */
 final class FirstUse {
   /** These read an object of the C++ library only to discard its contents. */
-  private static final Pattern RESETS = Pattern.compile("clear|assign|operator=|swap|reset|str");
+  private static final Pattern RESETS =
+      Pattern.compile("clear|assign|resize|operator=|swap|reset|str");
+
+  private static final Pattern FREES = Pattern.compile("@(free|realloc|_Zd[al]Pv.*)");
 
   private final LlvmProgram program;
   private final Set<String> addresses;
@@ -62,9 +65,17 @@ final class FirstUse {
     return block.reversed().stream().limit(1).flatMap(Instruction::values);
   }
 
+  private boolean isOnlyFreed(Instruction load) {
+    List<Instruction> users =
+        program.functions.getOrDefault(load.function(), List.of()).stream()
+            .filter(it -> !it.kind().equals("icmp") && it.values().anyMatch(load.result()::equals))
+            .toList();
+    return !users.isEmpty() && users.stream().allMatch(it -> FREES.matcher(it.callee()).matches());
+  }
+
   private Set<Use> of(Instruction it) {
     boolean isNamed = it.values().anyMatch(addresses::contains);
-    if (isNamed && RESETS.matcher(program.originOf(it).calls()).matches()) {
+    if (isNamed && (RESETS.matcher(program.originOf(it).calls()).matches() || isOnlyFreed(it))) {
       return Set.of(Use.WRITE);
     }
     Set<Use> uses = EnumSet.of(Use.of(program, it, addresses));

@@ -148,6 +148,7 @@ final class LostGlobals {
                         && program.originOf(it).calls().isEmpty())));
     return tasks.entrySet().stream()
         .filter(task -> !functionsOf(task.getValue().usersOf(global)).containsAll(setters))
+        .filter(task -> !(isFlag(root, global) && isFlag(task.getValue(), global)))
         .filter(task -> readsFirst(task.getKey(), task.getValue(), global))
         .limit(1)
         .map(task ->
@@ -155,6 +156,13 @@ final class LostGlobals {
                 map -> "quarry_own_.is_root && (%s)".formatted(hasChanged(global, map)),
                 lost("quarry_main", global, task.getKey())
                     + ". If it is scratch data, set it before reading it"));
+  }
+
+  /** Whether it is given constants, and nothing else. */
+  private static boolean isFlag(AddressFlow flow, String global) {
+    List<Instruction> stores =
+        flow.usersOf(global).filter(it -> it.kind().equals("store")).toList();
+    return !stores.isEmpty() && stores.stream().allMatch(it -> it.operand(0).isEmpty());
   }
 
   private boolean readsFirst(String task, AddressFlow flow, String global) {
