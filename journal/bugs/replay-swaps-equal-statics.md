@@ -6,7 +6,7 @@
 
 **Cause.** Equal constants were matched by the order in which the fields reach them, which the edit had changed. On a cycle, a constant's decoded contents differ from the constant.
 
-**Fix.** Equal constants match only if every field that leads to them holds them in the same places (`StaticPlaces`). Contents that match nothing are compared as the old job had them.
+**Fix.** Equal constants match only if every field that leads to them holds them in the same places, beside the same other data (`StaticPlaces`). Contents that match nothing are compared as the old job had them.
 
 **Test.** `MendedRunTest`, cases `AnotherEqualNodeIsNamed` and `GraphWithACycleThroughLists`.
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
-import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Identity;
 import quarry.runtime.sandbox.support.JobInstance;
 
@@ -179,12 +178,12 @@ public record Translation(Version from, Version to) {
       boolean isBlank =
           Reachable.from(contents, to.codec.schema.constants).stream()
               .anyMatch(JobInstance.class::isInstance);
-      List<Object> alike = isBlank ? List.of() : constantsLike(contents, to.codec);
+      List<Object> alike = isBlank ? List.of() : newPlaces.like(contents);
       if (alike.isEmpty()) {
         // Contents that lie on a cycle lead to the constant itself, and so are unlike it.
-        alike = constantsLike(contents, Encoder.unnumbered(old, from.codec.schema), to.codec);
+        alike = newPlaces.like(contents, Encoder.unnumbered(old, from.codec.schema));
       }
-      List<Object> rivals = constantsLike(old, from.codec);
+      List<Object> rivals = oldPlaces.like(old);
       String field = from.codec.schema.handover.fieldOf(old);
       List<Object> before = inField(field, rivals, from.codec);
       List<Object> now = inField(field, alike, to.codec);
@@ -212,25 +211,6 @@ public record Translation(Version from, Version to) {
       return constants.stream()
           .filter(it -> codec.schema.handover.fieldOf(it).equals(field))
           .toList();
-    }
-
-    private static List<Object> constantsLike(Object object, Codec codec) {
-      return constantsLike(object, Encoder.unnumbered(object, codec.schema), codec);
-    }
-
-    private static List<Object> constantsLike(Object object, ByteString wanted, Codec codec) {
-      return codec.schema.constants.stream()
-          .filter(it -> HashTables.getClass(it) == HashTables.getClass(object))
-          .filter(it -> hasBytes(it, wanted, codec))
-          .toList();
-    }
-
-    private static boolean hasBytes(Object constant, ByteString wanted, Codec codec) {
-      try {
-        return Encoder.unnumbered(constant, codec.schema).equals(wanted);
-      } catch (TaskFailure travelsOnlyByNumber) {
-        return false;
-      }
     }
 
     @Override
