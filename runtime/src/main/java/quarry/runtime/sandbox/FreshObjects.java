@@ -7,7 +7,9 @@ import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.reflect.AccessFlag;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +38,14 @@ final class FreshObjects {
 
   private final Reach reach;
   private final Map<JobClass, Place> lambdas = new HashMap<>();
+
+  /** The stores to each field, and the calls of each constructor. */
+  private final Map<Object, List<Place>> sources = new HashMap<>();
+
   private int steps;
+
+  /** The last answer holds unless the task was given an object of one of these classes. */
+  final Set<JobClass> owners = new HashSet<>();
 
   FreshObjects(Reach reach) {
     this.reach = reach;
@@ -47,15 +56,24 @@ final class FreshObjects {
     lambdas.put(lambda, made);
   }
 
+  void noteSource(Object member, Place place) {
+    sources.computeIfAbsent(member, _ -> new ArrayList<>()).add(place);
+  }
+
   boolean isMadeAt(Place place) {
+    owners.clear();
     steps = 0;
     return isFresh(place.method(), place.at(), 0);
   }
 
   /** With {@code rows} above 0, the question is about the elements so far within an array. */
   private boolean isFresh(JobClass.Method method, int origin, int rows) {
-    if (origin < 0 || ++steps > MAX_STEPS || (rows > 0 && !getsOnlyFresh(method, origin, rows))) {
+    if (++steps > MAX_STEPS || (rows > 0 && !getsOnlyFresh(method, origin, rows))) {
       return false;
+    } else if (origin < 0) {
+      return method.name.equals(ConstantDescs.INIT_NAME)
+          && !reach.isCalledFromOutside(method)
+          && isGivenFresh(method, method.operandOf(origin), rows);
     }
     Instruction made = method.values().instruction(origin);
     return switch (made.opcode()) {
@@ -81,6 +99,11 @@ final class FreshObjects {
         reach.classes.isAuthors(method.owner.name) ? method.values().operandsOf(at) : List.of();
     return operand < operands.size()
         && operands.get(operand).stream().allMatch(origin -> isFresh(method, origin, rows));
+  }
+
+  private boolean isGivenFresh(Object member, int operand, int rows) {
+    return sources.getOrDefault(member, List.of()).stream()
+        .allMatch(it -> hasFresh(it.method(), it.at(), operand, rows));
   }
 
   private boolean getsOnlyFresh(JobClass.Method method, int array, int rows) {
@@ -124,8 +147,11 @@ final class FreshObjects {
               0);
     }
     Place made = lambdas.get(field.owner());
-    return made != null
-        && hasFresh(made.method(), made.at(), field.owner().instanceFields().indexOf(field), 0)
+    if (made == null) {
+      owners.add(field.owner());
+      return isGivenFresh(field, 1, 0);
+    }
+    return hasFresh(made.method(), made.at(), field.owner().instanceFields().indexOf(field), 0)
         && made.method().values().usersOf(made.at()).stream()
             .allMatch(use ->
                 made.method().code().get(use.at()) instanceof InvokeInstruction call

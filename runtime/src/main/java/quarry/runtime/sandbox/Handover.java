@@ -23,6 +23,7 @@ public final class Handover {
   /** Any code may come by a static task or function. */
   private final Set<Class<?>> writtenByConstants = new HashSet<>();
 
+  private final Set<Class<?>> partsOfConstants = new HashSet<>();
   private final Rewritten code;
   final Frozen frozen;
 
@@ -45,6 +46,7 @@ public final class Handover {
         staticKinds.add(Object.class);
         kindsOfConstants.add(WritesBelow.kindOf(constant.getClass()));
       }
+      partsOfConstants.addAll(writtenParts(constant));
       writtenByConstants.addAll(writtenBelow(constant.getClass()));
     }
   }
@@ -96,10 +98,18 @@ public final class Handover {
     return code.writtenBelow.getOrDefault(type.getName(), Set.of());
   }
 
+  private Set<Class<?>> writtenParts(Object owner) {
+    return code.writtenParts.getOrDefault(owner.getClass().getName(), Set.of());
+  }
+
   /** What {@link WritesBelow} finds for tasks that hold these objects. */
   public Set<Class<?>> writtenBelow(Set<Object> held) {
     Set<Class<?>> kinds = new HashSet<>(writtenByConstants);
     held.forEach(object -> kinds.addAll(writtenBelow(object.getClass())));
+    if (kinds.contains(WritesBelow.OWNED_PART)) {
+      kinds.addAll(partsOfConstants);
+      held.forEach(object -> kinds.addAll(writtenParts(object)));
+    }
     return kinds;
   }
 

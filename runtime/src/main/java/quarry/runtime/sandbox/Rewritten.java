@@ -39,6 +39,7 @@ public final class Rewritten implements Serializable {
   final List<String> literals = new ArrayList<>();
   final Map<String, Set<Class<?>>> written = new HashMap<>();
   final Map<String, Set<Class<?>>> writtenBelow = new HashMap<>();
+  final Map<String, Set<Class<?>>> writtenParts = new HashMap<>();
   final Map<String, String> lines = new HashMap<>();
 
   /** The names of the classes with a field that is written after construction. */
@@ -64,6 +65,7 @@ public final class Rewritten implements Serializable {
     comparedRecords = Comparisons.ofRecords(reach);
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
+      writtenParts.put(type.displayName(), below.partsOf(type));
       writtenBelow.put(type.displayName(), below.of(type));
       if (type.isRecord()) {
         type.instanceFields().stream()

@@ -8,9 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import quarry.runtime.sandbox.classes.Checker;
-import quarry.runtime.sandbox.classes.DataFlow;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 
@@ -28,10 +27,10 @@ final class WriteTracer {
   private final Set<Write> seen = new HashSet<>();
   private final ArrayDeque<Write> open = new ArrayDeque<>();
   private final Reach reach;
-  private final Predicate<Place> makesObject;
+  private final BiPredicate<Place, Class<?>> makesObject;
   private final Effects found;
 
-  WriteTracer(Reach reach, Predicate<Place> makesObject, Effects found) {
+  WriteTracer(Reach reach, BiPredicate<Place, Class<?>> makesObject, Effects found) {
     this.reach = reach;
     this.makesObject = makesObject;
     this.found = found;
@@ -77,7 +76,7 @@ final class WriteTracer {
     }
     for (int origin : operands.get(write.operand)) {
       if (origin >= 0
-          ? !makesObject.test(new Place(method, origin))
+          ? !makesObject.test(new Place(method, origin), write.kind)
           : method.isVirtual() || reach.isCalledFromOutside(method)) {
         blame(method, write.kind);
       } else if (origin < 0) {
@@ -87,12 +86,8 @@ final class WriteTracer {
   }
 
   private void passToCallers(JobClass.Method method, int origin, Class<?> kind) {
-    for (int operand = 0; operand < method.operandCount(); operand++) {
-      if (DataFlow.parameter(method.slotOfOperand(operand)) == origin) {
-        for (Place call : calls.getOrDefault(method, List.of())) {
-          add(call, operand, kind);
-        }
-      }
+    for (Place call : calls.getOrDefault(method, List.of())) {
+      add(call, method.operandOf(origin), kind);
     }
   }
 }

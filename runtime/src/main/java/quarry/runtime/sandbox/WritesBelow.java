@@ -44,6 +44,9 @@ public final class WritesBelow {
   /** Among the kinds: the code makes an {@code any}. */
   static final Class<?> ANY = Step.class;
 
+  /** Among the kinds: the code writes to a part that its owner has made. See {@link #partsOf}. */
+  static final Class<?> OWNED_PART = Cloneable.class;
+
   private static final Pattern CHANGES =
       Pattern.compile(
           "(add|remove|retain|clear|set|sort|replace|offer|poll|push|pop|put|merge|compute|insert"
@@ -65,13 +68,14 @@ public final class WritesBelow {
   /** By method, by the signature of a virtual call, and by the class of an object that is made. */
   private final Effects effects = new Effects();
 
+  private final Effects parts = new Effects();
   private final FreshObjects fresh;
   private final WriteTracer writes;
 
   WritesBelow(Reach reach) {
     this.reach = reach;
     fresh = new FreshObjects(reach);
-    writes = new WriteTracer(reach, fresh::isMadeAt, effects);
+    writes = new WriteTracer(reach, this::isMadeBelow, effects);
     for (JobClass type : reach.present()) {
       effects.calls(reach, type);
       reach.classes.ancestry(type).own().stream()
@@ -88,6 +92,24 @@ public final class WritesBelow {
 
   Set<Class<?>> of(JobClass type) {
     return Set.copyOf(effects.of(type));
+  }
+
+  /** The kinds that such writes go to, if the tasks are given an object of this class. */
+  Set<Class<?>> partsOf(JobClass type) {
+    return reach.classes.ancestry(type).own().stream()
+        .flatMap(it -> parts.of(it).stream())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private boolean isMadeBelow(Place place, Class<?> kind) {
+    if (!fresh.isMadeAt(place)) {
+      return false;
+    }
+    for (JobClass owner : fresh.owners) {
+      parts.of(owner).add(kind);
+      effects.of(place.method()).add(OWNED_PART);
+    }
+    return true;
   }
 
   public static boolean hasAWrite(Set<Class<?>> kinds) {
@@ -143,6 +165,9 @@ public final class WritesBelow {
   private void visitField(Place place, Opcode opcode, JobClass.Field field) {
     JobClass.Method method = place.method();
     boolean isStatic = field.isStatic() || reach.classes.isEnum(field.owner());
+    if (opcode == Opcode.PUTFIELD) {
+      fresh.noteSource(field, place);
+    }
     if (field.isPerTask()) {
       JobClass.Method initialiser = field.owner().perTaskInitialiser();
       if (initialiser != null) {
@@ -190,6 +215,8 @@ public final class WritesBelow {
         effects.calls(method, callee);
         if (callee.name.equals(Lambdas.FACTORY)) {
           fresh.noteLambda(callee.owner, place);
+        } else if (callee.name.equals(ConstantDescs.INIT_NAME)) {
+          fresh.noteSource(callee, place);
         }
       }
       case Checker.Call jdk when jdk.rule().has("writes") -> {

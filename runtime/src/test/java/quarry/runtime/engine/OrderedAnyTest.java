@@ -97,6 +97,7 @@ class OrderedAnyTest {
       strings = {
         "Step.any(2, i -> () -> Step.done(i == 0 ? found[0]++ > 0 : found[0] < 0))",
         "Step.any(10, i -> new Try(i, 3, 3, 7, found))",
+        "Step.any(2, i -> () -> Step.done(i == 1 || box.cells[0]++ > 0))",
         "Step.any(2, i -> () -> Step.done(i == 1 || List.of(1).toArray(boxes) == null))",
         "Step.any(2, i -> () -> Step.done(i == 1 || new long[(found[0] = 1) << 27].length == 0))",
         "Step.any(2, i -> () -> Step.done(i == 0 ? !SEEN.add(1) : SEEN.isEmpty()))",
@@ -107,7 +108,7 @@ class OrderedAnyTest {
   void norIsOneThatNoContinuationReads(String join) throws Exception {
     assertThat(
             end(
-                "var list = new ArrayList<Integer>(); var boxes = new Integer[1]; return Step.<Boolean>forward(() -> "
+                "var list = new ArrayList<Integer>(); var boxes = new Integer[1]; record Box(long[] cells) {} var box = new Box(new long[1]); return Step.<Boolean>forward(() -> "
                     + join
                     + ").then(yes -> Step.done(\"\" + yes));"))
         .containsPattern("a task changes|read-only");
@@ -160,6 +161,7 @@ class OrderedAnyTest {
   @ValueSource(
       strings = {
         "own[0]++;",
+        "class Walker { final List<Integer> path; Walker(List<Integer> it) { path = it; } void go() { path.add(1); } } new Walker(new ArrayList<>(list)).go();",
         "List<Integer> more = new ArrayList<>(list); more.add(1); list.forEach(more::add);",
         "int[][] copy = new int[2][]; for (int i = 0; i < 2; i++) copy[i] = own.clone(); copy[0][0] = 1;",
         "var set = list.stream().collect(java.util.stream.Collectors.toCollection(TreeSet::new));",

@@ -98,7 +98,10 @@ class CorpusTest {
             .findFirst()
             .orElse(Verdict.VALUE);
     Judgement found = corpus.judge(name, marking, title);
-    assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
+    assertThat(found.verdict())
+        .as("%s: %s", title, found.detail())
+        .isEqualTo(expected)
+        .isNotEqualTo(Verdict.REORDERED);
     String[] gives = corpus.comments().get(name).split("gives: ", 2);
     if (gives.length > 1) {
       assertThat(found.detail()).as(title).startsWith(new Ending.Value(gives[1]).toString());

@@ -127,6 +127,18 @@ class KnownDifferencesTest {
   }
 
   @Test
+  void aMarkedArrayIsPassedDownAndRemovedFromAList() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Marked { @PerTask static final int[] UP = {0, 1}; }
+                List<int[]> free = new ArrayList<>(List.of(Marked.UP));
+                return Step.forward(() -> Step.done("" + free.removeAll(List.of(Marked.UP))));
+                """))
+        .isPresent();
+  }
+
+  @Test
   void aQueueBreaksTiesThatDoNotMatter() throws IOException {
     assertThat(
             complaintAbout(

@@ -136,6 +136,15 @@ public final class JobClass {
       return owner.type();
     }
 
+    /** Which operand has the origin of a {@linkplain DataFlow#parameter parameter}. */
+    public int operandOf(int origin) {
+      int operand = 0;
+      while (DataFlow.parameter(slotOfOperand(operand)) != origin) {
+        operand++;
+      }
+      return operand;
+    }
+
     /** The local variable in which that operand arrives. */
     public int slotOfOperand(int operand) {
       int receivers = operandCount() - type.parameterCount();

@@ -147,6 +147,9 @@ final class Sentinels {
           .forEach(origin -> add(method, origin));
     } else if (reach.classes.isAuthors(method.owner.name)
         && FINDS_ALL.matcher(name + call.type()).matches()) {
+      if (name.matches(".*((contains|remove|retain)All|disjoint)")) {
+        arrays.add(RemadeConstants.ANY_ARRAY_IN_TWO);
+      }
       arrays.add(RemadeConstants.ANY_ARRAY);
     }
   }
@@ -158,10 +161,7 @@ final class Sentinels {
     } else if (method.isVirtual() || !method.typeOf(origin).isArray()) {
       return false;
     }
-    int operand =
-        IntStream.range(0, method.operandCount())
-            .filter(i -> DataFlow.parameter(method.slotOfOperand(i)) == origin)
-            .sum();
+    int operand = method.operandOf(origin);
     Checker.Use call = new Checker.OwnCall(method);
     return reach.methods().stream()
         .allMatch(caller ->

@@ -32,6 +32,9 @@ public final class RemadeConstants {
   /** Among the compared classes: the JDK may compare elements that are arrays of any class. */
   public static final String ANY_ARRAY = "[";
 
+  /** The same for two collections, of which one may have come down from a parent. */
+  public static final String ANY_ARRAY_IN_TWO = "[[";
+
   private static final int MAX_ELEMENT_LENGTH = 64;
 
   /**
@@ -156,7 +159,8 @@ public final class RemadeConstants {
                 field,
                 place,
                 all ->
-                    all.stream().anyMatch(Form.Done.class::isInstance)
+                    (classes.contains(";" + ANY_ARRAY_IN_TWO + ";")
+                            || all.stream().anyMatch(Form.Done.class::isInstance))
                         && areSame(asMade, elementsOf(next))));
       }
       if (next instanceof JobInstance made) {
