@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -109,6 +110,21 @@ class CrewsTest {
 
   @Test
   void aStarvedJobWithMuchCodeIsFetchedByFewStrangers() {
+    Order order = runWithMuchCode(4);
+    assertThat(order.isClosed()).isTrue();
+    assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "so small a crew gives it a third to a half of its share",
+      withExceptions = AssertionError.class)
+  void andGetsMostOfItsShare() {
+    assertThat(runWithMuchCode(1.5).isClosed()).isTrue();
+  }
+
+  /** For at most so many times as long as the job takes at its share. */
+  private Order runWithMuchCode(double times) {
     fill();
     Order order =
         grid.newResearcher(0)
@@ -116,9 +132,8 @@ class CrewsTest {
             .submit(JobSpec.of(Shape.WIDE, 150, 1_000), 1);
     long atItsShareMs = 2 * 150 * 1_000 * (RESEARCHERS + 1) / PEERS;
     assertThat(grid.world().runUntil(order::isSaved, 120_000)).isTrue();
-    // So small a crew gives it about half its share: see journal/volunteers-traffic.md.
-    assertThat(grid.world().runUntil(order::isClosed, 4 * atItsShareMs)).isTrue();
-    assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
+    grid.world().runUntil(order::isClosed, (long) (times * (double) atItsShareMs));
+    return order;
   }
 
   @Test
