@@ -18,7 +18,10 @@
 
 The seed now ends 87 s after the last fault. With the first fix alone it had not ended after 260 s. Twelve fresh seeds with needless loans ended within 206 s.
 
-**Test.** `WastersTest`.
+A backup that presses still needs a thief, and endless loans leave none. So a job of 8 s waited for the standstill's two minutes, which a model found when it forced that case.
+A lender whose core is busy with the job's other work now takes such a task back after half a minute or more. Six seeds took 38 to 54 simulated seconds, against 80 to 146.
+
+**Test.** `EndlessLoansTest.aTaskThatTheLiarSitsOnGetsItsBackup`. The case in `WastersTest` plays the lab's lies together, and now also passes if nothing presses.
 
 **What failed.** At first hand-overs pressed too. Honest subtrees are often overdue, so a job with no faults repeated more of its inner tasks, and `WorkTest` failed.
 So did backups of steps of 150 s, which are always overdue: a job with an outbreak did 6.56 times its sequential work, and 6.08 without them, on one seed. Nothing presses now in a job with steps of 30 s or more.

@@ -89,10 +89,14 @@ final class PlaceLoans implements LendableTask {
       // No deadline allows for such steps, so honest loans are overdue too.
       return false;
     }
+    return isStarved(1) || all().stream().allMatch(loan -> site.suspects().doubts(loan.holder()));
+  }
+
+  /** Whether its root has had nothing to run for so many times as long as makes a backup press. */
+  boolean isStarved(int times) {
     Root root = node.root();
     return site.nowMs() - root.servedMs()
-            > Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs())
-        || all().stream().allMatch(loan -> site.suspects().doubts(loan.holder()));
+        > times * Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs());
   }
 
   boolean refuses(PeerId thief) {

@@ -288,13 +288,22 @@ public final class Placement implements Placer {
     return place != null && place.state == Place.State.READING;
   }
 
-  /** Takes back a task that is overdue and that no thief has come for. This peer has a core. */
-  public void takeBackOverdue() {
+  /**
+   * Takes back a task that is overdue and that no thief has come for. This peer has a core, which
+   * may be busy with the job's other work. If that is a liar's, it may keep every thief busy too.
+   */
+  public void takeBackOverdue(boolean isCoreBusy) {
     Place place = shelf.firstOverdue();
-    if (place != null && place.state == Place.State.LENT) {
+    if (place != null
+        && place.state == Place.State.LENT
+        && (!isCoreBusy || isStarvedByOtherWork(place))) {
       site.env().monitor().count("loans_taken_back", 1);
       place.takeBack();
     }
+  }
+
+  private boolean isStarvedByOtherWork(Place place) {
+    return isBusy() && !isBusyUnder(place.node.root()) && place.loans.isStarved(2);
   }
 
   /** Pauses the steps under a root that nobody waits for, or lets them go on. */

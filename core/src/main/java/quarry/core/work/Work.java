@@ -410,10 +410,11 @@ public final class Work {
         || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
       stopIfEnded(share.job);
     }
+    boolean yields = scheduler.slots().yieldsTo(share.site.account());
     if (holdings.isAccepting()
-        && scheduler.slots().yieldsTo(share.site.account())
+        && (yields || hasCore(share))
         && share.job.reliesOn(env.self(), env.trust())) {
-      share.placement.takeBackOverdue();
+      share.placement.takeBackOverdue(!yields);
     }
   }
 

@@ -13,6 +13,8 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.kernel.Workers;
+import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -32,6 +34,7 @@ class EndlessLoansTest {
 
   private final List<Lent> loans = new ArrayList<>();
   private @Nullable Job job;
+  private boolean sits;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -61,6 +64,18 @@ class EndlessLoansTest {
         grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 200, 500).withDepth(100), 1);
     order.whenSaved(() -> job = order.chain().job());
     assertThat(grid.world().runUntil(order::isClosed, 200_000)).isTrue();
+    assertThat(loans).isNotEmpty();
+  }
+
+  /** No core is ever idle for a backup, and a standstill is noticed only after two minutes. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aTaskThatTheLiarSitsOnGetsItsBackup(long seed) {
+    sits = true;
+    Grid grid = withLiar(seed);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 8, 1000), 1);
+    assertThat(grid.world().runUntil(() -> job != null, 20_000)).isTrue();
+    assertThat(grid.world().runUntil(order::isClosed, 100_000)).isTrue();
     assertThat(loans).isNotEmpty();
   }
 
@@ -140,8 +155,22 @@ class EndlessLoansTest {
     liar.markDishonest();
     liar.machine()
         .wrap(env -> env.withNetwork((to, truth) -> env.network().send(to, change(to, truth))));
+    if (sits) {
+      liar.machine().wrap(env -> env.withWorkers(sitting(env.workers())));
+    }
     renew(grid.start(), liar.machine().env());
     return grid;
+  }
+
+  /** The lie begins with the first task that it has borrowed. */
+  private Workers sitting(Workers real) {
+    return Misconduct.workers(
+        real,
+        (of, order, done) -> {
+          boolean isBorrowed = !order.hasMaxFuel() && order.getTask().getDepth() > 0;
+          job = isBorrowed ? of : job;
+          return real.run(of, order, isBorrowed ? _ -> {} : done);
+        });
   }
 
   private Message change(PeerId thief, Message truth) {
