@@ -59,4 +59,4 @@ With the first attempt `OutbreakTest.alsoWhoeverIsDrawnToCheck` also failed a jo
 - A liar's own appeals can take three quarters of a job's time on peers that it could not reach before, but not on the root's holder.
 - A copy of the job's true root has no lenders, so its holder grants nothing. A guest that finds a long step running goes back.
 - A job that is narrower than the grid still takes [up to five times as long](#narrow-jobs).
-- `fleet` drained in the simulator with 100 peers (seed 1), and with 200 (seed 7, with needless loans from 202 s on), with no violation. Neither was run without appeals, and no fleet of 1,000 was run to its end.
+- `fleet` drained in the simulator with 100 peers (seed 1), and with 200 (seed 7, with needless loans from 202 s on), with no violation. Neither was run without appeals. The fleet of 1,000 has [drained only without inputs](draining-the-fleet.md).

@@ -8,4 +8,6 @@
 
 **Weighed.** A list does not say where its elements end, and a peer resolves joins without the codec. Cutting a range needs such an index in each range's value. Keeping the whole range that passes the limit could make the end wait for hundreds of MiB. Either changes a certified outcome, so peers of two releases would contradict each other unless the rule follows the job's runtime.
 
+The failure could also carry the range's first payloads, and leave the reader to find the last whole value. But then no client knows how many parts it has before it has fetched them all.
+
 **Test.** `CarriedPartsTest` is expected to fail.

@@ -34,4 +34,4 @@ item in turn would not help: a host is told which items were drawn, and spreads 
 - A job of rounds redid five certified rounds after a blackout or a resumption, in one seed of about 40 (`KeptWorkTest`, seed 1 shifted by
   2,000). Its root had had two rival holders, twice. The guess is that of two certified graphs for one task the shorter was taken. Not confirmed.
 - In one healthy job, a keeper's totals dipped for some seconds, so status said that its figures may lag. `aJobThatGetsOnHasNoReason` forbids that.
-- One researcher got 0.75 of a fair share in `FairSharesTest`, against 0.8. Not traced.
+- One researcher got 0.75 of a fair share in `FairSharesTest`, against 0.8. Its six cases on twelve seeds each fell below 0.8 in 4 runs of 72. Not traced.
