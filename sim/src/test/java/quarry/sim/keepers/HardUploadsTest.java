@@ -31,9 +31,12 @@ class HardUploadsTest {
   private static final int MB = 1 << 20;
 
   private long placedBytes;
+  private boolean listsLag = true;
 
-  @Test
-  void theAnswerComesFifteenSecondsAfterTheOnlyGatewayIsCutOff() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void theAnswerComesFifteenSecondsAfterTheOnlyGatewayIsCutOff(boolean listsLag) {
+    this.listsLag = listsLag;
     Bench bench = new Bench(1, 10).start();
     Bench.Attempt attempt = begin(bench, 1);
     cutInMidUpload(bench);
@@ -88,7 +91,7 @@ class HardUploadsTest {
       ByteString value = noise(i, bytes);
       Piece piece = new Piece(Rope.role(1), bytes, () -> value, null);
       packer.addResult("r" + i, job, new Rope.Builder().add(piece).build());
-      sources.put(Hash.from(piece.name().getHash()), job.bytes());
+
       List<PeerId> holders =
           bench.stations.getFirst().membership.members().surest(Job.keepersKey(place), 8).stream()
               .map(Member::peer)
@@ -99,6 +102,9 @@ class HardUploadsTest {
     }
     bench.world.runFor(5_000);
     InputData data = packer.pack(InputPacker.Progress.NONE);
+    data.local()
+        .getSourcesList()
+        .forEach(it -> sources.put(Hash.from(it.getChunkHash()), it.getJob()));
     JobData ticket =
         new JobData() {
           @Override
@@ -152,7 +158,7 @@ class HardUploadsTest {
         .world
         .network()
         .filter((from, to, message) ->
-            from.equals(gateway) == to.equals(gateway) || message.hasMembers());
+            from.equals(gateway) == to.equals(gateway) || (listsLag && message.hasMembers()));
   }
 
   private static Submitted replyWithin(Bench bench, Bench.Attempt attempt, long limitMs) {

@@ -246,15 +246,15 @@ class InputSharesTest {
     }
   }
 
-  @Test
-  void withNoHeirsTheOtherKeepersMakeUpForTwoLossesAndForDamage() {
+  @ParameterizedTest
+  @CsvSource({"300, 5", "2000, 6"})
+  void withNoHeirsTheOtherKeepersMakeUpForTwoLossesAndForDamage(long roomMb, int copies) {
     Bench bench = new Bench(9, 8).start();
-    // With more room, each would copy all of the inputs anyway.
-    bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(300 * MB));
+    bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(roomMb * MB));
     List<Station> keepers = bench.keepersOf(saved(bench, begin(bench, bench.client())));
     keepers.subList(0, 2).forEach(keeper -> keeper.machine.powerOff());
     bench.world.runFor(150_000);
-    assertThat(fewestCopies(bench.up())).isEqualTo(5);
+    assertThat(fewestCopies(bench.up())).isEqualTo(copies);
 
     Station rotten = bench.up().getFirst();
     payloads()
@@ -264,7 +264,7 @@ class InputSharesTest {
     rotten.machine.crash();
     rotten.boot();
     bench.world.runFor(150_000);
-    assertThat(fewestCopies(bench.up())).isEqualTo(5);
+    assertThat(fewestCopies(bench.up())).isEqualTo(copies);
   }
 
   @Test
