@@ -8,7 +8,7 @@
 
 **Fix.** `rotate` first learns the members in the grid's renewals, and refuses while a member whom it does not know has a peer online. That leaves those with neither. A key from the old root is known to whoever stole that root, and the copy cannot tell a forgotten member from a new one. Inviting such members again before the rotation records them. Afterwards, `join` names the member's key, and the operator vouches for it with `invite --member-key`. The folder checks that an earlier root gave that key to that name.
 
-**Test.** `CommandOrdersTest.anOldCopyRotatesOnlyOnceItKnowsTheMembersWhoAreOnline`. `RotationTest.aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited`.
-That test first demanded the old key unasked. No rule can give that: the folder then has the very bytes of one that invites a true newcomer, who must not get it.
+**Test.** `CommandOrdersTest.anOldCopyRotatesOnlyOnceItKnowsTheMembersWhoAreOnline`. `RotationTest.itDoesOnceTheOperatorVouchesForTheKey`.
+`aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited` demands the old key unasked, and is expected to fail. No rule can give that: the folder then has the very bytes of one that invites a true newcomer, who must not get it.
 
 **Cost.** A second invitation for each such member.

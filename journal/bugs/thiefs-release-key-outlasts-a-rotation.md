@@ -10,6 +10,6 @@
 
 **Test.** `RotationTest.aReleaseKeyThatAThiefHasNamedEndsWithTheRotationWhateverItsDate` and `CommandOrdersTest.aRotationKeepsTheFoldersOwnReleaseKeyButNotAThiefs`.
 
-**Cost.** A restored folder, or one of 0.4.0, needs the key's file beside it or `--key`.
+**Cost.** A restored folder, or one of 0.4.0, needs the key's file beside it or `--key`: `CommandOrdersTest.anOldCopyRotatesWithoutDroppingALaterReleaseKey` is expected to fail.
 
 **Still open.** [What no rotation cures](../limits-of-keys.md).

@@ -62,6 +62,11 @@ class CommandOrdersTest {
   private final Set<String> renewed = ConcurrentHashMap.newKeySet();
   private final List<Path> releaseKeys = new CopyOnWriteArrayList<>();
 
+  /** The number of the last release key that the folder made, and the same for each backup. */
+  private volatile int releaseKeysOfFolder;
+
+  private final Map<Path, Integer> releaseKeysOfBackup = new HashMap<>();
+
   @BeforeEach
   void up() throws Exception {
     folder = dir.resolve("cooperative");
@@ -324,6 +329,19 @@ class CommandOrdersTest {
     assertThat(isRenewedAt(0, again)).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "without its file, that key looks like a thief's",
+      withExceptions = AssertionError.class)
+  void anOldCopyRotatesWithoutDroppingALaterReleaseKey() throws Exception {
+    replaceReleaseKey();
+    restore(backups.getFirst());
+
+    run("rotate");
+
+    assertThat(publishesWith(releaseKeys.getLast())).isTrue();
+  }
+
   private boolean isRenewedAt(int peer, Profile member) {
     try {
       var found = ClientConnection.renewalAt(member, addresses.get(peer), Duration.ofSeconds(5));
@@ -481,10 +499,16 @@ class CommandOrdersTest {
     Path key = dir.resolve("release-" + releaseKeys.size());
     run("release", "key", "--key", key);
     releaseKeys.add(key);
+    releaseKeysOfFolder = releaseKeys.size();
   }
 
   private void rotate() throws IOException {
-    run("rotate", "--key", dir.resolve("release-" + (releaseKeys.size() - 1)));
+    if (releaseKeys.size() > releaseKeysOfFolder) {
+      // The folder did not make the grid's key, and so cannot tell it from a thief's.
+      run("rotate", "--key", releaseKeys.getLast());
+    } else {
+      run("rotate");
+    }
     backups.clear();
     backUp();
   }
@@ -532,6 +556,7 @@ class CommandOrdersTest {
     Files.copy(folder.resolve("cooperative.key"), backup.resolve("cooperative.key"));
     Files.copy(operator.folder().resolve("charter"), backup.resolve("charter"));
     backups.add(backup);
+    releaseKeysOfBackup.put(backup, releaseKeysOfFolder);
     history.add("back up");
   }
 
@@ -539,6 +564,7 @@ class CommandOrdersTest {
     Files.copy(
         backup.resolve("cooperative.key"), folder.resolve("cooperative.key"), REPLACE_EXISTING);
     Files.copy(backup.resolve("charter"), operator.folder().resolve("charter"), REPLACE_EXISTING);
+    releaseKeysOfFolder = releaseKeysOfBackup.get(backup);
     history.add("restore " + backups.indexOf(backup));
   }
 

@@ -130,7 +130,18 @@ class RotationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the copy cannot tell such a member from a new one, who must get a new key",
+      withExceptions = AssertionError.class)
   void aCopyThatHasRotatedRenewsAMemberWhomTheOriginalInvited() throws IOException {
+    ByteString key = invite(cooperative.operator(), "newcomer").member().getOwnerKey();
+    oldCopy.rotate();
+
+    assertThat(invite(oldCopy, "newcomer").member().getOwnerKey()).isEqualTo(key);
+  }
+
+  @Test
+  void itDoesOnceTheOperatorVouchesForTheKey() throws IOException {
     Profile newcomer = cooperative.join("newcomer");
     Hash key = newcomer.identity().owner().key();
     oldCopy.rotate();
