@@ -2,6 +2,8 @@ package quarry.sim.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -9,6 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.core.transport.LinkRules;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.SetUp;
@@ -19,8 +23,31 @@ import quarry.wire.Message;
 
 /** An open bug of two peers behind NAT, whose first relay loses a few of their messages. */
 class KnownDropsTest {
+  private Message query =
+      Message.newBuilder().setMembers(MembersMessage.newBuilder().setLengthQuery(1)).build();
+
   @Test
   void aSenderLeavesARelayThatDropsOneEnvelopeInFortyOne() {
+    assertItIsLeft();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the request for a receipt may have overtaken what is missing",
+      withExceptions = AssertionError.class)
+  void andAlsoAmidBulk() {
+    query =
+        query.toBuilder()
+            .setUnknownFields(
+                UnknownFieldSet.newBuilder()
+                    .mergeLengthDelimitedField(
+                        999, ByteString.copyFrom(new byte[LinkRules.PACKET_BYTES / 2]))
+                    .build())
+            .build();
+    assertItIsLeft();
+  }
+
+  private void assertItIsLeft() {
     Grid grid = Wired.grid(new World(SetUp.SEED), 16, i -> i < 14 ? Wired.OPEN : Wired.NAT);
     Machine sender = grid.hosts().get(14).machine();
     Machine addressee = grid.hosts().get(15).machine();
@@ -55,9 +82,7 @@ class KnownDropsTest {
     assertThat(answered[0]).isEqualTo(200);
   }
 
-  private static void ask(Grid grid, Machine sender, Machine addressee, int times) {
-    Message query =
-        Message.newBuilder().setMembers(MembersMessage.newBuilder().setLengthQuery(1)).build();
+  private void ask(Grid grid, Machine sender, Machine addressee, int times) {
     for (int i = 0; i < times; i++) {
       sender.env().network().send(addressee.id(), query);
       grid.world().runFor(250);
