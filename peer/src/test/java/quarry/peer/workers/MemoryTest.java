@@ -75,7 +75,9 @@ class MemoryTest {
     try (LonePeer peer = new LonePeer(folder, 201)) {
       Job hog = peer.job(prepare("use", 0, 500));
       Job small = peer.job(prepare("use", 0, 0));
-      assertThat(peer.await(peer.start(hog, root(hog))).getTrouble())
+      StepReport death = peer.await(peer.start(hog, root(hog)));
+      assertThat(death.getFatal()).as("so small a heap says nothing of the task").isFalse();
+      assertThat(death.getTrouble())
           .startsWith("Big[name=use, n=0, mib=500] needs more than the 201 MiB of memory");
       // It may have died once, if the hog was quicker than the order to move.
       peer.await(peer.start(small, root(small)));

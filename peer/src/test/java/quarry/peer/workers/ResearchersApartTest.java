@@ -107,6 +107,25 @@ class ResearchersApartTest {
   }
 
   @Test
+  void thoseWithLargeHeapsDo() throws Exception {
+    Path source = Files.writeString(folder.resolve("Spin.java"), SPIN);
+    JobPackage spin = JobPackage.prepare(source, List.of(), List.of(), folder);
+    try (LonePeer peer = new LonePeer(folder, 251, "-Xms100m")) {
+      for (int researcher = 1; researcher <= 2; researcher++) {
+        Job endless = peer.job(spin);
+        peer.workers.run(endless, LonePeer.root(endless), _ -> {});
+        peer.researcher = LonePeer.researcher(researcher);
+      }
+      peer.passUntil(() -> peer.processes().size() == 2);
+      for (ProcessHandle worker : peer.processes()) {
+        peer.passCpu(worker, 3);
+      }
+
+      assertThat(peer.workers.hasRoom(peer.job(spin))).isFalse();
+    }
+  }
+
+  @Test
   void theLargeHeapChangesResearchersOnlyAfterATurn() throws Exception {
     try (LonePeer peer = new LonePeer(folder, 175)) {
       Job first = peer.job(fib(1), 170);

@@ -39,7 +39,7 @@ class FewVolunteersTest {
 
     grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1, 10), 1);
 
-    assertThat(grid.finish(90_000)).isTrue();
+    assertThat(grid.finish(30_000)).isTrue();
     assertThat(grid.report("few volunteers").violations()).isEmpty();
   }
 }
