@@ -7,7 +7,7 @@ The promise check found the reverse: a machine whose short invitation had expire
 
 **Cause.** `--all` looked only at each member's latest certificate, and the grid got only each member's longest.
 
-**Fix.** `--all` takes everyone with any certificate in force, and gives back no right that has expired. The grid also gets a shorter renewal, and offers it to the machines that it outlasts. No machine takes a certificate that its own has replaced.
+**Fix.** `--all` takes everyone with any certificate in force, and gives back no right that has expired. The grid also gets a shorter renewal, and offers it to the machines that have the short invitation. No machine takes a certificate that its own has replaced.
 
 **Test.** `CommandOrdersTest.allIncludesAMemberWhoseShortInvitationHasExpiredButNotItsRights` and `aShortRenewalReachesItsMachineAndALongerOneTheOthers`; `UpdateTest.norDoesItOnceThatHasExpired`.
 

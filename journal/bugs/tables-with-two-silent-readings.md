@@ -6,7 +6,7 @@
 
 **Cause.** The second reading counted only if the table showed one of a list of signs.
 
-**Fix.** [Those tables are refused](../reading-tables.md), and the message says how to choose: quotes around the titles, or one more decimal. A word that comes again in its column shows a row to be data.
+**Fix.** [Those tables are refused](../reading-tables.md), and the message says how to choose: quotes around the titles, or one more decimal.
 
 **Test.** `SweepTest.cellsWithTwoReadingsAreRefused` and `noCellIsLostOnTheWayInOrOut`.
 

@@ -110,8 +110,7 @@ final class TableReadings {
             && !isRuledOutByTypes(other, chosen, cellsUnder)
             && ((readsOthers && other.titles().size() > 1)
                 || !isHarmlessAsARow(other, chosen, isColumn))
-            && !isNumberedAsARow(other, chosen, isColumn)
-            && !isAmidItsRows(other, chosen, isColumn)) {
+            && !isNumberedAsARow(other, chosen, isColumn)) {
           throw ambiguous(chosen, other);
         }
       } else if (fit.compareTo(Fit.RAGGED) >= 0 && fit(chosen) != Fit.NONE) {
@@ -204,42 +203,15 @@ final class TableReadings {
         || layout.titles().stream().filter(isColumn).anyMatch(CAPITALISED.asPredicate());
   }
 
-  /** No program quotes a name in one row and not in another, so this is the user's word. */
+  /** A program may quote all cells of a title, but only a user quotes just the names. */
   private boolean isMarkedByQuotes(Layout header, Layout rival, Predicate<String> isColumn) {
-    return places(header, isColumn).stream().allMatch(lineOf(header)::isQuoted)
+    return IntStream.range(0, header.titles().size())
+            .allMatch(i -> lineOf(header).isQuoted(i) == isColumn.test(header.titles().get(i)))
         && places(rival, isColumn).stream().noneMatch(lineOf(rival)::isQuoted);
   }
 
   private CsvLine lineOf(Layout candidate) {
     return requireNonNull(written.get(candidate));
-  }
-
-  /** Whether a word of it, or of a row between the two, comes again in that column below it. */
-  private boolean isAmidItsRows(Layout later, Layout first, Predicate<String> isColumn)
-      throws IOException {
-    if (later.separator() != first.separator()
-        || later.titles().equals(first.titles())
-        || isLikeATitle(first, isColumn)
-        || fit(first) != Fit.FULL) {
-      return false;
-    }
-    for (Layout above : candidates) {
-      if (above.separator() == later.separator()
-          && above.headerLine() > first.headerLine()
-          && above.headerLine() <= later.headerLine()) {
-        List<Integer> words = places(above, it -> !it.isBlank() && !isNumber(it));
-        if (hasRow(
-            later,
-            row ->
-                !row.cells().equals(later.titles())
-                    && words.stream()
-                        .anyMatch(i ->
-                            i < row.width() && row.cells().get(i).equals(above.titles().get(i))))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   /** Whether it has a number in an unread column of numbers. A year may be a column's title. */
@@ -334,7 +306,7 @@ final class TableReadings {
    */
   private void requireNoDecimalCommas(Layout chosen, Cells cells, boolean dropsDecimals)
       throws IOException {
-    if (chosen.separator() != ',' || chosen.titles().size() < 2 || lineOf(chosen).hasQuotes()) {
+    if (chosen.separator() != ',' || chosen.titles().size() < 2 || lineOf(chosen).isQuoted(0)) {
       return;
     }
     if (!hasRow(chosen, DecimalCommas::hasPartingComma)
@@ -387,7 +359,7 @@ final class TableReadings {
         other,
         one.headerLine() == other.headerLine()
             ? "Take the separators out of its titles"
-            : "If the first is a title, delete it. If it is the header, put its titles in quotes, and leave the same words in the second without");
+            : "If the first is a title, delete it. If it is the header, put quotes around just those of its titles that are read, and none around those words in the second");
   }
 
   private Problem ambiguous(Layout one, Layout other, String advice) {

@@ -282,7 +282,7 @@ class CommandOrdersTest {
 
   @Test
   void aShortRenewalReachesItsMachineAndALongerOneTheOthers() throws Exception {
-    Instant end = Instant.now().plus(Duration.ofDays(100));
+    Instant end = Instant.now().plus(Duration.ofDays(10));
     Profile desktop =
         Cooperative.open(folder).invite("guest", "main", false, end).join(dir.resolve("desktop"));
     renew("guest");
@@ -296,7 +296,8 @@ class CommandOrdersTest {
     Identity later = Renewal.fetchIfDue(laptop, addresses.get(0)).identity();
     assertThat(later.expiresMs()).isGreaterThan(laptop.identity().expiresMs());
     assertThat(later.maySubmit()).isTrue();
-    assertThat(isRenewedAt(0, desktop)).isTrue();
+    assertThat(Renewal.fetchIfDue(desktop, addresses.get(0)).identity().expiresMs())
+        .isGreaterThan(later.expiresMs());
   }
 
   @Test

@@ -123,7 +123,7 @@ public final class ReleaseCommand {
             .formatted(version, String.join(", ", files.keySet())));
   }
 
-  @Command(description = "Withdraw the published release. Peers that run it already keep it.")
+  @Command(description = "Withdraw the published release. Peers on which it has come up keep it.")
   void stop(@Mixin KeyOption key, @Mixin GridOptions grid, @Mixin Output output)
       throws IOException {
     new Publisher(grid, output)

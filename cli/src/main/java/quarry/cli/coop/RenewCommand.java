@@ -150,7 +150,7 @@ public final class RenewCommand implements Callable<Integer> {
     }
     if (!onEarlierTerms.isEmpty()) {
       output.note(
-          "The last invitation of these has expired, but an earlier one holds and is renewed: %s. `quarry revoke` ends it."
+          "The last invitation of these has expired, but an earlier one holds. They are renewed with only the rights that both gave: %s. A roster gives others."
               .formatted(String.join("; ", onEarlierTerms)));
     }
     if (!losingRights.isEmpty()) {

@@ -79,7 +79,7 @@ public final class RotateCommand implements Callable<Integer> {
     }
     if (!cooperative.rotate().getBody().getReleaseKey().equals(named)) {
       output.note(
-          "The grid's release key was not made from this folder and is not in %s, so it is dropped, with what it has published. `quarry release key` makes a new one."
+          "This folder has no record of making the grid's release key, which is not in %s either. So it is dropped, with what it has published. `quarry release key` makes a new one."
               .formatted(releaseKey.file));
     }
   }

@@ -116,7 +116,8 @@ public final class Profile {
     // The `leave` of 0.4.0 does not know the files that later releases keep there.
     String[] workers = folder.resolve("releases").toFile().list();
     if (workers != null
-        && Stream.of(workers).allMatch(it -> it.matches("restored|[a-z]+-[\\d.]+\\.start"))) {
+        && Stream.of(workers)
+            .allMatch(it -> it.matches("restored|[a-z]+-[\\d.]+\\.(start|kept)"))) {
       names.remove("releases");
     }
     if (!names.isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Chunks;
+import quarry.core.identity.Certificates;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -185,12 +186,13 @@ public final class Publications {
     holds.add(fetch(edition, file, _ -> payloads.read(Chunks.payload(file, chunk), end)));
   }
 
-  /** After a member's longest may come a shorter renewal, for the machines that it outlasts. */
+  /** After a member's longest may come a shorter renewal, for machines that are past the first. */
   private @Nullable MemberCertificate certificateIn(ByteString shard, Identity member) {
-    long passedMs = Math.max(member.expiresMs(), env.clock().wallMs());
+    long ownRankMs = Certificates.rankMs(member.credential().getMember().getBody());
     return Edition.parse(RenewalShard.parser(), shard).getMembersList().stream()
         .filter(it -> it.getBody().getOwnerKey().equals(member.owner().bytes()))
-        .reduce((longer, later) -> later.getBody().getExpiresMs() > passedMs ? later : longer)
+        .reduce(
+            (longer, later) -> Certificates.rankMs(longer.getBody()) < ownRankMs ? later : longer)
         .orElse(null);
   }
 

@@ -338,6 +338,7 @@ class UpdateTest {
   @Test
   void theWorkersFilesThatAnOlderLeaveMissesDoNotBarAJoin() throws Exception {
     KeptWorkers.save(releases(), "java-1", _ -> new ProcessBuilder("java"));
+    releases().keepProgram("java-1", Files.writeString(dir.resolve("old.jar"), "old"), 2);
     assertThat(join(Cooperative.create(dir, "test", _ -> {}), 100).identity().ownerName())
         .isEqualTo("ada");
   }
