@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Runs;
@@ -191,6 +192,36 @@ class OrderedAnyTest {
         .extracting(Vertex::getKind)
         .contains(Vertex.Kind.ANY)
         .doesNotContain(Vertex.Kind.FIRST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the copy is taken for shared data, so the join is ordered",
+      withExceptions = AssertionError.class)
+  void aSearchThatChangesOnlyItsOwnCopyHoldsNoTrueTaskUp() throws Exception {
+    String job =
+        """
+        public record Job() implements Task<Boolean> {
+          static final class Board {
+            final int[] rows;
+            Board(int[] from) { rows = from.clone(); }
+            Board with(int column) { Board next = new Board(rows); next.put(column); return next; }
+            void put(int column) { rows[0] = column; }
+          }
+
+          record Search(Board board, int n) implements Task<Boolean> {
+            public Step<Boolean> run() {
+              return n < 0 ? Step.done(true) : Step.forward(new Search(board.with(n), n + 1));
+            }
+          }
+
+          public Step<Boolean> run() {
+            Board board = new Board(new int[1]);
+            return Step.any(List.of(new Search(board, 0), new Search(board, -1)));
+          }
+        }
+        """;
+    assertThat(TestJobs.answerOf(TestJobs.source(job))).isEqualTo(true);
   }
 
   private static String end(String body) throws Exception {
