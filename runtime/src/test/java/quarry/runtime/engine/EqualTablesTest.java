@@ -14,6 +14,7 @@ class EqualTablesTest {
       strings = {
         "for (int it : used) sum = 3 * sum + it;",
         "for (int it : used) sum = it;",
+        "int rate = 1; for (int it : used) { if (it > 2) rate = 10 * it; sum += rate; }",
         "for (int it : used) sum += sum % 3 + it;",
         "for (int it : used) { if (it == 2) break; sum += it; }",
         "int n = 0; for (int it : used) sum += it * n++;",

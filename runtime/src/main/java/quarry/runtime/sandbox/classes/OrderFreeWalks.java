@@ -72,7 +72,7 @@ final class OrderFreeWalks {
                 !(method.code().get(at) instanceof Instruction it)
                     || ((at == test + 2 || isPure(it))
                         && staysInTheLoop(values, at, test - 2, end)
-                        && onlyAccumulates(values, at, end)));
+                        && onlyAccumulates(values, at, test, end)));
   }
 
   /** Nor may it choose or copy a value, by which the last element could have the last word. */
@@ -89,14 +89,19 @@ final class OrderFreeWalks {
   /**
    * A value that outlasts its turn must be a sum or the like, which nothing else in the loop reads.
    */
-  private static boolean onlyAccumulates(DataFlow values, int at, int end) {
+  private static boolean onlyAccumulates(DataFlow values, int at, int start, int end) {
     List<Integer> users = values.usersOf(at).stream().map(DataFlow.Operand::at).toList();
     Instruction made = values.instruction(at);
     boolean combines =
         COMBINES.matcher(made.opcode().name()).matches()
             || calls(made, "java/lang/Math.min")
             || calls(made, "java/lang/Math.max");
-    return users.stream().allMatch(user -> user > at && user < end)
+    // A use that may get a value from before the loop may also get one from an earlier turn.
+    boolean isOfOneTurn =
+        values.usersOf(at).stream()
+            .flatMap(use -> values.operandsOf(use.at()).get(use.index()).stream())
+            .allMatch(origin -> origin > start && origin < end);
+    return (isOfOneTurn && users.stream().allMatch(user -> user > at && user < end))
         || (combines && users.stream().filter(user -> user < end).toList().equals(List.of(at)));
   }
 
