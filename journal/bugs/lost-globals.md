@@ -16,7 +16,7 @@
 
 A model testing the fix showed right programs that its first form failed. It blamed a suspect global when any other changed, and took all results of one function, such as an `xmalloc`, for one object.
 
-The root's set-up is caught even if tasks write the global too: a bound, a board, a map or a seed. That takes a task that reads it first on every path, and a function of the root's that writes it and that the task lacks. Tables that each task fills have that function, and scratch data is written first. A model testing this rule found three more kinds of scratch that it refused: `resize`, `free` and a flag that both set.
+The root's set-up is caught even if tasks write the global too: a bound, a board, a map or a seed. That takes a task that reads it first on every path, and a function of the root's that writes it and that the task lacks. Tables that each task fills have that function, and scratch data is written first. A model testing this rule found more scratch that it refused: `free`, and a flag that both set alike. Those now pass. Letting `resize` and `realloc` pass too brought wrong values back, since they keep the contents.
 
 **What cannot be caught.** A global that both tasks update is a counter of its own in one program and a shared one in the next, with the same code. A task that first writes one part of a global may then read the root's other parts. An address that passes through other memory or arithmetic before it is cast is not followed.
 

@@ -236,10 +236,13 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
 
 #define QUARRY_CHECKED_(function, args) \
   ((void)sizeof((function)args == (quarry_step)0), (quarry_function)(function))
+// The rest of a matrix, or else of the one array.
 #define QUARRY_SIZED_(state) \
   ((__typeof__(*state) *)quarry_sized_(state, sizeof(*state), QUARRY_IS_ARRAY_(state), \
                                        __builtin_classify_type(*state), \
-                                       __builtin_object_size(state, 2), #state))
+                                       strstr(#state, "][0]") ? __builtin_object_size(state, 2) \
+                                                              : __builtin_object_size(state, 3), \
+                                       #state))
 #define QUARRY_CALL_(function, args, ...) \
   QUARRY_CHECKED_(function, args), \
       quarry_at_offset_(quarry_bytes(QUARRY_SIZED_((__VA_ARGS__)), \

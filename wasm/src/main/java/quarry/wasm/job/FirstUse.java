@@ -14,10 +14,9 @@ import quarry.wasm.job.LlvmProgram.Instruction;
 /** What a task does first with a global, on each path through its code. */
 final class FirstUse {
   /** These read an object of the C++ library only to discard its contents. */
-  private static final Pattern RESETS =
-      Pattern.compile("clear|assign|resize|operator=|swap|reset|str");
+  private static final Pattern RESETS = Pattern.compile("clear|assign|operator=|swap|reset|str");
 
-  private static final Pattern FREES = Pattern.compile("@(free|realloc|_Zd[al]Pv.*)");
+  private static final Pattern FREES = Pattern.compile("@(free|_Zd[al]Pv.*)");
 
   private final LlvmProgram program;
   private final Set<String> addresses;

@@ -40,6 +40,7 @@ final class LlvmProgram {
       String result,
       String kind,
       List<List<String>> operands,
+      String firstOperandText,
       Supplier<Origin> origin) {
     Stream<String> values() {
       return operands.stream().flatMap(List::stream);
@@ -141,6 +142,7 @@ final class LlvmProgram {
         line.group(1) == null ? "" : line.group(1) + function,
         line.group(2),
         split(operands).stream().map(it -> values(it, function, global)).toList(),
+        split(operands).getFirst(),
         () -> types.originOf(location));
   }
 

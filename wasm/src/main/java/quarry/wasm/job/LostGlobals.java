@@ -148,7 +148,7 @@ final class LostGlobals {
                         && program.originOf(it).calls().isEmpty())));
     return tasks.entrySet().stream()
         .filter(task -> !functionsOf(task.getValue().usersOf(global)).containsAll(setters))
-        .filter(task -> !(isFlag(root, global) && isFlag(task.getValue(), global)))
+        .filter(task -> !isFlag(global, root, task.getValue()))
         .filter(task -> readsFirst(task.getKey(), task.getValue(), global))
         .limit(1)
         .map(task ->
@@ -158,11 +158,20 @@ final class LostGlobals {
                     + ". If it is scratch data, set it before reading it"));
   }
 
-  /** Whether it is given constants, and nothing else. */
-  private static boolean isFlag(AddressFlow flow, String global) {
-    List<Instruction> stores =
-        flow.usersOf(global).filter(it -> it.kind().equals("store")).toList();
-    return !stores.isEmpty() && stores.stream().allMatch(it -> it.operand(0).isEmpty());
+  /** Whether both give it one and the same constant, and nothing else. */
+  private static boolean isFlag(String global, AddressFlow root, AddressFlow task) {
+    List<String> stored = storedIn(global, root);
+    return stored.size() == 1
+        && !stored.getFirst().contains("%")
+        && stored.equals(storedIn(global, task));
+  }
+
+  private static List<String> storedIn(String global, AddressFlow flow) {
+    return flow.usersOf(global)
+        .filter(it -> it.kind().equals("store"))
+        .map(Instruction::firstOperandText)
+        .distinct()
+        .toList();
   }
 
   private boolean readsFirst(String task, AddressFlow flow, String global) {
