@@ -11,6 +11,8 @@ An `any` that answers at once [hides the writes](bugs/any-hides-a-write.md) of t
 
 A model testing the fix showed that a helper object which works on its own copy was such a wrong guess. A field that only ever gets new objects now counts only if the join holds an object of its class.
 
+That is not enough. A second model wrote 20 ways to copy a board, and 10 were taken for shared data, among them a copy constructor. With an endless search to the left, those fail where 0.4.0 gave true. More patterns will not close this.
+
 With shared tasks, the task to the left may be a cycle that a later one decides. An ordered join that passed over cycles would have no fixed point: one more level of depth can turn true into a failure, so peers that enter a cycle at different places would disagree.
 
 So the join stops at the cycle, as plain Java does, and the whole job is then run again with no order (`SecondPass`). Writes can be hidden in that pass, but such a job has no value in plain Java.

@@ -17,8 +17,24 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | default | 18c8e9dd | 5294 | **Failed.** All 1,387 jobs ended rightly. Two answers were late, one of them "no answer" after 26 s in `broken_uploads`. Untraced |
 | two liars | 5c544055 | 27842 | Stopped in its second scenario, with no verdict. `strike` took 540 s at a load of 140 |
 | two liars | 5c544055 | 27842 | Passed, with 385 jobs, once the other runs had ended |
+| `emptied_cancel` on 5; `graphs`; `evictions`; `second_leave`; `revoke_busy` (each with the rest of its line) | c5397d79 | 9171, 2840, 6324, 477, 32030 | Passed, with 445 jobs |
+| `new_contacts`; `last_five` | c5397d79 | 22028, 14705 | **Failed.** All jobs ended rightly. Four answers took up to 12.7 s, with two grids on eight cores |
+| `remote_renewal` | c5397d79 | 30434 | **Failed.** [An expired member saved a job](bugs/renewals-after-a-short-invitation.md), and two answers were late. It passed after the fix |
+| `long_idle` | c5397d79 | 32629 | **Failed.** All 298 jobs ended rightly. Three waits were too long, up to 6.2 s |
+| crews | c5397d79 | 1283 | Stopped with no verdict. 70 peers took 491 s to start on eight cores |
+| `tricky` | 8715ee55 | 21764 | **Failed.** All 402 jobs ended rightly. A peer refused connections for 2 s, while it restarted over a damaged database |
+| `parts` | 8715ee55 | 18228 | **Failed.** 446 of 447 jobs ended, and 11 answers were late. The other had waited for a dispute, and was being done again after 9 minutes |
+| `flapping` with a liar | while uploads were being mended | 8026 | **Failed,** with 40 late answers, an unsettled retry and a job that ended too late, at a load of over 100 |
+| `heavy` | after [its fix](bugs/hungry-tasks-are-late.md) | | Passed, at 86 of 90 s |
+| `parts` | 6083f4c1 | 18228 | Passed, with 312 jobs, on twelve cores in place of eight |
+| liar | f241bc02 | 23038 | **Failed.** 685 of 686 jobs ended. The other was being done again after 5 minutes. One answer was late, and a damaged peer refused three connections |
 
-The other lines, and the sweep of `chaos-all`, have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
+No run gave a wrong value. The late answers and long waits came on full cores, and were not profiled.
+
+`chaos-all` passed the 13 seeds that had failed or not ended in 0.4.0, though later changes have moved their draws. Of 2,650 fresh seeds on 8 to 24 peers, at c5397d79 and 8715ee55, two failed. Another batch of 50 was stopped by the clock, with no verdict.
+Seed 9300243 on 16 peers [lost a job](bugs/unwritable-keeper-vacated.md), which is mended. In 9301828 on 12 peers, a last keeper holds back an outcome whose voters it cannot test after a conviction, and its alarm alone cannot have the job redone. That stays, since the outcome may be false.
+
+The other lines have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
 
 `scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs, at 5c544055. It was not run for earlier releases. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. That was before the last fixes.
 
@@ -37,6 +53,10 @@ Models that did not write the changes read them. They found these weaker, and th
 | `OutbreakTest` | That a dispute which somebody pursues lapses, which was a bug. One case infects one machine, not two |
 | `StaticComparator`, `NodeOfOneStaticRow`, two programs that return identity codes, and one case of `EarlierResultTest` | A value. They now stop |
 | `template.cpp` of `BoundaryTest` | That an address may travel in an `int` |
+| `EarlierResultTest` | That a record is `==` to itself in the reader, which was expected to fail. It now demands a refusal |
+| `SweepTest` | That `1.000` over `2.500` is read. It is now refused |
+| `WaitReasonsTest` | One wording. It also takes "changed hands", on more seeds |
+| `SearchMemoryTest` | That the runtime alone keeps a solution. Its host hands the leads on, and `KeptLeadsTest` asks that of peers |
 | `CommandOrdersTest`, which is new | With one peer running, it forces a busy `revoke` without reading the reason |
 
 ## What the second readings showed

@@ -335,7 +335,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 ## Of release 0.4.0
 
 - [A bug on a few machines failed a sound job as unrepeatable](a-bug-fails-a-sound-job.md)
-- [A true task of an `any` hid another's write (open for outer readers)](any-hides-a-write.md)
+- [All peers read new renewals within 30 s](all-peers-read-renewals-at-once.md)
+- [A true task of an `any` hid another's write](any-hides-a-write.md)
 - [Appeals gave cores to a job of a lower priority](appeals-pass-a-priority.md)
 - [An argument ran another constructor, or lost a letter](argument-picks-another-constructor.md)
 - [An array as a C state was cut to one element](array-state-is-cut.md)
@@ -346,21 +347,28 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [C states and numbers were cut without a word](c-states-and-longs-are-cut.md)
 - [A cancelled job's profile had less work than `status` had shown](cancelled-account-below-status.md)
 - [A table that travelled found a key that it had lost](changed-key-is-found-again.md)
+- [After steady churn, a small side took itself for the grid](churn-hides-a-split.md)
 - [A result's static object became its neighbour](constant-becomes-its-neighbour.md)
+- [A hash set in the root's constructor lost its keys](constructor-loses-keys.md)
 - [A value that a constructor made became another value](constructors-handles.md)
+- [A gateway that was cut off held an upload for 26 s](cut-off-gateway-holds-an-upload.md)
 - [A result was refused though the reader declared its classes](declared-class-is-not-enough.md)
 - [A dedicated peer's workers starved on busy cores](dedicated-workers-starve.md)
 - [One deep row made a whole sweep unreadable](deep-row-hides-a-sweep.md)
+- [Deleting the old archive after an upgrade stopped saved jobs](deleted-archive-stops-old-jobs.md)
+- [A disk that read zeros lost sound data](disk-reads-zeros.md)
 - [A false value won while its panel still sat](disputes-lapse.md)
 - [False parts were shown as certified during a dispute](doubted-parts-are-shown.md)
 - [Each `renew` drew everyone's turn again](each-renewal-redraws-the-turns.md)
 - [A checker that claimed to be free checked a quarter more](eager-checker.md)
 - [A patch of the JDK, or an upgrade by hand, stranded running jobs](earlier-runtime-dropped.md)
-- [Eased rules let wrong values through again (partly open)](eased-rules-of-identity.md)
+- [Eased rules let wrong values through again](eased-rules-of-identity.md)
 - [A peer that was emptied while it ran still counted as a copy](emptied-while-running.md)
 - [Shared tasks with equal hash sets were not shared](equal-hash-sets-are-not-shared.md)
 - [Thousands of equal tasks killed or froze peer after peer](equal-tasks.md)
 - [Seventeen failed jobs locked their researcher out](failed-jobs-fill-the-share.md)
+- [A gateway's false progress held an upload for minutes](false-progress-of-an-upload.md)
+- [`&all[0]` gave a C task one element](first-element-of-an-array.md)
 - [A join of tiny tasks could be left with no check](forgotten-crumbs.md)
 - [A restart forgot a dispute, and a false value won](forgotten-disputes.md)
 - [Unlocking a free lock did not throw](free-lock-is-unlocked.md)
@@ -371,8 +379,11 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A hand-over during a recovery lost all the work below](hand-over-during-a-recovery.md)
 - [A `HashMap` lost keys, and addresses decided what a key was asked](hash-table-loses-keys.md)
 - [A later lie, or another job, hid the sign of a shared bug](hidden-specimens.md)
+- [A restart lost most of a loop's certified work](hinted-link-loses-a-loop.md)
+- [HTTP refused a folder's icon, and hid a conviction](http-differs-from-the-command.md)
 - [The HTTP API missed a renewal, and told a revoked member to retry](http-misses-a-members-standing.md)
-- [Tasks that need over half a heap, and do not say so, are late (open)](hungry-tasks-are-late.md)
+- [A read that hung stopped a peer that seemed alive](hung-read.md)
+- [Tasks that need over half a heap, and do not say so, were late](hungry-tasks-are-late.md)
 - [Breaking ties by identity hash code dropped elements](identity-hash-ties.md)
 - [An input that was replaced during a submission arrived cut or mixed](input-replaced-while-read.md)
 - [Inputs were let go before the end that frees them was written](inputs-freed-before-the-end.md)
@@ -386,21 +397,27 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Three liars could erase a job that had run for a whole retention](liars-erase-an-old-job.md)
 - [Liars could take keepers' seats by calling themselves steady](liars-take-seats.md)
 - [Ranges of a file with bare carriage returns had the wrong lines](lines-that-end-with-a-return.md)
+- [A linked job folder ran its C, not its Java](linked-folder-runs-its-c.md)
 - [A subclass of `HashSet` got the linked class's methods](linked-methods-leak.md)
 - [Shared tasks that pass a list down failed at 50,000 levels](loans-take-a-level.md)
+- [At f = 0, a short cut had a whole job done again](lone-peer-voids-its-job.md)
+- [One liar held the end of nearly every long job for minutes](lone-vote-with-no-fuel.md)
 - [C's `powl` computed in `double`](long-doubles-in-c.md)
 - [A long `BigInteger` froze the Python process](long-integer-freezes-python.md)
 - [Long methods were refused as not valid](long-methods-refused.md)
-- [Long shared tasks run on many peers (open)](long-shared-tasks-leave-rounds.md)
+- [Long shared tasks ran on many peers](long-shared-tasks-leave-rounds.md)
+- [Loops of `Step.forward` starved other researchers](loops-starve-other-jobs.md)
 - [Lost alarms released a false value](lost-alarms-release-a-false-value.md)
-- [A global that one C task set for another gave a wrong value (open if both write it)](lost-globals.md)
+- [A global that one C task set for another gave a wrong value (open if both update it)](lost-globals.md)
 - [One lost message made a save of 9 MiB take 15 s](lost-offers-of-segments.md)
 - [A lost or shared upload gave "refused" or "busy" for a valid job](lost-upload-is-a-refusal.md)
+- [A value that is lost before its sync hangs its job (open)](lost-value-is-never-redone.md)
 - [A lowered `cores` was passed during long library calls](lowered-cores-are-passed.md)
 - [`@PerTask` on a class broke `==` with its constants](marked-constant-travels.md)
 - [A peer ignored the mended release for a day](mended-release-ignored.md)
 - [Method references threw false `ClassCastException`s](method-references-cast.md)
 - [A sweep misread its table](misread-tables.md)
+- [A missing number in a single column dropped its row](missing-number-drops-its-row.md)
 - [Moving a profile dropped the earlier runtime](moved-profile-drops-a-runtime.md)
 - [A multi-release library ran its oldest classes](multi-release-jar.md)
 - [Mute connections kept members out](mute-sockets-keep-members-out.md)
@@ -408,17 +425,24 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A name gave an older job's value if two machines' clocks differed](names-and-two-clocks.md)
 - [Joins with a function nested only 50,000 deep](narrow-joins-count-twice.md)
 - [Needless loans slowed a job to the pace of one peer](needless-loans-crowd-a-job-out.md)
+- [A needless loop holds up the failure to its left (open)](needless-loop-holds-up-a-failure.md)
 - [Newcomers took no copy of a result that ended while dates were behind](newcomers-refuse-backdated-results.md)
 - [Seconds at the limit of processes broke a peer until it restarted](no-new-thread.md)
+- [A grid of one member showed no finished parts](no-parts-on-a-grid-of-one.md)
+- [A job waited for ever for room for its value](no-room-for-a-value.md)
 - [A failed migration left a folder that the old release refused](no-way-back-from-a-migration.md)
+- [A restored folder silently left out a member who had been let back in](old-copy-skips-a-returned-member.md)
+- [Keepers of 0.4.0 accused upgraded ones of bad data](old-keepers-accuse-new-ones.md)
 - [A peer that went back to 0.4.0 ran later jobs by its old rules](old-peer-runs-later-workers.md)
 - [A replaced release key became valid again](old-release-key-returns.md)
 - [An old certificate took back the right that a new invitation gave](old-renewal-undoes-an-invitation.md)
 - [A job with two answers ended with one of them](one-side-convicts-the-other.md)
 - [A proven shared bug came back after a week, or a lift](outbreak-lapses.md)
 - [A run that a backup overtook was never compared](overtaken-runs-are-not-compared.md)
+- [A job's own jar hid its newer library](own-build-hides-a-library.md)
 - [Words that fit the record's own constructor went to another](own-constructor-passed-over.md)
 - [At f = 0, a parent ran its 10,000 children again and again](own-graph-redone.md)
+- [The page showed a part's map in another order](page-reorders-a-part.md)
 - [The page showed three false things](page-shows-false-things.md)
 - [`result --partial --output` wrote an outcome that is not final to the final file](partial-output-looks-final.md)
 - [On a busy machine, a lowered `cores` did not stop a stuck step](pause-unnoticed-on-busy-cores.md)
@@ -436,12 +460,15 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A confirmed renewal or release was lost if the peers crashed at once](renewal-lost-in-a-crash.md)
 - [An expired peer never got its renewal](renewal-needs-a-first-contact.md)
 - [`renew` withdrew a renewal that the answering peers had missed](renewal-that-the-answering-peers-missed.md)
+- [After a short invitation, `renew` left a member out, or reached none of their machines](renewals-after-a-short-invitation.md)
 - [`renew` from a restored folder withdrew others' renewals, and `rotate` withdrew all](renewals-withdrawn.md)
 - [A repeated `--input-result` name dropped a result](repeated-result-name.md)
+- [`replay --with` swapped equal static objects](replay-swaps-equal-statics.md)
 - [Requests with one key were answered after up to 26 s](requests-wait-for-one-key.md)
 - [Jobs of different researchers shared a worker](researchers-share-a-worker.md)
 - [A backup that was copied back in place went unnoticed](restore-in-place.md)
-- [A result has lost the identity of its records (open)](result-loses-identity-of-records.md)
+- [A restored grid took a release that had been stopped](restored-grid-takes-a-stopped-release.md)
+- [A result has lost the identity of its records](result-loses-identity-of-records.md)
 - [A result that was read as a file gave its encoding](result-read-as-a-file.md)
 - [A result's strings and lambdas became those of the job that read it](result-read-with-another-jobs-numbers.md)
 - [A resumed job lost its finished work after a revocation or a renewal (partly open)](resume-after-a-revocation.md)
@@ -449,14 +476,16 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [With two of eight keepers lost, no retry of a running job succeeded](retry-needs-fresh-receipts.md)
 - [The same request with the same key got 409](retry-resolves-a-name-again.md)
 - [`revoke`, `shares` and `join` confirmed what had no effect](revoke-of-a-mistyped-key.md)
+- [`revoke` destroys a value that is not final (open)](revoke-voids-a-stranded-value.md)
 - [A revoked key could still second a false value](revoked-keys-vote.md)
 - [A revoked machine could cancel its owner's other jobs](revoked-machine-cancels.md)
 - [A large roster locked the operator out of the root key](roster-locks-operator-out.md)
 - [A rush of jobs got "no answer" in place of "busy"](rush-gets-no-answer.md)
 - [In Rust, a file read as empty](rust-files-read-as-empty.md)
 - [Rust's numbers changed between tasks and in results](rusts-numbers-changed.md)
-- [Branch and bound forgot its best solution (open for later solutions)](search-forgets-its-bound.md)
+- [Branch and bound forgot its best solution](search-forgets-its-bound.md)
 - [A task that was both shared and checked was never shared](shared-and-checked.md)
+- [A shared task's hash table changed its order](shared-tables-change-their-order.md)
 - [A short invitation withdrew one renewal, and kept the next from a machine](short-invitation-blocks-renewals.md)
 - [A short name gave another job's value](short-name-taken-for-an-id.md)
 - [A renewal gave a short right a long date](short-right-renewed-for-long.md)
@@ -470,15 +499,18 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A stranded job's value was lost with its last keepers](stranded-outcome-lost.md)
 - [A stream paid for another stream's source](stream-pays-for-another.md)
 - [A repeated sweep cancelled its job before the new one was saved](sweep-cancels-before-saving.md)
+- [Ctrl-C cut a sweep's last value short](sweep-cut-in-a-value.md)
 - [A repeated sweep ignored its new name, priority and memory](sweep-ignores-new-settings.md)
 - [A sweep reported rows that its output lacked](sweep-output-replaced.md)
 - [A sweep took its own files for inputs](sweep-reads-its-own-files.md)
 - [A repeated sweep read its own result](sweep-reads-its-own-result.md)
 - [A row of data was taken for a table's header](table-rows-taken-for-a-header.md)
+- [A sweep chose silently between two readings of a table](tables-with-two-silent-readings.md)
 - [A job waited for ever if a task killed every worker](task-kills-every-worker.md)
 - [A C++ task read another base class of its state](task-reads-another-base.md)
 - [Text that was not UTF-8 was changed, and fields vanished](text-that-is-not-utf-8.md)
-- [A gateway looked for only 62 of a job's input results (partly open)](too-many-results-to-look-for.md)
+- [A thief's release key outlasted a rotation](thiefs-release-key-outlasts-a-rotation.md)
+- [A gateway looked for only 62 of a job's input results](too-many-results-to-look-for.md)
 - [`quarry_any` took the integer 1 for false](truth-as-an-integer.md)
 - [A worker that could not be confined ran all the same](unconfined-by-default.md)
 - [Some calls did unbounded work before they paid](unpaid-work-in-the-jdk.md)
@@ -488,11 +520,14 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One liar could hide a shared bug's voters](unsigned-voters.md)
 - [A shared bug won if its voters left](untested-voters-win.md)
 - [One liar could give a job any state in `list`](unverified-states.md)
+- [A keeper whose disk came back had no vote left](unwritable-keeper-vacated.md)
 - [`usage` left out cancelled steps](usage-omits-cancelled-steps.md)
 - [`verify` accepted some changed exports](verify-accepts-a-changed-export.md)
 - [One valid job exhausted the heaps of its peers](waiters-exhaust-heaps.md)
 - [Three ways of reading a result lost the warning about convicted members](warning-of-convictions-is-lost.md)
 - [Tasks of a second failed as ten minutes long](whole-operands-are-charged.md)
 - [A release ran after it was withdrawn](withdrawn-release-runs.md)
+- [`Measured.work()` failed a task that had its value](work-fails-a-finished-task.md)
 - [A worker whose pipe got no thread kept its steps for good](worker-without-a-thread.md)
+- [A small job waited beside idle cores under a low `memory_mb`](workers-keep-a-small-job-out.md)
 - [A wrong date deleted every copy of a result](wrong-date-deletes-results.md)
