@@ -28,10 +28,11 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | `heavy` | after [its fix](bugs/hungry-tasks-are-late.md) | | Passed, at 86 of 90 s |
 | `parts` | 6083f4c1 | 18228 | Passed, with 312 jobs, on twelve cores in place of eight |
 | liar | f241bc02 | 23038 | **Failed.** 685 of 686 jobs ended. The other was being done again after 5 minutes. One answer was late, and a damaged peer refused three connections |
+| default | 4ecd39b8 | 1736 | **Failed.** All 1,411 jobs ended rightly. Two answers were late, by up to 1.1 s, and one peer refused two connections |
 
 No run gave a wrong value. The late answers and long waits came on full cores, and were not profiled.
 
-`chaos-all` passed the 13 seeds that had failed or not ended in 0.4.0, though later changes have moved their draws. Of 2,650 fresh seeds on 8 to 24 peers, at c5397d79 and 8715ee55, two failed. Another batch of 50 was stopped by the clock, with no verdict.
+`chaos-all` passed the 13 seeds that had failed or not ended in 0.4.0, though later changes have moved their draws. Of 2,650 fresh seeds on 8 to 24 peers, at c5397d79 and 8715ee55, two failed. The 50 from 9300450, on 24 peers, were twice stopped by the clock, so one of them may be stuck.
 Seed 9300243 on 16 peers [lost a job](bugs/unwritable-keeper-vacated.md), which is mended. In 9301828 on 12 peers, a last keeper holds back an outcome whose voters it cannot test after a conviction, and its alarm alone cannot have the job redone. That stays, since the outcome may be false.
 
 The other lines have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
