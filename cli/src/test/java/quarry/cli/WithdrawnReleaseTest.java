@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.cli.grid.JavaProcess;
+import quarry.core.members.Abilities;
+import quarry.core.members.Member;
 import quarry.core.operator.Topic;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
@@ -25,10 +28,12 @@ import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
+import quarry.peer.keys.Version;
 import quarry.peer.update.KeptWorkers;
 import quarry.peer.update.Launcher;
 import quarry.peer.update.Releases;
 import quarry.peer.update.Updater;
+import quarry.runtime.job.JobPackage;
 
 /** A release stays stopped, whatever was restored and whichever launcher starts it. */
 @Timeout(240)
@@ -79,13 +84,7 @@ class WithdrawnReleaseTest {
   @Test
   void aReleaseOnTrialGivesUpOnceItHearsOfTheStop() throws Exception {
     release("stop");
-    Profile laptop = join("laptop");
-    laptop.setContacts(operator.contacts());
-    List<String> args =
-        List.of("peer", "--profile=" + laptop.folder(), "--listen=127.0.0.1:0", "--slots=0");
-    ProcessBuilder command = JavaProcess.forPeer(Quarry.class, args, dir.resolve("laptop.log"));
-    command.redirectInput(ProcessBuilder.Redirect.PIPE).environment().put("QUARRY_LAUNCHED", "1");
-    Process child = command.start();
+    Process child = startOnTrial(join("laptop"));
     try {
       assertThat(child.waitFor(PATIENCE)).isTrue();
       assertThat(child.exitValue()).isNotIn(Launcher.STOPPED, Launcher.UPDATED);
@@ -93,6 +92,40 @@ class WithdrawnReleaseTest {
     } finally {
       JavaProcess.kill(child.toHandle());
     }
+  }
+
+  @Test
+  void aRuntimeCountsForNewJobsOnlyOnceItsReleaseCannotGoBack() throws Exception {
+    Path archive = dir.resolve("quarry-" + Version.CURRENT + "-portable.tar.gz");
+    release("publish", Files.writeString(archive, "no archive"));
+    Profile laptop = join("laptop");
+    Process child = startOnTrial(laptop);
+    try {
+      await(() -> runtimesOf(laptop).isPresent());
+      assertThat(runtimesOf(laptop)).contains(List.of());
+      await(() -> runtimesOf(laptop).orElse(List.of()).contains(JobPackage.RUNTIME));
+      assertThat(laptop.folder().resolve("releases/" + Version.CURRENT + "/proven")).exists();
+    } finally {
+      JavaProcess.kill(child.toHandle());
+    }
+  }
+
+  private Optional<List<String>> runtimesOf(Profile machine) {
+    return running
+        .getFirst()
+        .call(it -> Optional.ofNullable(it.membership().members().find(machine.identity().peer())))
+        .map(Member::abilities)
+        .filter(it -> !it.equals(Abilities.UNSAID))
+        .map(Abilities::runtimes);
+  }
+
+  private Process startOnTrial(Profile laptop) throws IOException {
+    laptop.setContacts(operator.contacts());
+    List<String> args =
+        List.of("peer", "--profile=" + laptop.folder(), "--listen=127.0.0.1:0", "--slots=0");
+    ProcessBuilder command = JavaProcess.forPeer(Quarry.class, args, dir.resolve("laptop.log"));
+    command.redirectInput(ProcessBuilder.Redirect.PIPE).environment().put("QUARRY_LAUNCHED", "1");
+    return command.start();
   }
 
   private boolean hasTriedIt() throws IOException {

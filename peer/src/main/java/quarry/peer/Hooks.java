@@ -50,6 +50,11 @@ public interface Hooks {
         .collect(Collectors.toMap(name -> name, _ -> WorkerCommand.BUILT_IN));
   }
 
+  /** Whether the peer may still go back to a release that lacks the runtime. For any thread. */
+  default boolean isOnTrial(String runtime) {
+    return false;
+  }
+
   /** Further options for the workers' JVMs. */
   default List<String> workerFlags() {
     return List.of();

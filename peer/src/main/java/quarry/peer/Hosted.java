@@ -50,6 +50,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
   private Reachability reachability;
   private Volunteer.Offer offer;
   private Member.Presence presence;
+  private List<String> runtimes;
   private boolean leaving;
   private boolean dozing;
   private volatile VolunteerStatus.Connection connection =
@@ -84,12 +85,13 @@ final class Hosted implements Receiver, Suspends.Sleeper {
             network,
             disk,
             payloadDisk,
-            workers,
+            new LastingRuntimes(workers, hooks),
             JvmHeap.OWN,
             random,
             host.monitor());
     Env wrapped = host.loop().call(() -> options.hooks().wrap(env));
     stepRunner = wrapped.workers();
+    runtimes = stepRunner.runtimes();
     peer = host.loop().call(() -> new Peer(wrapped, new Rosters()));
     members = peer.membership().members();
     contacts = new FirstContacts(host, network, profile, peer.membership()::introduce);
@@ -225,8 +227,10 @@ final class Hosted implements Receiver, Suspends.Sleeper {
         hooks.localNetwork().campusAddress(address, reachability.campusAddress()),
         members::sample,
         random);
-    if (!next.equals(presence)) {
+    List<String> lasting = stepRunner.runtimes();
+    if (!next.equals(presence) || !lasting.equals(runtimes)) {
       presence = next;
+      runtimes = lasting;
       peer.membership().announce(next);
     }
     charter = host.trust().charter();

@@ -12,7 +12,7 @@ import quarry.wire.StepReport;
 /** Runs steps of job code, away from the peer's thread. */
 public interface Workers {
 
-  /** The names of the runtimes that this machine has. They last as long as the process. */
+  /** The names of the runtimes that this machine has. None goes while the process lasts. */
   default List<String> runtimes() {
     return List.of();
   }

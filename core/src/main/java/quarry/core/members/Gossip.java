@@ -72,11 +72,13 @@ final class Gossip {
 
   void start(Member.Presence presence) {
     self = list.get(env.self().peer());
-    if (self == null
-        || !self.member().presence().equals(presence)
-        || !self.member().abilities().equals(Abilities.of(env))) {
+    if (self == null || !self.member().presence().equals(presence) || hasUntoldAbilities()) {
       announce(presence, Listing.Kind.LISTED);
     }
+  }
+
+  boolean hasUntoldAbilities() {
+    return !self().member().abilities().equals(Abilities.of(env));
   }
 
   @Nullable Listing selfIfStarted() {

@@ -237,7 +237,9 @@ public final class Membership {
     offered = presence;
     Member.Presence told =
         new Member.Presence(presence.address(), presence.relays(), presence.steady() && !going);
-    if (running && isWorthTelling(gossip.self().member().presence(), told.with(duty()))) {
+    if (running
+        && (isWorthTelling(gossip.self().member().presence(), told.with(duty()))
+            || gossip.hasUntoldAbilities())) {
       withdrawIfWaking();
       gossip.announce(told.with(duty()), gossip.self().kind);
       if (told.steady()) {

@@ -49,11 +49,13 @@ public final class KeptWorkers implements Hooks {
 
   private final Map<String, WorkerCommand> runtimes = new HashMap<>(Hooks.NONE.runtimes());
   private final List<Path> programs = new ArrayList<>();
+  private volatile boolean onTrial;
 
   /** Records this release's workers, and finds the earlier ones that the charter still allows. */
   public KeptWorkers(Profile profile) {
     Releases releases = new Releases(profile.folder());
     try {
+      onTrial = Launcher.isOnTrial(releases);
       copyInEarlierPrograms(profile, releases);
       int most = runtimes.size() * MAX_RELEASES;
       for (Path file : releases.workerFiles()) {
@@ -102,6 +104,15 @@ public final class KeptWorkers implements Hooks {
   @Override
   public Map<String, WorkerCommand> runtimes() {
     return runtimes;
+  }
+
+  @Override
+  public boolean isOnTrial(String runtime) {
+    return onTrial && InstalledRuntime.CURRENT.names().contains(runtime);
+  }
+
+  void endTrial() {
+    onTrial = false;
   }
 
   /** The files that the earlier workers run from. */

@@ -49,6 +49,11 @@ public final class Launcher {
     return System.getenv(CHILD_VARIABLE) != null;
   }
 
+  /** Whether this release may still be given up. */
+  static boolean isOnTrial(Releases releases) throws IOException {
+    return isChild() && !releases.isProven(Version.CURRENT);
+  }
+
   /**
    * For the start of a process. A release that has not come up may have been withdrawn or declined
    * while the machine was off. If not, the peer fetches it again.

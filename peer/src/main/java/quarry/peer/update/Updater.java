@@ -115,10 +115,14 @@ public final class Updater implements AutoCloseable {
               .ifPresent(it -> daemon.metrics().event("peer_updates_failed", it.reason()));
           long _ = restoredMs();
         }
-        if (Launcher.isChild() && !releases.isProven(Version.CURRENT)) {
+        if (Launcher.isOnTrial(releases)) {
           tryToProve();
-        } else if (renew() || update()) {
-          stopPeer();
+        } else {
+          // The proof may have failed after its mark was written.
+          workers.endTrial();
+          if (renew() || update()) {
+            stopPeer();
+          }
         }
       } catch (IOException | RuntimeException | ExecutionException e) {
         daemon.metrics().event("peer_updates_failed", String.valueOf(e.getMessage()));
@@ -162,6 +166,7 @@ public final class Updater implements AutoCloseable {
     try {
       if (worker.getInputStream().read() >= 0) {
         releases.prove(Version.CURRENT, workers.programs());
+        workers.endTrial();
         daemon.metrics().event("peer_updates", "release " + Version.CURRENT + " has come up");
       }
     } finally {
