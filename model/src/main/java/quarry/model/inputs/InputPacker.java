@@ -76,6 +76,10 @@ public final class InputPacker {
   private final List<Recipe> chunks = new ArrayList<>();
 
   private final SortedMap<String, InputFile> files = new TreeMap<>();
+
+  /** By name, what appends each input. A resumed job needs the same tree from any client. */
+  private final SortedMap<String, Runnable> unplaced = new TreeMap<>();
+
   private final Map<Payload, Piece> onGrid = new HashMap<>();
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
   private final List<LocalInputs.Source> sources = new ArrayList<>();
@@ -84,6 +88,7 @@ public final class InputPacker {
   private long sharedBytes;
   private long fetchedBytes;
   private long streamBytes;
+  private long placedBytes;
 
   /** Adds a file by its own name, or a folder's files by their paths within it. */
   public InputPacker add(Path path) throws IOException {
@@ -134,13 +139,17 @@ public final class InputPacker {
 
   private InputPacker add(String name, Slice whole) {
     list(name, whole.getSize(), false);
+    unplaced.put(name, () -> appendFile(name, whole));
+    return this;
+  }
+
+  private void appendFile(String name, Slice whole) {
     append(whole);
     // The names decide where a shared chunk ends, so one more file changes only its own chunk.
     long draw = Hasher.of("input name 1").add(name.getBytes(UTF_8)).hash().a();
     if (Long.remainderUnsigned(draw, SMALL_BYTES) < whole.getSize()) {
       endSharedChunk();
     }
-    return this;
   }
 
   /**
@@ -154,9 +163,11 @@ public final class InputPacker {
             && !sourceJobs.contains(job.bytes())
             && fetchedBytes + value.size() <= MAX_FETCHED_BYTES;
     fetchedBytes += isFetched ? value.size() : 0;
+    List<Runnable> appends = new ArrayList<>();
     for (Piece piece : value.pieces()) {
       if (piece.isLiteral() || isFetched) {
-        append(sliceOf(piece.bytes()));
+        Slice bytes = sliceOf(piece.bytes());
+        appends.add(() -> append(bytes));
       } else {
         sourceJobs.add(job.bytes());
         sources.add(
@@ -164,12 +175,28 @@ public final class InputPacker {
                 .setChunkHash(piece.name().getHash())
                 .setJob(job.bytes())
                 .build());
-        endSharedChunk();
-        chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
-        onGrid.put(piece.name(), piece);
+        appends.add(() -> appendFromGrid(piece));
       }
     }
+    unplaced.put(name, () -> appends.forEach(Runnable::run));
     return this;
+  }
+
+  private void appendFromGrid(Piece piece) {
+    endSharedChunk();
+    chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
+    onGrid.put(piece.name(), piece);
+  }
+
+  private void placeByName() {
+    for (Map.Entry<String, InputFile> file : files.entrySet()) {
+      Runnable append = unplaced.remove(file.getKey());
+      if (append != null) {
+        file.setValue(file.getValue().toBuilder().setStart(placedBytes).build());
+        placedBytes += file.getValue().getSize();
+        append.run();
+      }
+    }
   }
 
   /** Hashes what has been added since the last call, on all cores. */
@@ -177,6 +204,7 @@ public final class InputPacker {
     if (files.isEmpty()) {
       return InputData.NONE;
     }
+    placeByName();
     endSharedChunk();
     try {
       hashChunks(progress);
