@@ -268,6 +268,20 @@ class CommandOrdersTest {
   }
 
   @Test
+  void allKeepsTheTermsOfAnExpiredInvitationThatAnyOtherStillGives() throws Exception {
+    Instant now = Instant.now();
+    Cooperative.open(folder).invite("guest", "main", false, now.plus(Duration.ofDays(200)));
+    Cooperative.open(folder).invite("guest", "main", true, now.plus(Duration.ofDays(100)));
+    Cooperative.open(folder).invite("guest", "north", true, now);
+
+    renew("--all");
+
+    var renewed = Cooperative.open(folder).member("guest").orElseThrow();
+    assertThat(renewed.getMaySubmit()).isTrue();
+    assertThat(renewed.getCampus()).isEqualTo("north");
+  }
+
+  @Test
   void allIncludesAMemberWhoseShortInvitationHasExpiredButNotItsRights() throws Exception {
     Instant end = Instant.now().plus(Duration.ofDays(100));
     Profile guest =
@@ -309,7 +323,8 @@ class CommandOrdersTest {
     backUp();
     replaceReleaseKey();
     restore(backups.getLast());
-    Shell rotated = attempt("rotate").expect(Exit.OK);
+    assertThat(attempt("rotate").expect(Exit.USAGE).err()).contains("stolen");
+    Shell rotated = attempt("rotate", "--force").expect(Exit.OK);
 
     assertThat(releaseKeys).noneMatch(this::publishesWith);
     assertThat(rotated.err()).contains("is dropped");
@@ -331,14 +346,13 @@ class CommandOrdersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without its file, that key looks like a thief's",
-      withExceptions = AssertionError.class)
   void anOldCopyRotatesWithoutDroppingALaterReleaseKey() throws Exception {
     replaceReleaseKey();
     restore(backups.getFirst());
 
-    run("rotate");
+    assertThat(attempt("rotate").expect(Exit.USAGE).err()).contains("--key FILE");
+    assertThat(Cooperative.open(folder).charter().getBody().getSuccessionsList()).isEmpty();
+    run("rotate", "--key", releaseKeys.getLast());
 
     assertThat(publishesWith(releaseKeys.getLast())).isTrue();
   }

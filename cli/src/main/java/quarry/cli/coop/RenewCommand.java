@@ -5,13 +5,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,12 +97,8 @@ public final class RenewCommand implements Callable<Integer> {
   private List<Terms> chosen(Cooperative cooperative) throws IOException {
     GivenTerms options = new GivenTerms(null, null, null, valid, null);
     Map<String, GivenTerms> wanted = new LinkedHashMap<>();
-    Map<String, MemberCertificate.Body> inForce = new HashMap<>();
+    Map<String, Terms> inForce = all ? cooperative.termsInForce() : Map.of();
     if (all) {
-      // If the latest has expired, an earlier one may still hold, with fewer rights.
-      Stream.of(cooperative.longestCertificates(), cooperative.certificatesInForce())
-          .flatMap(List::stream)
-          .forEach(it -> inForce.put(it.getBody().getName(), it.getBody()));
       inForce.keySet().forEach(name -> wanted.put(name, options));
       noteRevoked(cooperative);
     }
@@ -126,7 +120,7 @@ public final class RenewCommand implements Callable<Integer> {
       if (given != null && cooperative.isRevoked(member.getOwnerKey())) {
         output.note(member.getName() + " is revoked, and was left out.");
       } else if (given != null) {
-        Terms present = Terms.of(inForce.getOrDefault(member.getName(), member));
+        Terms present = inForce.getOrDefault(member.getName(), Terms.of(member));
         Terms terms = given.applyTo(member.getName(), present);
         if (!present.equals(Terms.of(member))) {
           onEarlierTerms.add(member.getName());
@@ -150,7 +144,7 @@ public final class RenewCommand implements Callable<Integer> {
     }
     if (!onEarlierTerms.isEmpty()) {
       output.note(
-          "The last invitation of these has expired, but an earlier one holds. They are renewed with only the rights that both gave: %s. A roster gives others."
+          "The last invitation of these has expired, but an earlier one holds. They are renewed without the rights that only the last gave: %s. A roster gives those."
               .formatted(String.join("; ", onEarlierTerms)));
     }
     if (!losingRights.isEmpty()) {

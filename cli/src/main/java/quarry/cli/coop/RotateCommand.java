@@ -27,7 +27,7 @@ public final class RotateCommand implements Callable<Integer> {
   @Option(
       names = "--force",
       description =
-          "Go on even if few peers answer, or the grid has members or renewals that this folder lacks.")
+          "Go on even if few peers answer, or the grid has members, renewals or a release key that this folder lacks.")
   private boolean force;
 
   @Mixin private ReleaseCommand.KeyOption releaseKey;
@@ -76,6 +76,11 @@ public final class RotateCommand implements Callable<Integer> {
     if (Presence.exists(releaseKey.file)
         && ReleaseKey.read(releaseKey.file).publicKey().bytes().equals(named)) {
       cooperative.vouchForReleaseKey(Hash.from(named));
+    }
+    if (!force && !named.isEmpty() && !cooperative.vouchesForReleaseKey()) {
+      throw Problem.usage(
+          "nothing was changed: this folder has no record of making the grid's release key, which is not in %s either. Give --key FILE to keep it. If it is lost, add --force to drop it. If you never made it, the root key is stolen: add --force"
+              .formatted(releaseKey.file));
     }
     if (!cooperative.rotate().getBody().getReleaseKey().equals(named)) {
       output.note(

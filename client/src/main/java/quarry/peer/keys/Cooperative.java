@@ -154,6 +154,17 @@ public final class Cooperative {
     return longest.values().stream().filter(it -> isInForce(it.getBody())).toList();
   }
 
+  /** By name, the latest terms of all who have not expired, less the rights that have. */
+  public Map<String, Terms> termsInForce() {
+    Map<String, Terms> held = new LinkedHashMap<>();
+    Stream.concat(members().stream().filter(this::isInForce), outstanding().stream())
+        .forEach(it -> held.merge(it.getName(), Terms.of(it), Terms::withRightsOf));
+    for (MemberCertificate.Body latest : members()) {
+      held.computeIfPresent(latest.getName(), (_, it) -> Terms.of(latest).withinRightsOf(it));
+    }
+    return held;
+  }
+
   /** The longest, and after them any renewal that is shorter since it has a further right. */
   public List<MemberCertificate> certificatesToPublish() {
     Stream<MemberCertificate> renewals =
@@ -401,6 +412,11 @@ public final class Cooperative {
   /** Notes that the operator holds that release key. */
   public void vouchForReleaseKey(Hash key) throws IOException {
     change(() -> state.toBuilder().setOwnReleaseKey(key.bytes()));
+  }
+
+  /** Whether the charter's release key is known to be the operator's. */
+  public boolean vouchesForReleaseKey() {
+    return state.getOwnReleaseKey().equals(charter().getBody().getReleaseKey());
   }
 
   /** Has a member keep the key that another copy of this folder gave out before a rotation. */

@@ -44,6 +44,16 @@ public record Terms(
         Math.min(machines, other.machines));
   }
 
+  Terms withRightsOf(Terms other) {
+    return new Terms(
+        name,
+        campus,
+        maySubmit || other.maySubmit,
+        alwaysOn || other.alwaysOn,
+        expires,
+        Math.max(machines, other.machines));
+  }
+
   /** Whether the earlier terms gave a right, or time, that these lack. */
   public boolean withdrawsFrom(Terms earlier) {
     return (earlier.maySubmit && !maySubmit)
