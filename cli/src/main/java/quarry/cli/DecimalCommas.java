@@ -20,10 +20,27 @@ final class DecimalCommas {
           "(Time|Duration|Period),[shd]|(Mass|Weight|Dose),g|(Length|Distance|Height|Width|Depth|Radius),m"
               + "|Volume,[lL]|Temp(erature)?,K|Force,N|Voltage,V|Current,A|Power,W|Energy,J");
 
+  private static final String LABEL =
+      "(id|no|nr|number|index|row|run|seed|trial|rep|repeat|replicate|sample|label|group|batch|case|count|steps|iterations|expected)";
+
+  /** What rows are numbered by. No unit is among them, so neither a day nor a year. */
+  private static final String NUMBERED =
+      "(patient|subject|participant|person|student|user|animal|mouse|rat|cohort|arm|site|station|plate|well|sensor|channel|experiment|session|scenario|condition|block|fold|round|epoch|iteration|step|class|category|type|version|age|sex|idx|num|reps|runs|trials|repeats|replicates|seeds)";
+
   /** Headers whose second title is surely a column's. One that is missing here costs a refusal. */
   private static final Pattern WITH_A_LABEL =
+      Pattern.compile("(?i)x,y|.*,(n|%2$s|(.*[\\h_-]|%1$s|%2$s)?%1$s)".formatted(LABEL, NUMBERED));
+
+  /** Headers whose second title only says more about the first. */
+  private static final Pattern WITH_A_QUALIFIER =
       Pattern.compile(
-          "(?i)x,y|.*,(n|(.*[\\h_-])?(id|no|nr|number|index|row|run|seed|trial|rep|repeat|replicate|sample|label|group|batch|case|count|steps|iterations|expected))");
+          "(?i:.*,((hour|dai|week|month|year)ly|("
+              + BASE_UNIT
+              + "[\\h_-])?per[\\h_-].+|in\\h"
+              + BASE_UNIT
+              + "))"
+              + "|(?i:dose|mass|weight|time|duration|length|distance|volume|concentration),(?=..)"
+              + UNIT.pattern());
 
   private DecimalCommas() {}
 
@@ -41,6 +58,7 @@ final class DecimalCommas {
     String second = CsvLine.trimmed(titles.get(1));
     boolean takesFractions = cells == Cells.TEXT || cells == Cells.WITH_COMMAS;
     return (cells != Cells.PLAIN && titles.get(1).startsWith(" "))
+        || (cells != Cells.PLAIN && WITH_A_QUALIFIER.matcher(firstTwo(titles)).matches())
         || (cells != Cells.PLAIN
             && mayBeOneTitle(titles)
             && CAPTION.matcher(titles.getFirst()).matches()

@@ -35,6 +35,7 @@ final class TableReadings {
   private static final Pattern DIGIT = Pattern.compile("\\b\\d");
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+([.,]\\d+)?([eE][-+]?\\d+)?");
   private static final Pattern CAPITALISED = Pattern.compile("^\\h*\\p{Lu}\\p{L}");
+  private static final Pattern PHRASE = Pattern.compile("\\H\\h+\\H");
   private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
 
   /** How the rows below a header suit it. */
@@ -182,7 +183,7 @@ final class TableReadings {
 
   /**
    * With the names in the same places, both readings give the same cells for the rows below both.
-   * So the first is taken, unless its spelling or an empty row marks it as a title.
+   * So the first is taken, unless its spelling, a remark or an empty row marks it as a title.
    */
   private boolean isHarmlessAsARow(Layout later, Layout first, Predicate<String> isColumn) {
     List<Integer> places = places(first, isColumn);
@@ -193,9 +194,23 @@ final class TableReadings {
         && (!later.titles().equals(first.titles())
             || (first.titles().size() == 1 && later.headerLine() > first.headerLine() + 1))
         && !isLikeATitle(first, isColumn)
+        && !hasOnlyRemarksBetween(first, later, places.getFirst())
         && candidates.stream()
             .anyMatch(it ->
                 it.separator() == later.separator() && it.headerLine() == later.headerLine() - 1);
+  }
+
+  private boolean hasOnlyRemarksBetween(Layout first, Layout later, int place) {
+    List<List<String>> between =
+        candidates.stream()
+            .filter(it -> it.separator() == first.separator())
+            .filter(
+                it -> it.headerLine() > first.headerLine() && it.headerLine() < later.headerLine())
+            .map(Layout::titles)
+            .toList();
+    return !between.isEmpty()
+        && between.stream()
+            .allMatch(it -> place < it.size() && PHRASE.matcher(it.get(place)).find());
   }
 
   private static boolean isLikeATitle(Layout layout, Predicate<String> isColumn) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.cli.grid.JavaProcess;
 import tools.jackson.databind.JsonNode;
 
@@ -118,6 +120,33 @@ class SweepTest {
         .isEqualTo("a,b,value,error/" + expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"dose,daily", "dose,mg", "cost,per day", "length,in cm"})
+  void aModuleDoesNotGetAFractionAsTwoArguments(String title) throws IOException {
+    Files.writeString(table(), title + "\n2,5\n");
+    assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err()).contains("two ways");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it has the shape of width,height", withExceptions = AssertionError.class)
+  void norUnderATitleThatShowsNoSignOfIt() throws IOException {
+    aModuleDoesNotGetAFractionAsTwoArguments("dose,oral");
+  }
+
+  @Test
+  @ExpectedToFail(value = "measurements are saved so", withExceptions = AssertionError.class)
+  void thousandsThatShowNoSignOfItAreRefused() throws IOException {
+    cellsWithTwoReadingsAreRefused("double x", "x/1.234/2.345", "may be 1234");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it has the shape of a list of words",
+      withExceptions = AssertionError.class)
+  void aTitleInSmallLettersOverARemarkOfOneWordIsRefused() throws IOException {
+    cellsWithTwoReadingsAreRefused("String word", "word/draft/word/apple", "two ways");
+  }
+
   @Test
   void aTitleIsNotTakenForAModulesHeader() throws IOException {
     Files.writeString(table(), "My runs;\na;b\n1;2\n");
@@ -146,6 +175,12 @@ class SweepTest {
         "double x | x | x/1.414/2.500 | 1.414,1.414,/2.500,2.5,",
         "double x | x | x,id/1.000,a | 1.000,a,1.0,",
         "double x | x | x,seed/2,5 | 2,5,2.0,",
+        "double dose | dose | dose,patient/10,1/20,2 | 10,1,10.0,/20,2,20.0,",
+        "double dose | dose | Dose,subject/10,7 | 10,7,10.0,",
+        "double dose | dose | dose,patientId/10,7 | 10,7,10.0,",
+        "double x | x | x/3.142/100/2.718 | 3.142,3.142,/100,100.0,/2.718,2.718,",
+        "int n | n | n/1.0000/2.000 | 1.0000,1,/2.000,2,",
+        "String word | word | \"word\"/by Kim/word | by Kim,by Kim,/word,word,",
         "double x | x | \"x\",\"daily\"/2,5 | 2,5,2.0,",
         "double x | x | patient,x/2,5 | 2,5,5.0,",
         "String word | word | \"Word\"/word/go | word,word,/go,go,",
@@ -206,6 +241,11 @@ class SweepTest {
         "String word | word,rare/kind,word/noun,apple | two ways",
         "double x | x/1.000/2.500 | write this one as 1.0000",
         "double x | x/500/1.234 | which may be 1234 or 1.234",
+        "double x | x/4.096/100/1.024 | which may be 4096 or 4.096",
+        "double x | x/3.142/117/2.718 | which may be 3142 or 3.142",
+        "double x | x,per sample/2,5 | two ways",
+        "double x | x,mg_per_run/2,5 | two ways",
+        "String word | word/by Kim/word/apple | two ways",
         "double x | x\ty/1.234\t2,5 | which may be 1234 or 1.234",
         "double x | x,daily/2,5/3,05 | two ways",
         "String x | X,March run//X,note/Ann,a | two ways",

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet.Cells;
 import quarry.runtime.job.Sweep;
@@ -21,6 +22,32 @@ final class ThousandsPoints {
   private static final Pattern HUNDREDS = Pattern.compile("[-+]?[1-9]\\d\\d");
   private static final Pattern WITH_COMMA = Pattern.compile("[-+]?[\\d.]+,(\\d{1,2}|\\d{4,})");
 
+  /** How a column's bare hundreds compare with what may be its thousands. */
+  private static final class Sizes {
+    private static final int FAR = 20;
+
+    private int mostHundreds;
+    private int leastThousands = Integer.MAX_VALUE;
+    private boolean areRound = true;
+
+    void addWhole(String cell) {
+      if (HUNDREDS.matcher(cell).matches()) {
+        int size = Math.abs(Integer.parseInt(cell));
+        mostHundreds = Math.max(mostHundreds, size);
+        areRound &= size % 100 == 0;
+      }
+    }
+
+    void addGrouped(String cell) {
+      leastThousands = Math.min(leastThousands, Math.abs(Integer.parseInt(cell.replace(".", ""))));
+    }
+
+    /** A round 100 is as much an outlier beside 2718 as beside 2.718, so it says nothing. */
+    boolean suggestThousands() {
+      return !areRound || FAR * mostHundreds > leastThousands;
+    }
+  }
+
   private ThousandsPoints() {}
 
   /**
@@ -31,7 +58,7 @@ final class ThousandsPoints {
       Path file, List<Cells> columns, char separator, Iterator<Sweep.Row> rows) {
     BitSet isWhole = new BitSet();
     BitSet hasFraction = new BitSet();
-    BitSet hasHundreds = new BitSet();
+    List<Sizes> sizes = Stream.generate(Sizes::new).limit(columns.size()).toList();
     boolean hasDecimalComma = false;
     Map<Integer, Sweep.Row> padded = new TreeMap<>();
     Map<Integer, Sweep.Row> unpadded = new TreeMap<>();
@@ -42,9 +69,10 @@ final class ThousandsPoints {
         String cell = row.cells().get(i).strip();
         if (SMALL.matcher(cell).matches()) {
           isWhole.set(i);
-          hasHundreds.set(i, hasHundreds.get(i) || HUNDREDS.matcher(cell).matches());
+          sizes.get(i).addWhole(cell);
         } else if (GROUPED.matcher(cell).matches()) {
           (cell.endsWith("0") ? padded : unpadded).putIfAbsent(i, row);
+          sizes.get(i).addGrouped(cell);
         } else if (WITH_POINT.matcher(cell).matches()) {
           hasFraction.set(i);
         } else {
@@ -62,7 +90,9 @@ final class ThousandsPoints {
             case WITH_COMMAS ->
                 isMixed
                     || (mayGroup
-                        && (!unpadded.containsKey(i) || hasHundreds.get(i) || hasDecimalComma));
+                        && (!unpadded.containsKey(i)
+                            || sizes.get(i).suggestThousands()
+                            || hasDecimalComma));
             case PLAIN -> isMixed || (mayGroup && padded.containsKey(i));
           };
       if (row != null && isDoubtful && !hasFraction.get(i)) {
