@@ -12,4 +12,4 @@
 
 **Cost.** 43 MB for each of up to two releases. That worker starts with no archive of classes.
 
-**Still open.** An archive that is deleted or overwritten before the new release first starts takes its runtime with it.
+**Still open.** An archive that is deleted or overwritten before the new release first starts takes its runtime with it, as no copy is left on that machine. `UpdateTest.evenBeforeTheNewReleaseFirstStarts` is expected to fail. `release retire` ends such jobs.

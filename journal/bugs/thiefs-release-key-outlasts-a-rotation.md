@@ -10,6 +10,6 @@
 
 **Test.** `RotationTest.aReleaseKeyThatAThiefHasNamedEndsWithTheRotationWhateverItsDate` and `CommandOrdersTest.aRotationKeepsTheFoldersOwnReleaseKeyButNotAThiefs`.
 
-**Cost.** A restored folder, or one of 0.4.0, needs the key's file beside it or `--key`: `CommandOrdersTest.anOldCopyRotatesWithoutDroppingALaterReleaseKey` is expected to fail.
+**Cost.** A restored folder, or one of 0.4.0, [needs the key's file](rotation-drops-a-release-key.md) beside it or `--key`.
 
 **Still open.** [What no rotation cures](../limits-of-keys.md).

@@ -11,5 +11,5 @@ A service that was installed from 0.4.0 keeps that release's launcher, which doe
 
 **Test.** `UpdateTest.aNewStartForgetsAnUnprovenReleaseWhichMayHaveBeenWithdrawn` and `WithdrawnReleaseTest.aReleaseOnTrialGivesUpOnceItHearsOfTheStop`.
 
-**Cost.** A restart during a trial repeats the update. Under the old launcher a withdrawn release runs for about 20 s. If most of a grid is on trial at the stop, a job that was saved for the new runtime meanwhile waits for the next release.
+**Cost.** A restart during a trial repeats the update. Under the old launcher a withdrawn release runs for about 20 s.
 That launcher also deletes a release that fails after it has raised the format of `peer.db`. This release raises none, and [no later one may](../../docs/formats.md) before it has proved itself.

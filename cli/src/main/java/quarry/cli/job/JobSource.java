@@ -1,7 +1,5 @@
 package quarry.cli.job;
 
-import static java.util.Comparator.comparing;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,8 +52,7 @@ final class JobSource {
   InputPacker inputs(InputPacker.Filter filter) throws IOException, RefusedJob {
     InputPacker packer = new InputPacker();
     try {
-      // In any order they are the same inputs, which matters to a job that is resumed.
-      for (Path input : inputs.stream().sorted(comparing(it -> it.toFile().getName())).toList()) {
+      for (Path input : inputs) {
         packer.add(input, filter);
       }
     } catch (Malformed pastLimit) {

@@ -254,7 +254,7 @@ public final class InputPacker {
     Malformed.unless(files.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
     Malformed.unless(size <= InputIndex.MAX_BYTES - streamBytes, InputIndex.TOO_LARGE);
     InputFile.Builder file = InputFile.newBuilder().setName(name).setIsResult(isResult);
-    files.put(name, file.setStart(streamBytes).setSize(size).build());
+    files.put(name, file.setSize(size).build());
     streamBytes += size;
   }
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Hash;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Cooperative;
@@ -221,11 +222,7 @@ class UpdateTest {
   @Test
   void andTheDeletionOfItsArchive() throws Exception {
     Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
-    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
-    KeptWorkers.save(
-        releases(),
-        "java-1",
-        options -> new ProcessBuilder("java", options.jvmFlags().getFirst(), jar.toString()));
+    Path jar = saveAnEarlierWorker();
     WorkerCommand kept = requireNonNull(new KeptWorkers(profile).runtimes().get("java-1"));
 
     Files.delete(jar);
@@ -233,6 +230,24 @@ class UpdateTest {
     assertThat(Path.of(kept.builder(ProcessWorkers.Options.DEFAULT).command().getLast()))
         .hasContent("old");
     assertThat(Path.of(commandOf(profile, "java-1").getLast())).hasContent("old");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the machine has no other copy", withExceptions = AssertionError.class)
+  void evenBeforeTheNewReleaseFirstStarts() throws Exception {
+    Profile profile = join(Cooperative.create(dir, "test", _ -> {}), 100);
+    Files.delete(saveAnEarlierWorker());
+
+    assertThat(new KeptWorkers(profile).runtimes()).containsKey("java-1");
+  }
+
+  private Path saveAnEarlierWorker() throws IOException {
+    Path jar = Files.writeString(dir.resolve("old.jar"), "old");
+    KeptWorkers.save(
+        releases(),
+        "java-1",
+        options -> new ProcessBuilder("java", options.jvmFlags().getFirst(), jar.toString()));
+    return jar;
   }
 
   private static List<String> commandOf(Profile profile, String runtime) throws IOException {
