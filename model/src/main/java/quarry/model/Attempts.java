@@ -39,6 +39,11 @@ public final class Attempts {
         && !(failure.getKind().equals("limit") && failure.getMessage().startsWith(TOO_DEEP));
   }
 
+  /** The same for one that may take the limit on depth too, in a job with no shared tasks. */
+  public static boolean catches(Failure failure, boolean takesEndless) {
+    return takesEndless ? !failure.getKind().equals(NO_MEMORY) : catches(failure);
+  }
+
   public static Rope ofValue(Rope value) {
     return new Rope.Builder().add(START).add(NO_ERROR).add(value).build();
   }

@@ -310,7 +310,7 @@ public final class Join {
       Outcome next = outcomes[gate.getInputs(passed[v])];
       if (next == null) {
         return null;
-      } else if (decides(gate.getKind(), next)) {
+      } else if (decides(gate, next)) {
         return gate.getTopPartsCount() > 0 && next.hasFailure() ? failedAtTop(v, next) : next;
       }
     }
@@ -367,12 +367,13 @@ public final class Join {
     return may;
   }
 
-  private static boolean decides(Vertex.Kind kind, Outcome input) {
-    return switch (kind) {
+  private static boolean decides(Vertex gate, Outcome input) {
+    return switch (gate.getKind()) {
       case ANY -> is(input, Values.TRUE);
       case FIRST -> !is(input, Values.EMPTY_OPTIONAL);
       case TUPLE -> false;
-      case ATTEMPT -> input.hasFailure() && !Attempts.catches(input.getFailure());
+      case ATTEMPT ->
+          input.hasFailure() && !Attempts.catches(input.getFailure(), gate.getTakesEndless());
       default -> input.hasFailure();
     };
   }

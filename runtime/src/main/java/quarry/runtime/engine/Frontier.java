@@ -61,6 +61,7 @@ final class Frontier {
       }
     } else if (node.kind != Vertex.Kind.THEN) {
       Vertex.Builder gate = Vertex.newBuilder().setKind(node.kind).addAllTopParts(node.topParts);
+      gate.setTakesEndless(node.takesEndless);
       for (int i = 0; i < node.inputs.length; i++) {
         gate.addInputs(input(node, i, active));
       }

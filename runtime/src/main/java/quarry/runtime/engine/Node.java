@@ -62,6 +62,9 @@ final class Node {
   /** It puts a {@link quarry.runtime.codec.SlotMark} before a value. */
   boolean marks;
 
+  /** An attempt that catches the limit on depth too. */
+  boolean takesEndless;
+
   /** Empty unless it is part of the {@link TopJoin}. See {@link Vertex#getTopPartsList}. */
   List<Integer> topParts = List.of();
 
@@ -178,7 +181,7 @@ final class Node {
     Rope attempt;
     if (!(held instanceof Held.Failed failed)) {
       attempt = Attempts.ofValue(Held.rope(held, codec));
-    } else if (Attempts.catches(failed.outcome.getFailure())) {
+    } else if (Attempts.catches(failed.outcome.getFailure(), takesEndless)) {
       attempt = Attempts.ofFailure(failed.outcome.getFailure());
     } else {
       return resolve(held, size);

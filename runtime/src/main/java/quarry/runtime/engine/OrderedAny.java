@@ -35,7 +35,10 @@ final class OrderedAny {
       Node truth = over(Vertex.Kind.ANY, task, any);
       truth.shared = true;
       tasks[i] = truth;
-      weighed[i] = planner.then(over(Vertex.Kind.ATTEMPT, truth, any), Body.WEIGH);
+      Node attempt = over(Vertex.Kind.ATTEMPT, truth, any);
+      // With shared tasks, a second pass gets past a task that has no end.
+      attempt.takesEndless = !planner.codec.hasSharedTasks;
+      weighed[i] = planner.then(attempt, Body.WEIGH);
     }
     weighed[count] = planner.then(new Node(Vertex.Kind.ANY, tasks, any.depth), Body.WEIGH);
     Node ordered = planner.then(new Node(Vertex.Kind.FIRST, weighed, any.depth), Body.WEIGH);

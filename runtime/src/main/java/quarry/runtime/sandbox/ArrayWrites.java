@@ -66,11 +66,14 @@ final class ArrayWrites {
         writes.add(place, operand, array);
       }
     }
-    // A buffer may wrap any array.
-    if (Buffer.class.isAssignableFrom(owner)
-        && call.name().stringValue().matches("put.*|compact")) {
+    if (writesToABuffer(owner, call.name().stringValue())) {
       ALL.forEach(array -> writes.blame(place.method(), array));
     }
+  }
+
+  /** A buffer may wrap any array. */
+  static boolean writesToABuffer(Class<?> owner, String method) {
+    return Buffer.class.isAssignableFrom(owner) && method.matches("put.*|compact");
   }
 
   static boolean makesArray(Place place) {

@@ -36,7 +36,7 @@ final class Footprints {
     callees = new Callees(reach);
     List<JobClass.Method> methods = reach.methods();
     methods.forEach(this::visit);
-    var writes = new WriteTracer(reach, (place, _) -> ArrayWrites.makesArray(place), written);
+    var writes = new WriteTracer(reach, ArrayWrites::makesArray, written);
     ArrayWrites.find(reach, methods, writes);
     writes.trace(methods);
     written.spread();

@@ -20,10 +20,7 @@ public final class Handover {
   /** The same as {@link WritesBelow} names them. */
   private final Set<Class<?>> kindsOfConstants = new HashSet<>();
 
-  /** Any code may come by a static task or function. */
-  private final Set<Class<?>> writtenByConstants = new HashSet<>();
-
-  private final Set<Class<?>> partsOfConstants = new HashSet<>();
+  private final Set<Class<?>> classesOfConstants = new HashSet<>();
   private final Rewritten code;
   final Frozen frozen;
 
@@ -46,8 +43,7 @@ public final class Handover {
         staticKinds.add(Object.class);
         kindsOfConstants.add(WritesBelow.kindOf(constant.getClass()));
       }
-      partsOfConstants.addAll(writtenParts(constant));
-      writtenByConstants.addAll(writtenBelow(constant.getClass()));
+      classesOfConstants.add(constant.getClass());
     }
   }
 
@@ -94,37 +90,30 @@ public final class Handover {
     return code.assumesTheWorst || !Collections.disjoint(arraysWrittenBy(record), staticKinds);
   }
 
-  private Set<Class<?>> writtenBelow(Class<?> type) {
+  /** What {@link WritesBelow} finds for tasks that hold an object of this class. */
+  public Set<WriteTarget> writtenBelow(Class<?> type) {
     return code.writtenBelow.getOrDefault(type.getName(), Set.of());
   }
 
-  private Set<Class<?>> writtenParts(Object owner) {
-    return code.writtenParts.getOrDefault(owner.getClass().getName(), Set.of());
+  /** Whether such tasks may get hold of a static object. */
+  public boolean readsStaticsBelow(Class<?> type) {
+    return code.readingStatics.contains(type.getName());
   }
 
-  /** What {@link WritesBelow} finds for tasks that hold these objects. */
-  public Set<Class<?>> writtenBelow(Set<Object> held) {
-    Set<Class<?>> kinds = new HashSet<>(writtenByConstants);
-    held.forEach(object -> kinds.addAll(writtenBelow(object.getClass())));
-    if (kinds.contains(WritesBelow.OWNED_PART)) {
-      kinds.addAll(partsOfConstants);
-      held.forEach(object -> kinds.addAll(writtenParts(object)));
-    }
-    return kinds;
+  public Set<Class<?>> classesOfConstants() {
+    return classesOfConstants;
   }
 
-  /** Whether writes of those kinds may be aimed at static state. */
-  public boolean mayHitStatics(Set<Class<?>> kinds, boolean holdsAConstant) {
-    return kinds.contains(WritesBelow.STATIC_WRITE)
-        || ((holdsAConstant || kinds.contains(WritesBelow.STATIC_READ))
-            && !Collections.disjoint(kinds, kindsOfConstants));
+  /** Whether a write of this kind could be aimed at static state. */
+  public boolean hasStaticsOf(Class<?> kind) {
+    return kind == WritesBelow.STATIC_WRITE || kindsOfConstants.contains(kind);
   }
 
   /** Whether the job has both an {@code any} and a write that one could hide. */
   public boolean mayHideWrites() {
-    Set<Class<?>> kinds = new HashSet<>();
-    code.writtenBelow.values().forEach(kinds::addAll);
-    return kinds.contains(WritesBelow.ANY) && WritesBelow.hasAWrite(kinds);
+    return code.writtenBelow.values().stream()
+        .flatMap(Set::stream)
+        .anyMatch(it -> !it.equals(WriteTarget.UNFOLLOWED));
   }
 
   /** Whether the record's field holds a set or map whose order no code can see. */

@@ -38,8 +38,8 @@ public final class Rewritten implements Serializable {
   final Map<String, byte[]> classFiles;
   final List<String> literals = new ArrayList<>();
   final Map<String, Set<Class<?>>> written = new HashMap<>();
-  final Map<String, Set<Class<?>>> writtenBelow = new HashMap<>();
-  final Map<String, Set<Class<?>>> writtenParts = new HashMap<>();
+  final Map<String, Set<WriteTarget>> writtenBelow = new HashMap<>();
+  final Set<String> readingStatics = new HashSet<>();
   final Map<String, String> lines = new HashMap<>();
 
   /** The names of the classes with a field that is written after construction. */
@@ -65,7 +65,9 @@ public final class Rewritten implements Serializable {
     comparedRecords = Comparisons.ofRecords(reach);
     comparesObjects = assumesTheWorst || Comparisons.anyOfObjects(reach);
     for (JobClass type : reach.present()) {
-      writtenParts.put(type.displayName(), below.partsOf(type));
+      if (below.readsStatics(type)) {
+        readingStatics.add(type.displayName());
+      }
       writtenBelow.put(type.displayName(), below.of(type));
       if (type.isRecord()) {
         type.instanceFields().stream()

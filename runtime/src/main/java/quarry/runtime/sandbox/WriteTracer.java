@@ -4,11 +4,11 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
@@ -21,16 +21,16 @@ final class WriteTracer {
   record Place(JobClass.Method method, int at) {}
 
   /** The instruction there writes to this operand, counting the receiver. */
-  private record Write(Place place, int operand, Class<?> kind) {}
+  record Write(Place place, int operand, Class<?> kind) {}
 
   private final Map<JobClass.Method, List<Place>> calls = new HashMap<>();
-  private final Set<Write> seen = new HashSet<>();
+  private final Set<Write> seen = new LinkedHashSet<>();
   private final ArrayDeque<Write> open = new ArrayDeque<>();
   private final Reach reach;
-  private final BiPredicate<Place, Class<?>> makesObject;
+  private final Predicate<Place> makesObject;
   private final Effects found;
 
-  WriteTracer(Reach reach, BiPredicate<Place, Class<?>> makesObject, Effects found) {
+  WriteTracer(Reach reach, Predicate<Place> makesObject, Effects found) {
     this.reach = reach;
     this.makesObject = makesObject;
     this.found = found;
@@ -41,6 +41,11 @@ final class WriteTracer {
     if (seen.add(write)) {
       open.add(write);
     }
+  }
+
+  /** Until {@link #trace}, only those that were added. */
+  Set<Write> all() {
+    return seen;
   }
 
   /** For a write that may go to any object of its kind. */
@@ -76,7 +81,7 @@ final class WriteTracer {
     }
     for (int origin : operands.get(write.operand)) {
       if (origin >= 0
-          ? !makesObject.test(new Place(method, origin), write.kind)
+          ? !makesObject.test(new Place(method, origin))
           : method.isVirtual() || reach.isCalledFromOutside(method)) {
         blame(method, write.kind);
       } else if (origin < 0) {

@@ -20,19 +20,21 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quarry.api.Inputs;
 import quarry.api.Step;
+import quarry.runtime.sandbox.WriteTarget.Source;
 import quarry.runtime.sandbox.WriteTracer.Place;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClass;
-import quarry.runtime.sandbox.classes.Lambdas;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.Platform;
 
 /**
- * Finds the kinds of object that may be written to by a class's code, or by that of any task,
- * function or other object which it leads to. Objects that the writing task has made do not count.
+ * Finds what may be written to by a class's code, or by that of any task, function or other object
+ * which it leads to. A quick pass over the calls finds the kinds of object. If there are any,
+ * {@link GivenWrites} finds which.
  */
 public final class WritesBelow {
   /** Among the kinds: a static field or an enum's is written. */
@@ -44,8 +46,10 @@ public final class WritesBelow {
   /** Among the kinds: the code makes an {@code any}. */
   static final Class<?> ANY = Step.class;
 
-  /** Among the kinds: the code writes to a part that its owner has made. See {@link #partsOf}. */
-  static final Class<?> OWNED_PART = Cloneable.class;
+  /** For one class, and for the whole job, which is then about two seconds' work. */
+  private static final int MAX_STEPS = 400_000;
+
+  private static final int MAX_STEPS_IN_ALL = 4_000_000;
 
   private static final Pattern CHANGES =
       Pattern.compile(
@@ -68,14 +72,17 @@ public final class WritesBelow {
   /** By method, by the signature of a virtual call, and by the class of an object that is made. */
   private final Effects effects = new Effects();
 
-  private final Effects parts = new Effects();
-  private final FreshObjects fresh;
   private final WriteTracer writes;
+  private final WriteSites sites;
+  private final boolean isNeeded;
+  private int stepsLeft = MAX_STEPS_IN_ALL;
+
+  /** How many calls back {@link GivenWrites} looks. A large job gets less. */
+  private int pathLength = 3;
 
   WritesBelow(Reach reach) {
     this.reach = reach;
-    fresh = new FreshObjects(reach);
-    writes = new WriteTracer(reach, this::isMadeBelow, effects);
+    writes = new WriteTracer(reach, WritesBelow::makesObject, effects);
     for (JobClass type : reach.present()) {
       effects.calls(reach, type);
       reach.classes.ancestry(type).own().stream()
@@ -86,34 +93,51 @@ public final class WritesBelow {
     List<JobClass.Method> methods = reach.methods();
     methods.forEach(this::visit);
     ArrayWrites.find(reach, methods, writes);
+    sites = new WriteSites(reach, writes.all());
     writes.trace(methods);
     effects.spread();
+    isNeeded = effects.of(reach).contains(ANY) && byKind(reach).findAny().isPresent();
   }
 
-  Set<Class<?>> of(JobClass type) {
-    return Set.copyOf(effects.of(type));
-  }
-
-  /** The kinds that such writes go to, if the tasks are given an object of this class. */
-  Set<Class<?>> partsOf(JobClass type) {
-    return reach.classes.ancestry(type).own().stream()
-        .flatMap(it -> parts.of(it).stream())
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private boolean isMadeBelow(Place place, Class<?> kind) {
-    if (!fresh.isMadeAt(place)) {
-      return false;
+  /** Empty in a job that has no {@code any}, where nobody asks. */
+  Set<WriteTarget> of(JobClass type) {
+    if (!isNeeded || sites.calledFromOutside(type).isEmpty()) {
+      return Set.of();
     }
-    for (JobClass owner : fresh.owners) {
-      parts.of(owner).add(kind);
-      effects.of(place.method()).add(OWNED_PART);
+    Set<WriteTarget> atMost =
+        Stream.concat(byKind(type), Stream.of(WriteTarget.UNFOLLOWED))
+            .collect(Collectors.toUnmodifiableSet());
+    if (!reach.classes.isAuthors(type.name)) {
+      return atMost;
     }
-    return true;
+    Aliases aliases = new Aliases(Math.min(MAX_STEPS, stepsLeft));
+    try {
+      return new GivenWrites(sites, aliases, pathLength).of(type);
+    } catch (Aliases.Lost | IllegalArgumentException tooTangled) {
+      if (aliases.steps <= MAX_STEPS || pathLength == 1) {
+        return atMost;
+      }
+    } finally {
+      stepsLeft -= aliases.steps;
+    }
+    pathLength = 1;
+    return of(type);
   }
 
-  public static boolean hasAWrite(Set<Class<?>> kinds) {
-    return kinds.stream().anyMatch(kind -> kind != STATIC_READ && kind != ANY);
+  private Stream<WriteTarget> byKind(Object code) {
+    return effects.of(code).stream()
+        .filter(kind -> kind != STATIC_READ && kind != ANY)
+        .map(kind -> new WriteTarget(kind == STATIC_WRITE ? Source.STATIC : Source.ANYTHING, kind));
+  }
+
+  /** Whether such code may get hold of a static object. */
+  boolean readsStatics(JobClass type) {
+    return effects.of(type).contains(STATIC_READ);
+  }
+
+  private static boolean makesObject(Place place) {
+    Opcode opcode = place.method().values().instruction(place.at()).opcode();
+    return opcode == Opcode.NEW || opcode == Opcode.ANEWARRAY || ArrayWrites.makesArray(place);
   }
 
   /** The kind of the objects of a class that can change. */
@@ -165,9 +189,6 @@ public final class WritesBelow {
   private void visitField(Place place, Opcode opcode, JobClass.Field field) {
     JobClass.Method method = place.method();
     boolean isStatic = field.isStatic() || reach.classes.isEnum(field.owner());
-    if (opcode == Opcode.PUTFIELD) {
-      fresh.noteSource(field, place);
-    }
     if (field.isPerTask()) {
       JobClass.Method initialiser = field.owner().perTaskInitialiser();
       if (initialiser != null) {
@@ -211,14 +232,7 @@ public final class WritesBelow {
       effects.calls(method, call.name().stringValue() + call.type().stringValue());
     }
     switch (reach.checker.check(call)) {
-      case Checker.OwnCall(JobClass.Method callee) -> {
-        effects.calls(method, callee);
-        if (callee.name.equals(Lambdas.FACTORY)) {
-          fresh.noteLambda(callee.owner, place);
-        } else if (callee.name.equals(ConstantDescs.INIT_NAME)) {
-          fresh.noteSource(callee, place);
-        }
-      }
+      case Checker.OwnCall(JobClass.Method callee) -> effects.calls(method, callee);
       case Checker.Call jdk when jdk.rule().has("writes") -> {
         int target = jdk.rule().number("writes");
         if (call.typeSymbol().parameterType(target).descriptorString().endsWith(";")) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Runs;
 import quarry.wire.Vertex;
@@ -195,9 +195,6 @@ class OrderedAnyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the copy is taken for shared data, so the join is ordered",
-      withExceptions = AssertionError.class)
   void aSearchThatChangesOnlyItsOwnCopyHoldsNoTrueTaskUp() throws Exception {
     String job =
         """
@@ -222,6 +219,34 @@ class OrderedAnyTest {
         }
         """;
     assertThat(TestJobs.answerOf(TestJobs.source(job))).isEqualTo(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, 1000})
+  void aTaskWithNoEndThatOnlyMayWriteDoesNotFailTheJoin(long stepCalls) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job() implements Task<Boolean> {
+              record Search(int[] board, int n) implements Task<Boolean> {
+                public Step<Boolean> run() {
+                  board[0]++;
+                  board[0]--;
+                  return n < 0 ? Step.done(true) : Step.forward(new Search(board, n + 1));
+                }
+              }
+
+              public Step<Boolean> run() {
+                int[] board = {0};
+                return Step.any(List.of(new Search(board, 0), new Search(board, -1)));
+              }
+            }
+            """);
+    Limits limits = new Limits(stepCalls, Limits.STANDARD.taskFuel());
+    var result =
+        TestJobs.with(
+            TestJobs.load(job), it -> SequentialRun.run(it, job.root(), limits, TestJobs.SILENT));
+    assertThat(TestJobs.answerOf(result.outcome())).isEqualTo(true);
   }
 
   private static String end(String body) throws Exception {
