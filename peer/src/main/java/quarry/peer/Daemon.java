@@ -118,12 +118,13 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     parts.push(workers);
     Host host = new Host(profile.signer(), profile.trust(), loop, metrics, Limits.DEFAULT);
     Workers metered = volunteer.ledger().metering(workers);
-    hosted = new Hosted(host, profile, options, disk, payloadDisk, metered, offer);
+    Workers offered = new LastingRuntimes(metered, options.hooks());
+    hosted = new Hosted(host, profile, options, disk, payloadDisk, offered, offer);
     peer = loop.call(hosted::start);
     loop.execute(() ->
         peer.usage()
             .reportFrom(() -> volunteer.status().getTotals().getCpuMicrosByResearcherMap()));
-    if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(metered)) {
+    if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(offered)) {
       workers.warm(Runtimes.JAVA);
     }
     if (!options.alwaysWilling()) {

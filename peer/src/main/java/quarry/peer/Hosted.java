@@ -85,7 +85,7 @@ final class Hosted implements Receiver, Suspends.Sleeper {
             network,
             disk,
             payloadDisk,
-            new LastingRuntimes(workers, hooks),
+            workers,
             JvmHeap.OWN,
             random,
             host.monitor());
