@@ -1,5 +1,10 @@
 package quarry.cli;
 
+import quarry.peer.keys.Cooperative;
+import quarry.peer.http.WebServer;
+import quarry.peer.DaemonOptions;
+import quarry.peer.Daemon;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
@@ -85,6 +90,30 @@ class StrandedJobTest {
     ask("result", large, "--final", "--output", value, "--export", export).expect(Exit.OK);
     assertThat(Files.mismatch(value, scratch.resolve("value.json.not-final"))).isEqualTo(-1);
     ask("verify", export).expect(Exit.OK);
+  }
+
+  @Test
+  void theVoterOfAnOutcomeThatIsNotFinalIsRevokedOnlyByForce() throws Exception {
+    quarry("grid", "up", "--peers", PEERS, "--dir", grid()).expect(Exit.OK);
+    List<LocalGrid.Entry> peers = LocalGrid.open(grid()).peers();
+    peers.forEach(peer -> quarry("pause", "--profile", peer.data()).expect(Exit.OK));
+    String job = detach(example("Queens"), "--", 8);
+    peers.stream().skip(1).forEach(it -> JavaProcess.kill(ProcessHandle.of(it.pid()).orElseThrow()));
+    quarry("resume", "--profile", peers.getFirst().data()).expect(Exit.OK);
+    Path cooperative = grid().resolve("cooperative");
+    Profile voter =
+        Cooperative.open(cooperative)
+            .invite("voter", "main", true, Instant.now().plus(Duration.ofDays(100)))
+            .join(scratch.resolve("voter"));
+    voter.setContacts(KnownPeers.gateways(Profile.open(grid().resolve("researcher"))));
+    try (var _ = Daemon.start(voter.folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1))) {
+      ask("result", job, "--wait").expect(Exit.RUNNING);
+      assertThat(ask("revoke", "voter", "--dir", cooperative).expect(Exit.BUSY).err())
+          .contains("has certified", "--force");
+      JsonNode kept = ask("result", job, "--json").expect(Exit.RUNNING).json();
+      assertThat(kept.at("/not_final/value").asInt()).isEqualTo(92);
+      ask("revoke", "voter", "--force", "--dir", cooperative).expect(Exit.OK);
+    }
   }
 
   private void start(int from, int to) throws IOException {

@@ -1,5 +1,7 @@
 package quarry.cli.coop;
 
+import java.util.Collections;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -74,6 +76,9 @@ record GridPoll(GridOptions grid, Output output) {
     CLAIMED,
     /** One keeps saying that a job or a result would not outlast the promised crashes. */
     SCARCE,
+
+    /** Some peer keeps saying that one has certified the outcome of a stranded job. */
+    VOIDED,
     /** One cannot be asked, and more members are away than the grid is sure to make up for. */
     UNKNOWN
   }
@@ -86,16 +91,20 @@ record GridPoll(GridOptions grid, Output output) {
     List<PeerListing> listed = online().stream().filter(meant).toList();
     List<Keeper> peers = listed.stream().map(ArrearsPoll::keeperOf).toList();
     // A peer that falls silent has not taken its word back.
-    Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
+    Map<Keeper, Arrears> said =
+        new HashMap<>(
+            arrearsOf(Stream.concat(peers.stream(), keepers().stream()).distinct().toList()));
+    Function<Keeper, Loss> claim =
+        it -> claimIn(requireNonNull(said.get(it)), peers.contains(it), meant);
     Instant until = Instant.now().plus(CONFIRMING);
-    while (said.values().stream().anyMatch(it -> it.getSole() != 0 || it.getScarce() != 0)) {
+    while (said.keySet().stream().map(claim).anyMatch(it -> it != Loss.NONE)) {
       if (Instant.now().isAfter(until)) {
-        return said.values().stream().anyMatch(it -> it.getSole() != 0)
-            ? Loss.CLAIMED
-            : Loss.SCARCE;
+        return Collections.min(
+            said.keySet().stream().map(claim).filter(it -> it != Loss.NONE).toList());
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-      said.putAll(arrearsOf(peers));
+      Stream<Keeper> objecting = said.keySet().stream().filter(it -> claim.apply(it) != Loss.NONE);
+      said.putAll(arrearsOf(Stream.concat(peers.stream(), objecting).distinct().toList()));
     }
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
@@ -105,6 +114,16 @@ record GridPoll(GridOptions grid, Output output) {
     return isAway || (listed.isEmpty() && isHalfForgotten(absent, survived))
         ? Loss.UNKNOWN
         : Loss.NONE;
+  }
+
+  private static Loss claimIn(Arrears said, boolean isOwn, Predicate<PeerListing> meant) {
+    if (isOwn && (said.getSole() != 0 || said.getScarce() != 0)) {
+      return said.getSole() != 0 ? Loss.CLAIMED : Loss.SCARCE;
+    }
+    Stream<PeerListing> voters =
+        said.getVotersList().stream()
+            .map(it -> PeerListing.newBuilder().setPeerKey(it.getPeerKey()).setOwnerName(it.getOwnerName()).build());
+    return voters.anyMatch(meant) ? Loss.VOIDED : Loss.NONE;
   }
 
   /** Peers that come back first from a blackout do not list the others, but this profile does. */

@@ -84,6 +84,8 @@ public final class RevokeCommand implements Callable<Integer> {
                 "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online";
             case SCARCE ->
                 "says that a job or a result is short of holders already, and without it could be lost if other machines fail. Bring members with room online";
+            case VOIDED ->
+                "has certified the result of a job that has lost its keepers, and that result would be void. Its owner can still fetch it. Bring the keepers online";
             default ->
                 "does not answer, and so many members are away that a job or a result may need its machine. Bring them online";
           };

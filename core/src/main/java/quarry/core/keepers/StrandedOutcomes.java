@@ -1,5 +1,9 @@
 package quarry.core.keepers;
 
+import quarry.wire.Fact;
+import quarry.core.identity.Identity;
+import quarry.core.facts.Facts;
+import java.util.stream.Stream;
 import java.util.List;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
@@ -36,14 +40,34 @@ final class StrandedOutcomes {
     if (chain == null || entry.hasEnded() || !entry.durable) {
       return false;
     }
-    Committee committee = chain.committee();
-    if (committee.seatOf(keeperContext.self()) >= 0
-        || committee.seatedPeers().stream().filter(keeperContext.members()::isAlive).count()
-            >= committee.shape().quorum()) {
+    if (chain.committee().seatOf(keeperContext.self()) >= 0 || hasQuorum(chain.committee())) {
       return false;
     }
     standIn.dropDiscredited(chain);
     return undecided.outcome(entry.id) == null;
+  }
+
+  private boolean hasQuorum(Committee committee) {
+    return committee.seatedPeers().stream().filter(keeperContext.members()::isAlive).count()
+        >= committee.shape().quorum();
+  }
+
+  /** Who certified those that this peer keeps. Nobody may have the files to make them again. */
+  Stream<Identity> voters() {
+    return recordStore.entries().values().stream()
+        .flatMap(this::outcomeOf)
+        .flatMap(outcome -> outcome.getVotesList().stream())
+        .map(Facts::signerOf);
+  }
+
+  private Stream<Fact> outcomeOf(Entry entry) {
+    Chain chain = entry.chain;
+    Undecided.Waiting waiting = undecided.outcome(entry.id);
+    if (waiting == null || chain == null || entry.hasEnded() || hasQuorum(chain.committee())) {
+      return Stream.empty();
+    }
+    return Stream.of(waiting.motion().getOutcome())
+        .filter(outcome -> !keeperContext.roots().isDiscredited(chain.job(), outcome));
   }
 
   void send(PeerId to, Entry entry) {
