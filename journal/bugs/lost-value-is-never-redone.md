@@ -1,4 +1,4 @@
-# A value that is lost before its sync hangs its job (open)
+# A value that is lost before its sync hangs its job
 
 **How it showed.** On a grid of one, a disk fault of 4 s left a job at "its keepers have yet to agree" until the peer restarted. 0.4.0 does the same.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The keeper's root had finished when the only copy of its value was found damaged. `PendingOutcomes` fetches it for ever, and nothing runs the root again.
 
-**Fix.** Not applied: a finished `KeptRoot` looks every 5 s whether its value is still here, and else lends the root again. That ended both simulated jobs that hung. In a third the job ended without its value, with or without the change. The damage may have come after the sync there, which is untraced.
+**Fix.** A finished `KeptRoot` looks every 5 s whether its value is still here. If not, it fetches it, or else lends the root again. The new value may be cut into other payloads, so `PendingOutcomes` tries a keeper's later outcome in turn with the one that it cannot fetch.
 
-**Test.** None yet.
+**Test.** `LostValueTest`.
+
+**Cost.** The lost work is done again. Damage after the end, to a result's only copy, still loses it.

@@ -1,10 +1,5 @@
 package quarry.cli;
 
-import quarry.peer.keys.Cooperative;
-import quarry.peer.http.WebServer;
-import quarry.peer.DaemonOptions;
-import quarry.peer.Daemon;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.cli.Shell.example;
 import static quarry.cli.Shell.quarry;
@@ -14,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +21,13 @@ import quarry.cli.grid.JavaProcess;
 import quarry.cli.grid.LocalGrid;
 import quarry.core.client.JobStatus;
 import quarry.model.Hash;
+import quarry.peer.Daemon;
+import quarry.peer.DaemonOptions;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.KnownPeers;
+import quarry.peer.http.WebServer;
+import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import tools.jackson.databind.JsonNode;
 
@@ -98,7 +98,9 @@ class StrandedJobTest {
     List<LocalGrid.Entry> peers = LocalGrid.open(grid()).peers();
     peers.forEach(peer -> quarry("pause", "--profile", peer.data()).expect(Exit.OK));
     String job = detach(example("Queens"), "--", 8);
-    peers.stream().skip(1).forEach(it -> JavaProcess.kill(ProcessHandle.of(it.pid()).orElseThrow()));
+    peers.stream()
+        .skip(1)
+        .forEach(it -> JavaProcess.kill(ProcessHandle.of(it.pid()).orElseThrow()));
     quarry("resume", "--profile", peers.getFirst().data()).expect(Exit.OK);
     Path cooperative = grid().resolve("cooperative");
     Profile voter =

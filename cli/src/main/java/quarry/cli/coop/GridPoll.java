@@ -1,7 +1,5 @@
 package quarry.cli.coop;
 
-import java.util.Collections;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -122,7 +122,11 @@ record GridPoll(GridOptions grid, Output output) {
     }
     Stream<PeerListing> voters =
         said.getVotersList().stream()
-            .map(it -> PeerListing.newBuilder().setPeerKey(it.getPeerKey()).setOwnerName(it.getOwnerName()).build());
+            .map(it ->
+                PeerListing.newBuilder()
+                    .setPeerKey(it.getPeerKey())
+                    .setOwnerName(it.getOwnerName())
+                    .build());
     return voters.anyMatch(meant) ? Loss.VOIDED : Loss.NONE;
   }
 

@@ -45,6 +45,9 @@ final class PendingOutcomes {
   /** Each seat may keep one fetch going. */
   private final BitSet fetchingFor = new BitSet();
 
+  /** What those seats have sent since. It takes turns, as the first value may be lost for good. */
+  private final Map<Integer, Proposal> nextFor = new TreeMap<>();
+
   /** The other seats that say they have the value. */
   private final BitSet holders = new BitSet();
 
@@ -131,6 +134,9 @@ final class PendingOutcomes {
       Motions.requireEnding(chain, proposal);
       fetchingFor.set(seat);
       fetch(seat, proposal);
+    } else {
+      Motions.requireEnding(chain, proposal);
+      nextFor.put(seat, proposal);
     }
   }
 
@@ -154,9 +160,11 @@ final class PendingOutcomes {
           unstoredBytes = stored || valuePins.hasRoom(chain.job(), bytes) ? 0 : bytes;
           if (stored && !closed) {
             fetchingFor.clear(seat);
+            nextFor.remove(seat);
             hold(seat, proposal);
           } else if (!closed) {
-            fetchLater(seat, proposal);
+            Proposal next = nextFor.replace(seat, proposal);
+            fetchLater(seat, next != null ? next : proposal);
             admission.admit(seat, proposal, false);
           }
         });

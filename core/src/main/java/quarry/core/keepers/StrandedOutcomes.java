@@ -1,13 +1,13 @@
 package quarry.core.keepers;
 
-import quarry.wire.Fact;
-import quarry.core.identity.Identity;
-import quarry.core.facts.Facts;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.core.cache.Lru;
+import quarry.core.facts.Facts;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
+import quarry.wire.Fact;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Proposal;
 

@@ -48,6 +48,7 @@ final class KeptRoot implements LendableTask, Offering {
   private static final int MAX_FALSE_LEADS = 3;
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
+  private static final long VALUE_WATCH_MS = 5_000;
 
   /** In this order, except that an outcome which is unserved or discredited is sought again. */
   private sealed interface State {}
@@ -451,6 +452,9 @@ final class KeptRoot implements LendableTask, Offering {
         state = new Finished(payloads, outcome, roomless);
         tellKeeper();
       }
+      if (roomless.isEmpty() && fact.fact().getOutcome().getPayloadsCount() > 0) {
+        watchValue(payloads, fact, holder);
+      }
     } else {
       // A fact whose bytes nobody serves counts as absent. The next holder is told, or it would
       // find the same fact.
@@ -477,6 +481,17 @@ final class KeptRoot implements LendableTask, Offering {
     payloads.release();
     state = new Lending();
     lending.setHasHistory(true);
+  }
+
+  /** The disk may lose the value's last copy before the end is decided. */
+  private void watchValue(Payloads.Hold payloads, Certified fact, PeerId holder) {
+    if (!(state instanceof Finished finished && finished.payloads.equals(payloads))) {
+      return;
+    } else if (services.payloads().missingBytes(fact.fact().getOutcome().getPayloadsList()) > 0) {
+      fetchAgain(fact, holder);
+    } else {
+      env.clock().after(VALUE_WATCH_MS, () -> watchValue(payloads, fact, holder));
+    }
   }
 
   private void fetchAgain(Certified fact, PeerId holder) {
