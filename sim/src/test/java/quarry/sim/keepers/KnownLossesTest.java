@@ -73,6 +73,30 @@ class KnownLossesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "keepers copy each other's segments only after 15 s in their seats",
+      withExceptions = AssertionError.class)
+  void alsoIfTheOthersGoJustAfterTheSave() {
+    Bench bench = new Bench(SetUp.SEED, 8).start();
+    Chain job;
+    Payload chunk;
+    int tries = 0;
+    do {
+      ByteString input = largeInput(tries);
+      job = SetUp.get(() -> bench.save(bench.draft().setInputTree(bench.inputs(input))));
+      chunk = Bench.lastChunk(input);
+    } while (copies(bench, chunk) > 5 && ++tries < 20);
+    SetUp.require(copies(bench, chunk) <= 5, "three keepers lack the chunk");
+    for (Station keeper : bench.keepersOf(job)) {
+      if (has(keeper, chunk)) {
+        keeper.machine.powerOff();
+      }
+    }
+    bench.world.runFor(60_000);
+    assertThat(read(bench, job, chunk)).isInstanceOf(Answer.Got.class);
+  }
+
+  @Test
   void threeLiarsCannotEraseAJobThatHasRunForAWholeRetention() {
     Bench bench = new Bench(SetUp.SEED, 8);
     bench.world.cooperative().amend(charter -> charter.setRetentionMs(300_000));
