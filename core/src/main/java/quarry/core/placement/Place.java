@@ -55,10 +55,6 @@ final class Place implements QueuedStep.Errand {
   final PlaceLoans loans;
   State state = State.NOWHERE;
   long sinceMs;
-
-  /** When it last became ready, however often it has been queued anew since. */
-  long readyMs;
-
   @Nullable QueuedStep turn;
 
   /** Where an earlier host cut its step. What lies below is known here, so it must run here. */
@@ -195,14 +191,6 @@ final class Place implements QueuedStep.Errand {
               this);
       site.services().scheduler().queue(turn);
     }
-  }
-
-  boolean leads() {
-    return placement.passedOver.leads(node);
-  }
-
-  boolean isQueued() {
-    return state == State.READY && turn != null;
   }
 
   /** A tail would leave this peer nothing but a loan to renew, round after round. */
@@ -383,7 +371,6 @@ final class Place implements QueuedStep.Errand {
   void become(State next) {
     long tookMs = site.nowMs() - sinceMs;
     waiting.add(state, tookMs);
-    readyMs = state == State.READY ? readyMs : site.nowMs();
     state = next;
     sinceMs += tookMs;
     placement.shelf.remove(this);

@@ -57,7 +57,6 @@ public final class Placement implements Placer {
   final Tiler tiler;
   final RangeDealer dealer;
   final TaskRoundRobin rota = new TaskRoundRobin(this);
-  final PassedOverTasks passedOver = new PassedOverTasks(this);
   final AnyTimeSlices trials = new AnyTimeSlices();
   final LoanStream stream = new LoanStream();
   final PeerCount presence = new PeerCount();
@@ -320,7 +319,6 @@ public final class Placement implements Placer {
   public void settle() {
     recovery.settle();
     neededTaskPriority.settle();
-    passedOver.settle();
     if (!widening
         && shelf.ready() < WINDOW
         && !isBehind()
@@ -371,7 +369,6 @@ public final class Placement implements Placer {
   public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
     rota.review(root, nodes);
     neededTaskPriority.review(root, running);
-    passedOver.review(root);
     if (mustGiveWay(root)) {
       site.env().clock().after(0, () -> giveWay(root.node()));
     }
@@ -511,12 +508,10 @@ public final class Placement implements Placer {
     }
     Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
     Place next = begun == null ? null : places.get(begun);
-    passedOver.settle();
-    if (next == null || next.turn == null || rota.owesAny()) {
-      return;
-    }
-    boolean waitsItsTurn = next.node.isLink() || passedOver.anyLeads();
-    if (!waitsItsTurn || site.services().scheduler().isNext(next.turn)) {
+    if (next != null
+        && next.turn != null
+        && !rota.owesAny()
+        && (!next.node.isLink() || site.services().scheduler().isNext(next.turn))) {
       site.services().scheduler().carryOn(next.turn);
     }
   }

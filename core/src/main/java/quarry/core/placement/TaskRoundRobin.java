@@ -34,15 +34,9 @@ final class TaskRoundRobin {
     boolean isFirst = root.isCrowdedOut() && root.node().id().equals(place.site.job().rootId());
     long round = (isFirst ? LAST_ROUND : root.round()) + (root.isUnderDoubted(place.node) ? 1 : 0);
     place.isQueuedLast = place.node.isAhead();
-    return -(round << Integer.SIZE) + (place.isQueuedLast ? Integer.MAX_VALUE : 0) - depthOf(place);
-  }
-
-  private static int depthOf(Place place) {
-    if (place.leads()) {
-      return Integer.MAX_VALUE;
-    }
     // A loop is never deep at first, and the trees to its right may be needless.
-    return place.queuedAs.isLink() ? Integer.MAX_VALUE - 1 : place.queuedAs.task().getDepth();
+    int depth = place.queuedAs.isLink() ? Integer.MAX_VALUE : place.queuedAs.task().getDepth();
+    return -(round << Integer.SIZE) + (place.isQueuedLast ? Integer.MAX_VALUE : 0) - depth;
   }
 
   boolean owes(Place place) {
@@ -50,7 +44,7 @@ final class TaskRoundRobin {
   }
 
   boolean owesAny() {
-    return owed != null && owed.isQueued();
+    return owed != null && owed.state == Place.State.READY && owed.turn != null;
   }
 
   void started(Place place) {
@@ -73,7 +67,7 @@ final class TaskRoundRobin {
             .filter(node -> node.root() == root)
             .map(placement::placeOf)
             .filter(Objects::nonNull)
-            .filter(Place::isQueued)
+            .filter(place -> place.state == Place.State.READY && place.turn != null)
             .toList();
     if (queued.stream().anyMatch(place -> nowMs - place.sinceMs >= Timings.PASSED_OVER_MS)) {
       if (rounds > 0 && root.round() == rounds) {

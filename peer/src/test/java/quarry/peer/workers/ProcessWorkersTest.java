@@ -341,6 +341,8 @@ class ProcessWorkersTest {
 
   @Test
   void aJobThatWasPreparedNeedsNothingMoreFromTheDisk() throws Exception {
+    // An earlier test may have ended the worker, and only a live one can be prepared.
+    sharedWorker();
     Job job = job("spin", 9, Files.writeString(folder.resolve("unread"), "a program of its own"));
     long checks = peer.payloads.checks();
     workers.prepare(job);
