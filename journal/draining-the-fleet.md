@@ -10,7 +10,7 @@
 | Worst wait for work under the load | 2.0 s | 1.8 s |
 | ... and in the drain | 44 s | 5.6 s |
 
-**The whole fleet has not been run to its end,** and none was run on real processes.
+**The whole fleet drained** at 00812444, after 3,192 s, which took 85 minutes on six threads. None of its 561 jobs was wrong, lost or late. Goodput was 0.456 while it was full, and 0.094 with the drain. The worst wait for work was 87 s. That long drain was not traced, and no fleet was run on real processes.
 
 ## What held the first run
 

@@ -29,15 +29,20 @@ Every run of `audit.promises`, on 32 cores that other tests shared.
 | `parts` | 6083f4c1 | 18228 | Passed, with 312 jobs, on twelve cores in place of eight |
 | liar | f241bc02 | 23038 | **Failed.** 685 of 686 jobs ended. The other was being done again after 5 minutes. One answer was late, and a damaged peer refused three connections |
 | default | 4ecd39b8 | 1736 | **Failed.** All 1,411 jobs ended rightly. Two answers were late, by up to 1.1 s, and one peer refused two connections |
+| `stubborn`; `slow_leave`; `exodus`; `c` | 00812444 | 24819, 2073, 28517, 22167 | Passed |
+| `stranded_at_work` | 00812444 | 974 | **Failed.** All 70 jobs ended rightly, but seven gave no outcome until their keepers returned. The three that were traced waited for adjourned panels. Seven answers were late |
+| `searches` | 00812444 | 26044 | **Failed.** All 501 jobs ended rightly. Three answers were late, and a flood of 333 jobs met no refusal |
+| `flows` | 00812444 | 22786 | **Failed.** All 513 jobs ended rightly. Six limits of 90 s were missed, and 22 answers were late. A malformed submission got the new 410, which the judge does not expect there |
+| `unwritable` | 00812444 | 29513 | **Failed.** All 104 jobs ended rightly. One answer took 11.1 s |
 
 No run gave a wrong value. The late answers and long waits came on full cores, and were not profiled.
 
-`chaos-all` passed the 13 seeds that had failed or not ended in 0.4.0, though later changes have moved their draws. Of 2,650 fresh seeds on 8 to 24 peers, at c5397d79 and 8715ee55, two failed. The 50 from 9300450, on 24 peers, were twice stopped by the clock, so one of them may be stuck.
+`chaos-all` passed the 13 seeds that had failed or not ended in 0.4.0, though later changes have moved their draws. Of 2,650 fresh seeds on 8 to 24 peers, at c5397d79 and 8715ee55, two failed. The 50 from 9300450, on 24 peers, were run later. One of them [fills the heap](bugs/ledgers-fill-the-heap.md).
 Seed 9300243 on 16 peers [lost a job](bugs/unwritable-keeper-vacated.md), which is mended. In 9301828 on 12 peers, a last keeper holds back an outcome whose voters it cannot test after a conviction, and its alarm alone cannot have the job redone. That stays, since the outcome may be false.
 
-The other lines have not run. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
+No line has run on the code after 00812444. [Goodput and a smaller `rare-bug`](cost-of-safe-checks.md) were simulated.
 
-`scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs, at 5c544055. It was not run for earlier releases. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. That was before the last fixes.
+`scripts/test-released` passed on a grid of 0.4.0, with its manual's Java jobs, at 5c544055. It passed for the three earlier releases at 00812444. A model testing the protocols upgraded six peers of 0.4.0 under 15 jobs of both runtimes, and all ended rightly. That was before the last fixes.
 
 ## Changed tests
 
@@ -56,6 +61,12 @@ Models that did not write the changes read them. They found these weaker, and th
 | `template.cpp` of `BoundaryTest` | That an address may travel in an `int` |
 | `EarlierResultTest` | That a record is `==` to itself in the reader, which was expected to fail. It now demands a refusal |
 | `SweepTest` | That `1.000` over `2.500` is read. It is now refused |
+| `HalfSavedTest` | That 200 submissions begin at once. They are signed 3 s apart |
+| The audit's `leave` | That `leave` deletes a `damaged.db`. It expects a refusal, and deletes the file itself |
+| `boundary.txt` | A value for a sound program that calls `resize`. The case now calls `assign` |
+| `JdkCallsTest` | That `Arrays.equals` pays in full for an `int[]` |
+| `CountTest` | A split among 100 peers. It is asserted among 17 |
+| `AttemptTest` | A value for "unseen". It now demands a failure |
 | `WaitReasonsTest` | One wording. It also takes "changed hands", on more seeds |
 | `SearchMemoryTest` | That the runtime alone keeps a solution. Its host hands the leads on, and `KeptLeadsTest` asks that of peers |
 | `CommandOrdersTest`, which is new | With one peer running, it forces a busy `revoke` without reading the reason |

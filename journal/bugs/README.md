@@ -41,7 +41,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [With two HTTP servers for one profile, a job could run another's code](two-servers-for-one-profile.md)
 - [`replay --with` gave wrong answers for constants and for an own collection's fields](replay-takes-a-copy-for-a-constant.md)
 - [One submission from a clock that was ahead kept its name for good](wrong-clock-keeps-a-name.md)
-- [A name meant an older job as the holders of a list took turns to sleep (partly open)](list-holders-take-turns.md)
+- [A name meant an older job as the holders of a list took turns to sleep](list-holders-take-turns.md)
 
 ## Plain Java
 
@@ -166,10 +166,10 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Two honest workers and one wrong one never ended a job](few-workers-never-end.md)
 - [One needless loan held a job for ever](endless-loans.md)
 - [A liar filled an idle grid with a job that had ended](ended-job-fills-an-idle-grid.md)
-- [A liar sat on tasks, and its needless loans kept their backups waiting](sitter-with-needless-loans.md)
+- [A liar sat on a job's tasks, and its needless loans kept their backups waiting](sitter-with-needless-loans.md)
 - [Cancelled jobs put honest lenders in debt](cancels-put-honest-lenders-in-debt.md)
-- [So did repeated searches](searches-put-honest-lenders-in-debt.md)
-- [Voters who had passed a specimen and left had a job done again](voters-who-left.md)
+- [Repeated searches put honest lenders in debt](searches-put-honest-lenders-in-debt.md)
+- [Voters who had passed a specimen and left held a job, and had it done again](voters-who-left.md)
 - [Catching a faulty machine stalled a job at f = 0](caught-cheat-stalls-a-job.md)
 - [A false "no solution" stood until all else was searched](hidden-solution.md)
 - [A backup could end the loan that it backed up](stolen-tickets.md)
@@ -180,7 +180,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A long false item that claimed to be quick was run by the whole grid](long-lie-claims-to-be-quick.md)
 - [A witness that called every date too old held its hosts for ever](witness-keeps-a-host-asking.md)
 - [One member's endless checks kept the memory that other jobs needed](checks-keep-their-memory.md)
-- [A member can hide finished work from a recovery with another cut (open)](rival-cut-hides-finished-work.md)
+- [A member could hide finished work from a recovery with another cut](rival-cut-hides-finished-work.md)
 
 ## Searches that did not end
 
@@ -198,12 +198,12 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [The second walk of an endless probe could fill the heap](retrace-fills-the-heap.md)
 - [A long search in a cycle hid a true task after it](long-search-in-a-cycle-hides-siblings.md)
 - [Games below shared tasks began each step with an empty table](inlined-games-start-cold.md)
-- [An `any` waits for long searches to the left of a true task (open)](any-waits-for-long-searches.md)
+- [An `any` waited for long searches to the left of a true task](any-waits-for-long-searches.md)
 
 ## Other jobs and calls that did not end, or were late
 
 - [A large value was never shown while one keeper alone could store it](large-value-beside-bad-disks.md)
-- [On six members, a disk that keeps relapsing has its jobs handed over again and again (open)](relapsing-disk-hands-over.md)
+- [On six members, a disk that kept relapsing had its jobs handed over again and again](relapsing-disk-hands-over.md)
 - [A job whose step left a graph of over 4 MiB never ended](large-graph-never-ends.md)
 - [A job whose tasks fit no worker stopped other researchers' jobs](hungry-job-stops-others.md)
 - [The cache dropped values that joins waited for](waiting-values-are-evicted.md)
@@ -238,19 +238,19 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [On two members, long checks held other jobs up while cores idled](checks-wait-while-cores-idle.md)
 - [Frozen relays held jobs up for half a minute](frozen-relays.md)
 - [A stall of 9 to 12 s in mid-upload ended a submission](stall-in-mid-upload.md)
-- [A stranded job stands still on two members (open)](last-checker-never-starts.md)
-- [A root was lent three times (partly open)](a-root-lent-three-times.md)
-- [Two holders of a root run the job side by side (open)](two-holders-of-a-root.md)
-- [A sweep or an HTTP submission could take twice the ten seconds](ten-seconds-twice.md)
+- [The only checker left never started its checks](last-checker-never-starts.md)
+- [After a crash, three keepers lent the root at once](a-root-lent-three-times.md)
+- [Two holders of a root ran the job side by side](two-holders-of-a-root.md)
+- [Ten seconds, twice over](ten-seconds-twice.md)
 - [Python went on watching handles that were dropped](python-watches-dropped-handles.md)
 - [Needless tasks held every core, and a failed graph never ended](needless-tasks-hold-every-core.md)
 - [A host did not find the few unlisted peers that gave cores](few-volunteers.md)
-- [Steps of ten minutes take twice as long as they need (open)](very-long-steps.md)
+- [Steps of ten minutes took twice as long as they need](very-long-steps.md)
 
 ## Other broken promises
 
 - [One member without a job's runtime jammed the deck of checkers](member-without-a-runtime-jams-the-deck.md)
-- [A roster run that was killed left keys behind](killed-roster-run.md)
+- [A roster run that was killed left keys behind, and the next called its files unchanged](killed-roster-run.md)
 - [The release archive lacked the Python package](archive-lacks-the-python-package.md)
 - [A saved job was told "busy"](busy-but-saved.md)
 - [Python cut callbacks off at exit, and `verify` refused keys that collide](callbacks-cut-off-and-colliding-keys.md)
@@ -268,7 +268,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A member with no room stopped `quarry leave`](full-heir-stops-leave.md)
 - [A full list of jobs took no new ones](full-list-hides-new-jobs.md)
 - [A client waited on the same few silent gateways](gateways-behind-firewalls.md)
-- [A half-saved job keeps its keepers from leaving (open)](half-saved-job-blocks-leave.md)
+- [A half-saved job kept its keepers from leaving](half-saved-job-blocks-leave.md)
 - [A new job's input took a folder past `disk_mb`](inputs-pass-the-disk-limit.md)
 - [`status` said that no keeper answered while most did](keepers-said-not-to-answer.md)
 - [After an upgrade, a retry with the same Idempotency-Key got 409 (partly open)](key-reused-after-upgrade.md)
@@ -280,7 +280,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A local grid did not start after a revocation, and its copy joined it](local-grid-with-a-revoked-peer.md)
 - [A name of 64 hex digits found no job](name-like-an-id.md)
 - [After a blackout, a stale ledger could still send a job back by several rounds](named-holder-outranks-progress.md)
-- [A researcher who is revoked and invited again has an empty list (partly open)](new-invitation-loses-the-list.md)
+- [A researcher who is revoked and invited again had an empty list](new-invitation-loses-the-list.md)
 - [An offline peer logged every dial](offline-peer-floods-its-log.md)
 - [An old copy of the operator's folder gave out a revoked key](old-copy-gives-a-revoked-key.md)
 - [Release 0.2.0 opened data that it could not read](old-release-opens-new-data.md)
@@ -293,7 +293,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Peers kept relays inside their own campus firewall](relays-inside-the-firewall.md)
 - [The release failed in an accented folder, and lacked its debugger](release-does-not-start.md)
 - [A client forgot good peers for a short list](remembered-peers-run-short.md)
-- [A restored folder that was then rotated cannot renew later members](renewal-after-restore-and-rotation.md)
+- [A restored folder that was then rotated could not renew later members](renewal-after-restore-and-rotation.md)
 - [Following the upgrade steps took away the right to submit](renewal-drops-terms.md)
 - [Replacing all first contacts split the grid for half an hour](replaced-contacts-split-the-grid.md)
 - [`replay --with` crashed if the task held an `Arrays.asList`](replay-crashes-on-an-arrays-list.md)
@@ -411,7 +411,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A global that one C task set for another gave a wrong value (open if both update it)](lost-globals.md)
 - [One lost message made a save of 9 MiB take 15 s](lost-offers-of-segments.md)
 - [A lost or shared upload gave "refused" or "busy" for a valid job](lost-upload-is-a-refusal.md)
-- [A value that is lost before its sync hangs its job (open)](lost-value-is-never-redone.md)
+- [A value that is lost before its sync hangs its job](lost-value-is-never-redone.md)
 - [A lowered `cores` was passed during long library calls](lowered-cores-are-passed.md)
 - [`@PerTask` on a class broke `==` with its constants](marked-constant-travels.md)
 - [A peer ignored the mended release for a day](mended-release-ignored.md)
@@ -425,7 +425,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A name gave an older job's value if two machines' clocks differed](names-and-two-clocks.md)
 - [Joins with a function nested only 50,000 deep](narrow-joins-count-twice.md)
 - [Needless loans slowed a job to the pace of one peer](needless-loans-crowd-a-job-out.md)
-- [A needless loop holds up the failure to its left (open)](needless-loop-holds-up-a-failure.md)
+- [A needless loop or tree holds up the failure to its left (open)](needless-loop-holds-up-a-failure.md)
 - [Newcomers took no copy of a result that ended while dates were behind](newcomers-refuse-backdated-results.md)
 - [Seconds at the limit of processes broke a peer until it restarted](no-new-thread.md)
 - [A grid of one member showed no finished parts](no-parts-on-a-grid-of-one.md)
@@ -476,7 +476,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [With two of eight keepers lost, no retry of a running job succeeded](retry-needs-fresh-receipts.md)
 - [The same request with the same key got 409](retry-resolves-a-name-again.md)
 - [`revoke`, `shares` and `join` confirmed what had no effect](revoke-of-a-mistyped-key.md)
-- [`revoke` destroys a value that is not final (open)](revoke-voids-a-stranded-value.md)
+- [`revoke` destroys a value that is not final](revoke-voids-a-stranded-value.md)
 - [A revoked key could still second a false value](revoked-keys-vote.md)
 - [A revoked machine could cancel its owner's other jobs](revoked-machine-cancels.md)
 - [A large roster locked the operator out of the root key](roster-locks-operator-out.md)
@@ -531,3 +531,14 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A worker whose pipe got no thread kept its steps for good](worker-without-a-thread.md)
 - [A small job waited beside idle cores under a low `memory_mb`](workers-keep-a-small-job-out.md)
 - [A wrong date deleted every copy of a result](wrong-date-deletes-results.md)
+- [A test's first save failed on full cores](cold-save-in-a-test.md)
+- [An `any` took copies for shared data](copies-taken-for-shared-data.md)
+- [A garbled log holds up a start for 30 s (open)](garbled-log-holds-up-a-start.md)
+- [Ledgers fill the heap beside a liar (open)](ledgers-fill-the-heap.md)
+- [On two members, `list` lacks saved jobs (open)](list-of-two-members-lacks-jobs.md)
+- [A NUL cuts an argument of a C job (open)](nul-cuts-a-c-argument.md)
+- [Sweeps refused ordinary tables, and still misread some odd ones](ordinary-tables-refused.md)
+- [`renew --all` dropped a right that was still in force](renewal-drops-a-right-in-force.md)
+- [A job could not be resumed through another client](resume-depends-on-input-order.md)
+- [A rotation dropped the operator's own release key](rotation-drops-a-release-key.md)
+- [A stopped release left a job that nobody could run](stopped-release-strands-a-job.md)
