@@ -1,28 +1,29 @@
-# Which `any` keeps an order
+# An `any` keeps no order
 
-An `any` that answers at once [hides the writes](bugs/any-hides-a-write.md) of the tasks to the left. One that waits for them is slower, and cannot get past a cycle.
+An `any` that answers at once [hides the writes](bugs/any-hides-a-write.md) of the tasks to the left. One that waits for them is slower, and cannot get past a cycle. No rule both passes every endless task and hides no write: that would decide whether the task ever writes.
 
 | Option | Verdict |
 |---|---|
-| Refuse the job at submission | The analysis cannot tell a write that is undone, or one to another list, so valid searches would fail |
+| Refuse the job at submission | An analysis cannot tell a write that is undone, or one to another list, so valid searches would fail |
 | Order a join if a continuation can read its data | Tried. Siblings and outer tasks read too |
 | Order every join whose tasks share a list | Nearly every recursive search would become a `first` |
 | Order it if code below it may write to that kind of object, and no pattern shows that it made the object | Tried. A model wrote 20 ways to copy a board, and [10 were taken for shared data](bugs/copies-taken-for-shared-data.md) |
 | Give the tasks to the left a fixed amount of work, and then let the true one answer | A later write is hidden again |
-| **Order it if an object that its tasks hold can flow to a write** | Chosen (`GivenWrites`) |
+| Order it if an object that its tasks hold can flow to a write | Released in 0.5.0 (4aa4c998), and taken out |
+| **Keep no order, as the Javadoc always said** | Chosen |
 
-No rule both passes every endless task and hides no write: that would decide whether the task ever writes. So doubt costs a wait, as in plain Java, and never a wrong value.
+## Why the analysis went
 
-`GivenWrites` is a points-to analysis from each class that a join can hold. It tells calls apart by their last three sites, and reads how the JDK passes objects on from its generic types. It names each target by the field that holds it, so the join asks only whether those objects are shared.
+It was a points-to analysis of about 1,500 lines, with 500 more for the ordered join and for a second pass that ran a job with a cycle again in no order. It still hid writes in that pass. A search that changed a shared board and undid the change waited for the tasks to its left, and so hung where 0.4.0 gave true. Its results also [broke the cache of rewritten classes](bugs/cache-refuses-searches.md).
 
-It knows no order, but for a shallow copy whose parts the same method replaces (`ReplacedParts`). These are still ordered:
+## The rule
 
-- a write that is undone, or never reached
-- a shallow copy that another method makes deep, or a copy in one list with its original
-- a job too large to follow, or a held object of a library's class. There each write counts for all objects of its kind
+If one task is true, the others count as never run. That is a value that plain Java gives if it tries that task first. A write still fails any task whose outcome is used. Whoever needs left to right writes `first`.
 
-An ordered join passes over a task that meets the limit on depth, so only a search that is too wide holds it up for good.
+This changes a meaning and detects nothing. Of 3,184 runs of the corpus, 4 changed from a failure to a value, and the oracle finds each of those values in another order. A sequential run goes from the left and so meets such a write, and `quarry run` says so on standard error.
 
-With shared tasks, the task to the left may be a cycle that a later one decides. An ordered join that passed over cycles would have no fixed point: one more level of depth can turn true into a failure, so peers that enter a cycle at different places would disagree.
+## Attempts
 
-So the join stops at the cycle, as plain Java does, and the whole job is then run again with no order (`SecondPass`). Writes can be hidden in that pass, but such a job has no value in plain Java.
+`Step.attempt` [used to catch the sandbox's own complaints](bugs/attempt-loses-writes.md). Now one flag on the vertex lets a broken rule pass. A sweep's rows share nothing, so their attempts lack the flag.
+
+The first version had a hole. If no task of an `any` is true then all have run, but the leftmost failure could be an exception that hid a later task's write, and an attempt would catch that. So in an `any`, a broken rule comes before other failures.

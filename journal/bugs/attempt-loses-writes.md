@@ -6,8 +6,10 @@
 
 **Cause.** Only a task that returned was checked for changes to shared data.
 
-**Fix.** The exception's message now notes such a change, and a task that is given that `Attempt` fails. The note is text, so joins and older peers need no change.
+**Fix.** A task that fails after such a change has broken a rule, and an attempt never catches a broken rule.
 
-**Test.** `KnownDifferencesTest.anAttemptWritesAndThenThrows`.
+The first fix noted the change in the exception's text, and failed the task that was given that `Attempt`. It missed a task that changed shared data and did not throw: the attempt caught the sandbox's complaint, and code that ignored the error read 0 for 1.
+
+**Test.** `AttemptTest.passesOnABrokenRule`, and `KnownDifferencesTest.anAttemptWritesAndThenThrows`.
 
 **Cost.** The job fails even if nobody would have read the change.

@@ -6,8 +6,6 @@
 
 **Cause.** An object counted as the task's own only if one of a few patterns had made it. And the limit on depth passed through an ordered join.
 
-**Fix.** [The analysis](../ordering-any.md) now follows what the tasks were given, so any other object is their own. An ordered join passes over the limit on depth.
+**Fix.** 0.5.0 followed what the tasks were given with a points-to analysis. Now [an `any` keeps no order](../ordering-any.md), so nothing asks what is shared.
 
-**Test.** `CopyingStylesTest`, and `aTaskWithNoEndThatOnlyMayWriteDoesNotFailTheJoin` in `OrderedAnyTest`.
-
-**Cost.** A job with an `any` takes longer to load.
+**Test.** `AnyTest.aSearchThatUndoesItsChangesHoldsNoTrueTaskUp`.

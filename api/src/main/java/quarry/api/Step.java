@@ -41,8 +41,8 @@ public abstract sealed class Step<T>
 
   /**
    * The task's value or its failure, which may be that of a task below it. Both are the same on
-   * every machine. Nobody sees what a failed task has changed. Only the limit on the depth of tasks
-   * still passes on.
+   * every machine. A broken rule of the API or the sandbox still passes on, as does the limit on
+   * the depth of tasks. A task that fails after changing what another holds has broken a rule.
    */
   public static <T> Step<Attempt<T>> attempt(Task<T> task) {
     return new Form.Fork<>(Form.Gate.ATTEMPT, new Object[] {task});
@@ -64,8 +64,8 @@ public abstract sealed class Step<T>
 
   /**
    * True as soon as one task is true, even if another fails; the rest are cancelled. Otherwise the
-   * leftmost failure, or else false. The tasks are tried in no fixed order, so if one is true, the
-   * others count as never run.
+   * leftmost failure, with broken rules before exceptions, or else false. The tasks are tried in no
+   * fixed order, so if one is true, the others count as never run.
    */
   public static Step<Boolean> any(List<? extends Task<Boolean>> tasks) {
     return new Form.Fork<>(Form.Gate.ANY, tasks.toArray());

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * task that it is passed to, and a task that leaves it changed fails.
  */
 final class Watch {
-  static final String CHANGES = "a task changes ";
-
   /** An object as it arrived, in that component of that record. */
   private record Given(Object object, Object state, @Nullable JobType holder, int component) {}
 
@@ -44,7 +42,7 @@ final class Watch {
       Given one = given.get(i);
       if (!matches(one.state, one.object, equivalence)) {
         throw TaskFailure.mistake(
-            CHANGES
+            "a task changes "
                 + nameOf(one.object)
                 + (one.holder == null
                     ? running.get()

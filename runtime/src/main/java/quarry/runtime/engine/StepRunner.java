@@ -1,6 +1,7 @@
 package quarry.runtime.engine;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
@@ -13,6 +14,7 @@ import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.runtime.search.Incumbents;
+import quarry.wire.Failure;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
@@ -170,6 +172,11 @@ public final class StepRunner {
   /** What the latest task to fail threw, with its stack trace. */
   public @Nullable Throwable thrown() {
     return caller.thrown;
+  }
+
+  /** The first rule that a task has broken, even one whose outcome nobody needed. */
+  public Optional<Failure> mistake() {
+    return Optional.ofNullable(caller.mistake);
   }
 
   private void startStep(boolean goesOn) {

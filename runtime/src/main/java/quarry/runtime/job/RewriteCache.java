@@ -24,7 +24,8 @@ import quarry.runtime.sandbox.support.JobInstance;
 
 /**
  * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
- * rewriting take seconds. A file ends with the hash of the rest, so a damaged one is made again.
+ * rewriting take seconds. A file ends with the hash of the rest. One that is damaged or unreadable
+ * is made again.
  */
 public final class RewriteCache implements Rewritten.Cache {
   private static final int HASH_BYTES = 32;
@@ -76,7 +77,7 @@ public final class RewriteCache implements Rewritten.Cache {
         .formatted(Runtimes.JAVA, self, self.openConnection().getLastModified(), Runtime.version());
   }
 
-  private static @Nullable Rewritten parse(byte @Nullable [] file) throws IOException {
+  private static @Nullable Rewritten parse(byte @Nullable [] file) {
     if (file == null || file.length < HASH_BYTES) {
       return null;
     }
@@ -88,8 +89,8 @@ public final class RewriteCache implements Rewritten.Cache {
     try (var in = new ObjectInputStream(new ByteArrayInputStream(body))) {
       in.setObjectInputFilter(FILTER);
       return (Rewritten) in.readObject();
-    } catch (ClassNotFoundException e) {
-      throw new IOException(e);
+    } catch (IOException | ClassNotFoundException | ClassCastException unreadable) {
+      return null;
     }
   }
 

@@ -22,6 +22,10 @@ public final class SequentialRun {
    */
   public record Result(Outcome outcome, long tasks, long steps, long fuel) {}
 
+  private static final String PASSED_OVER =
+      "quarry: a task broke a rule, but its outcome was not needed, as when another task of an"
+          + " `any` is true. It counts as never run: ";
+
   private final Walk walk = new Walk();
   private final MemoryDepot depot = new MemoryDepot();
   private final StepRunner runner;
@@ -52,6 +56,9 @@ public final class SequentialRun {
       run.step(task);
     }
     Outcome outcome = Named.readInto(Objects.requireNonNull(run.walk.outcome()), run.depot);
+    if (outcome.hasValue()) {
+      run.runner.mistake().ifPresent(it -> printed.println(PASSED_OVER + it.getMessage()));
+    }
     return new Result(outcome, run.tasks, run.steps, run.fuel);
   }
 

@@ -69,6 +69,7 @@ class AttemptTest {
             case "cycle" -> attempt(new Shared(-1));
             case "identity" -> attempt(new Give(array, false)).then(a -> Step.done(a.value() == array));
             case "unseen" -> attempt(new Give(array, true)).then(a -> Step.done(a.error() + array[0]));
+            case "ignored" -> attempt(() -> Step.done(++array[0])).then(a -> Step.done(array[0]));
             case "slot" -> {
               Slot<Attempt<int[]>> slot = new Slot<>("slot");
               attempt(new Give(new int[1], false)).to(slot);
@@ -80,7 +81,7 @@ class AttemptTest {
             });
             case "wide" -> Step.<Attempt<Integer>>all(500, i -> () -> attempt(new Inverse(i % 7)))
                 .then(v -> Step.done(v.stream().filter(Attempt::failed).count()));
-            default -> attempt(() -> { while (true) array[0]++; });
+            default -> attempt(() -> { for (int[] own = {0}; ; ) own[0]++; });
           };
           return (Step) step;
         }
@@ -107,9 +108,6 @@ class AttemptTest {
         "continuation | {value=null, error=" + ERROR + "}",
         "nested | {value={value=null, error=" + ERROR + "}, error=null}",
         "text | true",
-        "mistake | {value=null, error=mistake: a step is null: return Step.done(value), or spawn"
-            + " tasks}",
-        "forbidden | true",
         "checked | [-1, 12]",
         "shared | {value=4, error=null}",
         "identity | true",
@@ -121,10 +119,17 @@ class AttemptTest {
     assertThat(answerOf(inEveryWay(what))).hasToString(expected);
   }
 
-  @Test
-  void hidesNoWriteToSharedData() throws Exception {
-    assertThat(inEveryWay("unseen").getFailure().getMessage())
-        .contains("changes shared data and then throws", "Job.java:24");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "mistake | a step is null",
+        "forbidden | read-only",
+        "ignored | a task changes an array",
+        "unseen | spoilt (before it threw, a task (from the task at Job.java:24) changed an array"
+      })
+  void passesOnABrokenRule(String what, String complaint) throws Exception {
+    assertThat(inEveryWay(what).getFailure().getMessage()).contains(complaint);
   }
 
   @Test

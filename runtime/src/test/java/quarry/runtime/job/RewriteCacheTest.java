@@ -1,7 +1,9 @@
 package quarry.runtime.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.model.Hasher;
 import quarry.runtime.ChildJvm;
 
 class RewriteCacheTest {
@@ -77,11 +80,14 @@ class RewriteCacheTest {
   }
 
   @Test
-  void aDamagedFileIsMadeAgain(@TempDir Path folder) throws Exception {
+  void aDamagedOrUnreadableFileIsMadeAgain(@TempDir Path folder) throws Exception {
     SequentialRun.Result first = run(folder, 1, 0);
     byte[] flipped = Files.readAllBytes(kept(folder));
     flipped[flipped.length / 2] ^= 1;
-    for (byte[] damaged : List.of(flipped, new byte[3])) {
+    byte[] whole = "no serialized object".getBytes(UTF_8);
+    ByteString sum = Hasher.of("rewritten file 1").add(whole).hash().bytes();
+    byte[] unreadable = ByteString.copyFrom(whole).concat(sum).toByteArray();
+    for (byte[] damaged : List.of(flipped, new byte[3], unreadable)) {
       Files.write(kept(folder), damaged);
       assertThat(run(folder, 1, 0)).isEqualTo(first);
       assertThat(Files.readAllBytes(kept(folder))).isNotEqualTo(damaged);

@@ -138,6 +138,11 @@ final class Corpus {
     return new Judgement(Verdict.of(complaint).orElseThrow(), complaint);
   }
 
+  /** The job as it stands. */
+  byte[] jar(String name) throws IOException {
+    return jar(name, forRuntime.get(Marking.UNMARKED));
+  }
+
   /** A job gets each library that its classes name. */
   private byte[] jar(String name, Map<String, byte[]> all) throws IOException {
     Map<String, byte[]> own = classesOf(name, all);

@@ -98,10 +98,7 @@ class CorpusTest {
             .findFirst()
             .orElse(Verdict.VALUE);
     Judgement found = corpus.judge(name, marking, title);
-    assertThat(found.verdict())
-        .as("%s: %s", title, found.detail())
-        .isEqualTo(expected)
-        .isNotEqualTo(Verdict.REORDERED);
+    assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
     String[] gives = corpus.comments().get(name).split("gives: ", 2);
     if (gives.length > 1) {
       assertThat(found.detail()).as(title).startsWith(new Ending.Value(gives[1]).toString());

@@ -12,7 +12,7 @@ enum Verdict {
   THROWS(null),
   /** It shows an identity hash code, so it has no one value in plain Java. */
   OPEN(null),
-  /** It has the oracle's end if some {@code any} tries another task first. No job may. */
+  /** It has the oracle's end if some {@code any} tries another task first. */
   REORDERED(null),
   /** It has another value, which only the manual's table of differences can excuse. */
   DIFFERS(null),
