@@ -151,12 +151,8 @@ record GridPoll(GridOptions grid, Output output) {
             return connection.call(request.build(), ANSWER_TIME);
           }
         };
-    // A peer of 0.4.0 answers with those who are online.
-    Set<ByteString> online =
-        online().stream().map(PeerListing::getPeerKey).collect(Collectors.toSet());
     return ask(known().stream().limit(LISTS_ASKED).toList(), question).values().stream()
         .flatMap(it -> it.getPeers().getListingsList().stream())
-        .filter(it -> !online.contains(it.getPeerKey()))
         .toList();
   }
 

@@ -58,9 +58,7 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
     Map<Contact, Optional<Edition>> editions = new LinkedHashMap<>();
     held.forEach((peer, its) -> editions.put(peer, its.stream().findFirst()));
     if (editions.isEmpty()) {
-      doWithout(
-          "no peer tells which renewals the grid has, as those of 0.4.0 cannot. Upgrade one",
-          force);
+      doWithout("no peer tells which renewals the grid has. Try again", force);
       return new Learnt(true, List.of());
     }
     Optional<Edition> latest =

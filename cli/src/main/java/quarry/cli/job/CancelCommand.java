@@ -36,8 +36,7 @@ public final class CancelCommand implements Callable<Integer> {
       boolean drops = dropsFiles && chain.hasEnded();
       if (drops && client.dropFiles(chain).chain().keepsBlobs()) {
         throw new Problem(
-            Exit.NO_ANSWER,
-            "the job has ended, but a peer still keeps its files. Try again; peers of 0.4.0 cannot drop them");
+            Exit.NO_ANSWER, "the job has ended, but a peer still keeps its files. Try again");
       }
       output.answer(
           output.isJson() ? JobJson.result(client.withValue(status)) : "",

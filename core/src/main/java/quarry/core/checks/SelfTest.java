@@ -15,7 +15,6 @@ import quarry.core.cache.Lru;
 import quarry.core.checks.Specimens.Case;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
-import quarry.core.facts.KnownVoters;
 import quarry.core.facts.Provenance;
 import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
@@ -97,7 +96,6 @@ public final class SelfTest implements Certifier.Screening {
 
   private final Env env;
   private final Certifier certifier;
-  private final KnownVoters knownVoters;
   private final Specimens specimens;
   private final LargeItems largeItems;
   private final SpecimenCouriers couriers;
@@ -123,7 +121,6 @@ public final class SelfTest implements Certifier.Screening {
   /** {@code onOutbreak} runs when some job's facts may have lost their worth. */
   public SelfTest(
       Bulletins bulletins, Certifier certifier, Provenance provenance, Runnable onOutbreak) {
-    knownVoters = provenance.knownVoters();
     this.certifier = certifier;
     this.onOutbreak = onOutbreak;
     env = certifier.env;
@@ -183,10 +180,8 @@ public final class SelfTest implements Certifier.Screening {
         || (trial != null && trial.hasOutlasted(message.getRollCall().getLongestMs()))) {
       var passed =
           SpecimenMessage.Passed.newBuilder()
-              .setJobId(Hash.from(message.getRollCall().getJobId()).bytes());
-      specimens
-          .named(name)
-          .ifPresent(it -> passed.addAllVoters(knownVoters.in(it.job(), it.convict())));
+              .setJobId(Hash.from(message.getRollCall().getJobId()).bytes())
+              .setIsAnswer(true);
       WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(passed));
     } else {
       specimens

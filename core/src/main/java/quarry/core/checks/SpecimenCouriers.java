@@ -75,7 +75,8 @@ final class SpecimenCouriers {
   /** All keepers call the roll at about the same time, and one copy is enough. */
   void askFor(Hash name, PeerId caller) {
     if (isDue(new Errand(env.self().peer(), name), Timings.BID_MS)) {
-      send(caller, SpecimenMessage.newBuilder().setBasis(name.bytes()).setWantSpecimen(true));
+      WorkMessages.send(
+          env, caller, SpecimenMessage.newBuilder().setBasis(name.bytes()).setWantSpecimen(true));
     }
   }
 
@@ -101,12 +102,6 @@ final class SpecimenCouriers {
   }
 
   private void hand(PeerId to, Specimen specimen) {
-    send(to, SpecimenMessage.newBuilder().setSpecimen(specimen.toByteString()));
-  }
-
-  private void send(PeerId to, SpecimenMessage.Builder message) {
-    if (env.network().protocolWith(to) != 4) {
-      WorkMessages.send(env, to, message);
-    }
+    WorkMessages.send(env, to, SpecimenMessage.newBuilder().setSpecimen(specimen.toByteString()));
   }
 }

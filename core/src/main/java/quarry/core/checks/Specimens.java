@@ -19,7 +19,6 @@ import quarry.core.facts.SignedNotes;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
@@ -261,14 +260,10 @@ final class Specimens {
     return cases.values().stream().anyMatch(it -> it.rank() == given.rank() && it.equals(given));
   }
 
-  /**
-   * Whether the job's facts are still in doubt, which the end of a shunning does not change. But
-   * hosts of protocol 4 screen nothing from then on.
-   */
+  /** Whether the job's facts are still in doubt, which the end of a shunning does not change. */
   boolean stands(Case given) {
     return isInForce(given)
-        || (!Runtimes.isOfProtocol4(given.job())
-            && given.conviction().foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS);
+        || given.conviction().foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS;
   }
 
   /** Whether its convict is still shunned for it. */
@@ -360,9 +355,7 @@ final class Specimens {
   }
 
   private void archive(Case next) {
-    if (!Runtimes.isOfProtocol4(next.job())) {
-      archive.add(next, largeItems::shortened);
-    }
+    archive.add(next, largeItems::shortened);
   }
 
   private Case verify(Specimen specimen) {
@@ -377,14 +370,10 @@ final class Specimens {
     long wallMs = env.clock().wallMs();
     // Not from the lie: with long steps, its panel can take hours.
     long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
-    long lapseMs =
-        specimen.getAlarmsCount() > 0 && !specimen.hasSecondVote()
-            ? UntestedVoterAlarms.lapseMs(job)
-            : Long.MAX_VALUE;
     long untilMs =
         conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
             ? 0
-            : Math.min(conviction.untilMs(), lapseMs);
+            : conviction.untilMs();
     Hash basis = Facts.hash(proof.getBasis());
     // Ties go by the item, or each further machine that is caught on it would spread it again.
     long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);

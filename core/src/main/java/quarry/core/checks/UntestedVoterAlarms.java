@@ -1,10 +1,8 @@
 package quarry.core.checks;
 
-import java.time.Duration;
 import java.util.List;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -16,8 +14,6 @@ import quarry.wire.Vote;
  * lie. Two of them count as an outbreak.
  */
 public final class UntestedVoterAlarms {
-  private static final long IN_FORCE_UNDER_PROTOCOL_4_MS = Duration.ofHours(12).toMillis();
-
   /** No item has it as its basis or its answer, so such a vote proves nothing else. */
   private static final Hash ALARM = Hasher.of("alarm 1").hash();
 
@@ -32,12 +28,5 @@ public final class UntestedVoterAlarms {
   public static boolean areEnough(Job job, List<Vote> votes, Env env) {
     return job.electorate().count(Facts.voters(job.scope(), ALARM, votes, env.trust().signatures()))
         >= NondeterminismReports.leastSide(job);
-  }
-
-  /** The Unix time from which the job's alarms count for nothing. All its hosts must agree. */
-  public static long lapseMs(Job job) {
-    return Runtimes.isOfProtocol4(job)
-        ? job.body().getCreatedMs() + IN_FORCE_UNDER_PROTOCOL_4_MS
-        : Long.MAX_VALUE;
   }
 }

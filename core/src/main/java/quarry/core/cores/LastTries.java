@@ -45,7 +45,7 @@ public final class LastTries extends ForwardingWorkers {
 
   @Override
   public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-    if (!order.getCut().startsWith(MARK) || !MemoryFailures.arePossibleIn(job)) {
+    if (!order.getCut().startsWith(MARK)) {
       return workers.run(job, order, done);
     }
     StepOrder alone = order.toBuilder().setCut(Cuts.after(1)).clearAdvice().clearLeads().build();

@@ -176,8 +176,8 @@ public final class Derivation {
       return result.setOutcome(fact.getOutcome()).build();
     }
     boolean asSpawned = tails.size() == 1 && !resolvedAny;
-    Graph left = asSpawned ? fact.getGraph() : RemainingGraph.of(job, List.copyOf(tails));
-    if (MemoryFailures.arePossibleIn(job) && (asSpawned ? isStuck() : isTooLarge(left))) {
+    Graph left = asSpawned ? fact.getGraph() : RemainingGraph.of(List.copyOf(tails));
+    if (asSpawned ? isStuck() : isTooLarge(left)) {
       String why =
           "the small values that one step's tasks wait for take more memory than a peer has for them:"
               + " let each of several tasks make a part of the graph";
@@ -306,8 +306,7 @@ public final class Derivation {
 
     @Override
     public boolean mayCopy(long bytes, long heapBytes) {
-      if (MemoryFailures.arePossibleIn(job)
-          && (bytes > MAX_VALUE_BYTES || leavesUnmade(joinBytes, heapBytes))) {
+      if (bytes > MAX_VALUE_BYTES || leavesUnmade(joinBytes, heapBytes)) {
         return false;
       }
       // A vertex that only this peer left open would make another answer than the host's, and so

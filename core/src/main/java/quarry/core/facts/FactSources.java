@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 
@@ -20,8 +19,6 @@ import quarry.wire.Fact;
 public final class FactSources {
   /** Of more, some would nearly always be away, and a job with a lie is done again anyway. */
   public static final int MAX_VOTERS = 256;
-
-  private static final int MAX_VOTERS_OF_PROTOCOL_4 = 64;
 
   /** More than any cooperative has, so only a liar's padding is cut off. */
   private static final int MAX_HOSTS = 1 << 17;
@@ -44,8 +41,8 @@ public final class FactSources {
   }
 
   /** Whether no host can have cut these {@link #voters} short for lack of room. */
-  public static boolean areAll(Job job, List<Fact.Voter> voters) {
-    return voters.size() < (Runtimes.isOfProtocol4(job) ? MAX_VOTERS_OF_PROTOCOL_4 : MAX_VOTERS);
+  public static boolean areAll(List<Fact.Voter> voters) {
+    return voters.size() < MAX_VOTERS;
   }
 
   public static boolean areTooFewToCertify(Job job, Stream<Fact.Voter> voters) {

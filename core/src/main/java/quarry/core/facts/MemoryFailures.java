@@ -1,7 +1,6 @@
 package quarry.core.facts;
 
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.model.Attempts;
 import quarry.wire.Fact;
 import quarry.wire.Failure;
@@ -13,11 +12,6 @@ import quarry.wire.Outcome;
  */
 public final class MemoryFailures {
   private MemoryFailures() {}
-
-  /** Peers of protocol 4 would find another answer, and their attempts would catch this one. */
-  public static boolean arePossibleIn(Job job) {
-    return !Runtimes.isOfProtocol4(job.runtime());
-  }
 
   public static Outcome of(Job job, String why) {
     Failure.Builder failure =

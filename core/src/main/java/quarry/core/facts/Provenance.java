@@ -8,7 +8,6 @@ import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.core.members.Eligibility;
 import quarry.wire.Fact;
 import quarry.wire.Motion;
@@ -21,7 +20,6 @@ public final class Provenance {
   private final LieProofs lies;
   private final Eligibility eligibility;
   private final boolean redo;
-  private final KnownVoters knownVoters = new KnownVoters();
   private ToIntFunction<Job> outbreaks = _ -> 0;
   private BiConsumer<Job, Fact> onUnscreened = (_, _) -> {};
 
@@ -29,10 +27,6 @@ public final class Provenance {
     redo = defences.redo();
     this.eligibility = eligibility;
     this.lies = lies;
-  }
-
-  public KnownVoters knownVoters() {
-    return knownVoters;
   }
 
   /** Only facts that are screened for all of a job's outbreaks count. */
@@ -56,15 +50,9 @@ public final class Provenance {
     if (job.collusion() == 0) {
       notes.addAllSources(FactSources.uncheckedHosts(job, parts));
     } else {
-      if (SignedNotes.areRequiredIn(job)) {
-        notes
-            .addAllVotersBelow(fact.fact().getVotersBelowList())
-            .setScreened(fact.fact().getScreened());
-      } else {
-        notes.addAllVotersBelow(FactSources.voters(parts));
-      }
-      knownVoters.add(job, fact);
-      builtOn.forEach(part -> knownVoters.add(job, part));
+      notes
+          .addAllVotersBelow(fact.fact().getVotersBelowList())
+          .setScreened(fact.fact().getScreened());
     }
     return fact.annotated(notes.build());
   }
@@ -86,7 +74,7 @@ public final class Provenance {
     return !isDiscredited(job, fact.fact()) && !needsRevokedVote(job, fact.fact());
   }
 
-  /** A revoked key may be a thief's. Hosts of protocol 4 would bring such facts anew for ever. */
+  /** A revoked key may be a thief's. */
   public boolean needsRevokedVote(Job job, Fact verified) {
     List<Identity> left =
         verified.getVotesList().stream()
@@ -94,7 +82,6 @@ public final class Provenance {
             .filter(it -> !lies.isRevoked(it))
             .toList();
     return left.size() < verified.getVotesCount()
-        && !Runtimes.isOfProtocol4(job)
         && job.electorate().count(left) <= Math.max(1, job.collusion());
   }
 

@@ -6,8 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.model.Join;
 import quarry.wire.Graph;
 import quarry.wire.GraphOrBuilder;
@@ -59,9 +57,9 @@ public final class RemainingGraph {
   }
 
   /** A graph with the result of the first join. Each but the last waits only for the next. */
-  static Graph of(Job job, List<Join> tails) {
+  static Graph of(List<Join> tails) {
     Graph.Builder rest = unresolved(tails.getLast(), false);
-    if (bytesOf(rest) > MAX_PLAIN_BYTES && !Runtimes.isOfProtocol4(job.runtime())) {
+    if (bytesOf(rest) > MAX_PLAIN_BYTES) {
       Graph.Builder unmade = unresolved(tails.getLast(), true);
       rest = bytesOf(unmade) < bytesOf(rest) ? unmade : rest;
     }

@@ -13,7 +13,7 @@ import quarry.wire.Vote;
 /**
  * What a vote says beside its claim: who voted below the fact, and for how many outbreaks it is
  * screened. The voter has passed their specimens, and was given only facts screened for them. The
- * digest is the first sibling on the vote's Merkle path, so release 0.4.0 can verify such a vote.
+ * digest is the first sibling on the vote's Merkle path.
  */
 public final class SignedNotes {
   /** Each has the job done again, and two members can bring one about. */
@@ -36,9 +36,9 @@ public final class SignedNotes {
     return new SignedNotes(FactSources.voters(item.getFactsList()));
   }
 
-  /** At f = 0 no second member reads an item, and hosts of protocol 4 sign no notes. */
+  /** At f = 0 no second member reads an item, and the stored votes of release 0.4.0 have none. */
   public static boolean areRequiredIn(Job job) {
-    return job.collusion() > 0 && !Runtimes.isOfProtocol4(job);
+    return job.collusion() > 0 && !Runtimes.predatesNotes(job.runtime());
   }
 
   /**

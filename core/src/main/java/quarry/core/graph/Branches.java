@@ -16,9 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.Evidence;
-import quarry.core.facts.MemoryFailures;
 import quarry.core.facts.OwnEvidence;
-import quarry.core.job.Job;
 import quarry.core.job.TaskIds;
 import quarry.core.tiles.Tile;
 import quarry.model.Hash;
@@ -72,7 +70,6 @@ final class Branches implements Join.Listener {
   boolean isShortcutDue;
 
   final GraphMemory.Share memory;
-  private final boolean makesListsInLots;
   private long listBytes;
 
   /** The IDs of its tasks, which are often equal. */
@@ -103,8 +100,7 @@ final class Branches implements Join.Listener {
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
-  Branches(Job job, Node node, Evidence spawn, Path path, GraphMemory heap, boolean isUnproven) {
-    makesListsInLots = MemoryFailures.arePossibleIn(job);
+  Branches(Node node, Evidence spawn, Path path, GraphMemory heap, boolean isUnproven) {
     this.isUnproven = isUnproven;
     this.node = node;
     this.spawn = spawn;
@@ -372,7 +368,7 @@ final class Branches implements Join.Listener {
     // More lists than its check makes would only fill the heap.
     boolean may =
         bytes <= Derivation.MAX_VALUE_BYTES
-            && !(makesListsInLots && Derivation.leavesUnmade(listBytes, heapBytes))
+            && !Derivation.leavesUnmade(listBytes, heapBytes)
             && memory.take(COPIES * heapBytes);
     listBytes += may ? heapBytes : 0;
     return may;

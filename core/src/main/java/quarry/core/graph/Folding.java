@@ -12,7 +12,6 @@ import quarry.core.facts.Evidence;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.RemainingGraph;
 import quarry.core.job.Job;
-import quarry.core.job.Runtimes;
 import quarry.core.kernel.Network;
 import quarry.core.kernel.Timings;
 
@@ -36,7 +35,7 @@ public final class Folding {
   private final Predicate<Node> isAsked;
   private final OwnEvidence.Parts parts = new OwnEvidence.Parts();
   private long ownWeight;
-  private long inputBytesLeft;
+  private long inputBytesLeft = MAX_INPUT_BYTES;
 
   /** What the settled tasks take in their graphs. */
   private long freedBytes;
@@ -44,15 +43,13 @@ public final class Folding {
   /** What the first spawn takes, which only the runtime limits. The cap is on all the rest. */
   private long spawnBytes = -1;
 
-  private Folding(Job job, Predicate<Node> isAsked) {
-    // By the older rules a smaller graph would hold all the inputs that are left.
-    inputBytesLeft = Runtimes.isOfProtocol4(job.runtime()) ? Long.MAX_VALUE : MAX_INPUT_BYTES;
+  private Folding(Predicate<Node> isAsked) {
     this.isAsked = isAsked;
   }
 
   /** The outcome of a joined node, if all that it rests on is certified, or own and small. */
   static @Nullable OwnEvidence outcome(Job job, Branches branches, Predicate<Node> isAsked) {
-    Folding folding = new Folding(job, isAsked);
+    Folding folding = new Folding(isAsked);
     for (int i = 0; i <= branches.last(); i++) {
       Edge edge = branches.edge((branches.blocker + i) % (branches.last() + 1));
       if (edge != null && !folding.isSettled(edge)) {
@@ -84,7 +81,7 @@ public final class Folding {
         || !(top.branches.isShortcutDue || mayPay(top.branches))) {
       return null;
     }
-    Folding folding = new Folding(job, isAsked);
+    Folding folding = new Folding(isAsked);
     int links = 0;
     Branches last = top.branches;
     for (Branches next = last; next != null; next = folding.tail(last)) {

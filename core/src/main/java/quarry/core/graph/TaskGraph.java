@@ -448,8 +448,7 @@ public final class TaskGraph {
     Branches old = node.branches;
     Branches branches;
     try {
-      branches =
-          new Branches(job, node, spawn, old == null ? node.path : old.path, memory, isUnproven);
+      branches = new Branches(node, spawn, old == null ? node.path : old.path, memory, isUnproven);
     } catch (Malformed e) {
       // Only more than f liars can certify such a graph. Running the step gives the real one.
       if (spawn instanceof Evidence.Sound) {

@@ -1,13 +1,12 @@
 package quarry.core.job;
 
-import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.model.Malformed;
 import quarry.wire.Charter;
 import quarry.wire.Submission;
 
 /**
- * The names of runtimes, such as {@code java-25.4}. They are only ever compared for equality. Jobs
+ * The names of runtimes, such as {@code java-25.6}. They are only ever compared for equality. Jobs
  * of release 0.3.0 and before have a number in place of a name.
  */
 public final class Runtimes {
@@ -16,11 +15,6 @@ public final class Runtimes {
 
   private Runtimes() {}
 
-  /** Whether peers that speak only protocol 4 may host the job. */
-  public static boolean isOfProtocol4(Job job) {
-    return Set.of("java-25.4", "wasm-25.4").contains(job.body().getRuntime());
-  }
-
   /** The job's runtime for people to read: its name, or else its number. */
   public static String describe(Submission.Body body) {
     return body.getRuntime().isEmpty()
@@ -28,20 +22,20 @@ public final class Runtimes {
         : body.getRuntime();
   }
 
-  /** Whether peers of release 0.4.0 may run it, so that all its checks must go by their rules. */
-  public static boolean isOfProtocol4(String name) {
+  /** Whether it is of release 0.4.0, whose votes sign no notes. No later peer runs such a job. */
+  public static boolean predatesNotes(String name) {
     return name.equals("java-25.4") || name.equals("wasm-25.4");
   }
 
   public static boolean isRetired(String name, Charter.Body charter) {
-    return charter.getRetiredRuntimesList().contains(name);
+    return predatesNotes(name) || charter.getRetiredRuntimesList().contains(name);
   }
 
   /** Throws {@link Malformed} unless it can be the name of a runtime. */
   public static void checkName(String name) {
     Malformed.unless(
         NAME.matcher(name).matches(),
-        "a runtime's name is up to 32 small letters, digits, dots and hyphens, such as java-25.4");
+        "a runtime's name is up to 32 small letters, digits, dots and hyphens, such as java-25.6");
   }
 
   static void check(Submission.Body body) {

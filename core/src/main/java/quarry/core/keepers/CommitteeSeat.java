@@ -137,7 +137,7 @@ final class CommitteeSeat {
             keeperContext.env().trust(),
             reconfiguration,
             keeperFailureDetector,
-            () -> entry.noRoom.isDue(chain, keeperContext));
+            () -> entry.noRoom.isDue(keeperContext));
     boolean loose = fresh || (stored != null && stored.getValueIsLoose());
     pendingOutcomes = new PendingOutcomes(keeperContext, valuePins, chain, loose, this::consider);
     CatchUp catchUp =
@@ -466,7 +466,7 @@ final class CommitteeSeat {
         move(Revocation.MOTION);
       } else if (Runtimes.isRetired(chain.job().runtime(), keeperContext.env().trust().inForce())) {
         move(Retirement.MOTION);
-      } else if (entry.noRoom.isDue(chain, keeperContext)) {
+      } else if (entry.noRoom.isDue(keeperContext)) {
         move(NoRoom.MOTION);
       }
     }

@@ -1,8 +1,6 @@
 package quarry.core.keepers;
 
 import java.time.Duration;
-import java.util.stream.Stream;
-import quarry.core.job.Runtimes;
 import quarry.wire.Failure;
 import quarry.wire.Motion;
 import quarry.wire.Outcome;
@@ -49,16 +47,9 @@ final class NoRoom {
     this.isShort = isShort;
   }
 
-  /** Release 0.4.0 can read no such end, so its jobs go on waiting, and any that it would hold. */
-  boolean isDue(Chain chain, KeeperContext keeperContext) {
+  boolean isDue(KeeperContext keeperContext) {
     // Closed lids must not fail a job, so keepers that may have room get a whole retention.
     long longestMs = Math.max(PATIENCE_MS, keeperContext.charter().getRetentionMs());
-    return isShort
-        && (waitedMs == PATIENCE_MS || waitedForAbsentMs >= longestMs)
-        && !Runtimes.isOfProtocol4(chain.job())
-        && Stream.concat(
-                chain.committee().seatedPeers().stream().map(keeperContext.members()::find),
-                keeperContext.closest(chain.id().a(), chain.committee().shape().size()).stream())
-            .noneMatch(holder -> holder != null && holder.abilities().protocol() == 4);
+    return isShort && (waitedMs == PATIENCE_MS || waitedForAbsentMs >= longestMs);
   }
 }

@@ -266,7 +266,6 @@ final class ReplicaRepair {
           && !recordPlacement.belongsHere()
           && entry.nextToken.isEmpty()
           && !seatManager.standsIn(entry.id)
-          && recordPlacement.confirmed().stream().noneMatch(this::mayPlaceOtherwise)
           && recordPlacement.confirmed().size() >= enough) {
         seatManager.forget(entry);
       }
@@ -277,11 +276,6 @@ final class ReplicaRepair {
       offer(offers, recordPlacement.unconfirmed(), antiEntropy.recordItem(entry));
       offer(offers, listers, AntiEntropy.listingItem(entry));
     }
-  }
-
-  /** Release 0.4.0 orders keepers otherwise, and may have dropped its copy for this one. */
-  private boolean mayPlaceOtherwise(PeerId holder) {
-    return keeperContext.env().network().protocolWith(holder) == 4;
   }
 
   /** A result that has just come is unconfirmed too, but that is no cause for alarm. */

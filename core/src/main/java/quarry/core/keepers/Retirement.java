@@ -20,9 +20,9 @@ public final class Retirement {
 
   private Retirement() {}
 
-  /** Whether the job is of a release that numbered its runtime. No charter needs to list those. */
+  /** Whether the job is of release 0.4.0 or before. No charter needs to list those. */
   public static boolean appliesTo(Job job) {
-    return job.body().getRuntimeVersion() >= FIRST_NUMBER;
+    return job.body().getRuntimeVersion() >= FIRST_NUMBER || Runtimes.predatesNotes(job.runtime());
   }
 
   static boolean isDue(Job job, Trust trust) {

@@ -1,7 +1,6 @@
 package quarry.core.kernel;
 
 import quarry.core.identity.PeerId;
-import quarry.model.Hash;
 import quarry.wire.AuditNotice;
 import quarry.wire.CheckMessage;
 import quarry.wire.Discord;
@@ -36,10 +35,6 @@ public final class WorkMessages {
   }
 
   public static void send(Env env, PeerId to, SpecimenMessage.Builder message) {
-    if (message.hasWantDisputes() || message.hasDisputes() || message.hasSpecimen()) {
-      // The receiver's release may be unknown yet, and 0.4.0 ignores a kind only if it has a basis.
-      message.setBasis(new Hash(0, 0, 0, 0).bytes());
-    }
     send(env, to, WorkMessage.newBuilder().setSpecimen(message));
   }
 

@@ -9,7 +9,6 @@ import quarry.core.cores.QueuedStep;
 import quarry.core.cores.TroubledTasks;
 import quarry.core.facts.Certified;
 import quarry.core.facts.FactStore;
-import quarry.core.facts.MemoryFailures;
 import quarry.core.graph.Node;
 import quarry.core.graph.TaskGraph;
 import quarry.core.identity.PeerId;
@@ -300,8 +299,7 @@ final class Place implements QueuedStep.Errand {
    * Its step has killed a worker here. Says whether it now has its {@linkplain LastTries last try}.
    */
   boolean tryLast(String reason) {
-    if (Math.max(inheritedMs, troubledMs()) < LAST_TRY_MS
-        || !MemoryFailures.arePossibleIn(site.job())) {
+    if (Math.max(inheritedMs, troubledMs()) < LAST_TRY_MS) {
       return false;
     }
     site.services().scheduler().troubled().note(node.id(), LAST_TRY_MS);

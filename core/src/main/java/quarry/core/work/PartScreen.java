@@ -95,7 +95,6 @@ final class PartScreen implements LedgerPeeks.Screen {
       env.clock().after(WAIT_MS, () -> end(hasHeardMost()));
       members.surest(Job.keepersKey(job.id().a()), KEEPERS_ASKED).stream()
           .map(Member::peer)
-          .filter(keeper -> env.network().protocolWith(keeper) != 4)
           .forEach(unheardKeepers::add);
       asked = unheardKeepers.size();
       var question = SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes());
@@ -153,7 +152,7 @@ final class PartScreen implements LedgerPeeks.Screen {
 
     private boolean isTested(Fact fact, Hash specimen) {
       List<Fact.Voter> voters = FactSources.voters(List.of(fact));
-      return FactSources.areAll(job, voters)
+      return FactSources.areAll(voters)
           && FactSources.areTooFewToCertify(
               job, voters.stream().filter(it -> !passes.containsKey(Pass.of(it, specimen))));
     }

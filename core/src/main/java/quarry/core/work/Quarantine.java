@@ -140,9 +140,7 @@ final class Quarantine {
 
   /** This keeper is new to the job or has restarted, and those who know more may go next. */
   void catchUp() {
-    keepers.get().stream()
-        .filter(it -> !it.equals(env.self().peer()) && env.network().protocolWith(it) != 4)
-        .forEach(unheardKeepers::add);
+    keepers.get().stream().filter(it -> !it.equals(env.self().peer())).forEach(unheardKeepers::add);
     askForDisputes();
     if (selfTest.suspicionIn(job, 0).isPresent()) {
       passes.askOtherKeepers();
@@ -250,7 +248,7 @@ final class Quarantine {
     if (!(state instanceof RollCall call)) {
       return;
     }
-    if (message.getPassed().getVotersCount() > 0
+    if (message.getPassed().getIsAnswer()
         && call.unheard().removeIf(it -> it.getMachine().equals(from.peer().bytes()))
         && job.reliesOn(from, env.trust())
         && !from.person().equals(call.convict())) {
@@ -345,7 +343,7 @@ final class Quarantine {
     long foundMs = nowMs + lie.foundMs() - env.clock().wallMs();
     long dueMs = foundMs + lie.testMs();
     boolean listsAll =
-        FactSources.areAll(job, voters)
+        FactSources.areAll(voters)
             && !disputes.specimens.mayLackSome()
             && !restsOnPardon(held, lie);
     long untilMs =
@@ -448,8 +446,7 @@ final class Quarantine {
   }
 
   private boolean mayAlarmsCount() {
-    return keepers.get().size() > Math.max(1, job.collusion())
-        && env.clock().wallMs() < UntestedVoterAlarms.lapseMs(job);
+    return keepers.get().size() > Math.max(1, job.collusion());
   }
 
   private void release() {

@@ -24,7 +24,7 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 class DeckTest {
-  private static final String RUNTIME = "java-25.4";
+  private static final String RUNTIME = "java-25.5";
 
   private final Script script = new Script();
   private final CheckerDraw deck = new CheckerDraw(script.env, script.members, "");

@@ -61,10 +61,8 @@ class SourcesTest {
 
   @Test
   void aFullListMayLackVoters() {
-    assertThat(FactSources.areAll(script.job, FactSources.voters(List.of(padded(fact(), 255)))))
-        .isTrue();
-    assertThat(FactSources.areAll(script.job, FactSources.voters(List.of(padded(fact(), 256)))))
-        .isFalse();
+    assertThat(FactSources.areAll(FactSources.voters(List.of(padded(fact(), 255))))).isTrue();
+    assertThat(FactSources.areAll(FactSources.voters(List.of(padded(fact(), 256))))).isFalse();
   }
 
   @Test

@@ -88,15 +88,6 @@ class ManyWaitersTest {
   }
 
   @Test
-  void aShortcutThatEarlierPeersMayCheckHoldsEachList() {
-    start("java-25.4", 1, 800);
-    Graph left = firstShortcut().fact().getGraph();
-    assertThat(RemainingGraph.bytesOf(left)).isGreaterThan(4 << 20);
-    assertThat(left.getVerticesList().stream().filter(it -> it.getKind() == Vertex.Kind.ALL))
-        .hasSize(1);
-  }
-
-  @Test
   void aPeerGoesOnFromItsOwnShortcutWithNoCollusion() {
     start("java-25.5", 0, 1100);
     OwnEvidence claim = firstShortcut();

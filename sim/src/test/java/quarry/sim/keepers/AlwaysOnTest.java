@@ -6,14 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import quarry.core.identity.PeerId;
 import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
-import quarry.core.kernel.Network;
 import quarry.sim.world.Machine;
-import quarry.wire.Message;
 
 /** Twenty peers that only say that they are steady, beside some that the operator vouches for. */
 class AlwaysOnTest {
@@ -55,12 +50,9 @@ class AlwaysOnTest {
     bench.assertAnswer(job.id(), alwaysOn.toArray(Station[]::new));
   }
 
-  @ParameterizedTest
-  @CsvSource({"4, 8", "5, 0"})
-  void noCopyIsDroppedForAPeerThatMayPlaceItOtherwise(int protocol, int copiesLeft) {
+  @Test
+  void copiesMoveToPeersThatAreVouchedForLater() {
     List<Station> steady = List.copyOf(bench.stations);
-    steady.forEach(
-        it -> it.machine.wrap(env -> env.withNetwork(new Among(protocol, env.network()))));
     bench.start();
     Chain job = bench.save();
     bench.finish(job.id());
@@ -76,20 +68,7 @@ class AlwaysOnTest {
     assertThat(steady)
         .filteredOn(it -> it.machine.isUp())
         .filteredOn(it -> !it.machine.env().disk().keys(Keepers.KEPT_TABLE).isEmpty())
-        .hasSize(copiesLeft);
-  }
-
-  /** All other peers speak this protocol. */
-  private record Among(int protocol, Network network) implements Network {
-    @Override
-    public void send(PeerId to, Message message) {
-      network.send(to, message);
-    }
-
-    @Override
-    public int protocolWith(PeerId peer) {
-      return protocol;
-    }
+        .isEmpty();
   }
 
   @Test

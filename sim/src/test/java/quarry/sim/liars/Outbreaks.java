@@ -81,7 +81,7 @@ abstract class Outbreaks {
 
   private static void forgetVoters(Message.Builder message) {
     if (message.getWork().getSpecimen().hasPassed()) {
-      message.getWorkBuilder().getSpecimenBuilder().getPassedBuilder().clearVoters();
+      message.getWorkBuilder().getSpecimenBuilder().getPassedBuilder().clearIsAnswer();
     }
   }
 

@@ -43,8 +43,8 @@ import quarry.wire.WorkMessage;
 
 /** A grid in the middle of an upgrade: all have the old runtime, and some the new one too. */
 class RuntimesTest {
-  private static final String OLD = "java-25.4";
-  private static final String NEW = "java-25.5";
+  private static final String OLD = "java-25.5";
+  private static final String NEW = "java-25.6";
   private static final int PEERS = 20;
 
   private final Grid grid = new Grid(1, Fleet.uniform(PEERS));
@@ -161,7 +161,7 @@ class RuntimesTest {
     dropped.forEach(this::restart);
     grid.world().runFor(120_000);
     assertThat(status(order.id()).progress().getWaitReason())
-        .contains("it needs 2 members with its runtime, java-25.5, and its keeper finds 1");
+        .contains("it needs 2 members with its runtime, java-25.6, and its keeper finds 1");
     upgraded.addAll(dropped);
     dropped.forEach(this::restart);
     assertThat(grid.finish(3_600_000)).isTrue();
@@ -177,11 +177,19 @@ class RuntimesTest {
     grid.hosts().getFirst().machine().env().trust().update(charter);
     grid.world().runFor(15_000);
     assertThat(status(idOf(0)).chain().outcome().getFailure().getMessage())
-        .contains("no longer has its runtime, java-25.4");
+        .contains("no longer has its runtime, java-25.5");
     assertThat(status(idOf(1)).chain().state()).isEqualTo(JobListing.State.RUNNING);
     assertThat(submit(OLD))
         .isInstanceOfSatisfying(
             Submitted.Refused.class, it -> assertThat(it.reason()).contains("retired", OLD));
+  }
+
+  @Test
+  void aJobOfTheRuntimeBeforeSignedNotesIsRefused() {
+    start(PEERS);
+    assertThat(submit("java-25.4"))
+        .isInstanceOfSatisfying(
+            Submitted.Refused.class, it -> assertThat(it.reason()).contains("retired"));
   }
 
   @Test
