@@ -25,6 +25,7 @@ import quarry.lab.script.Setup;
 import quarry.model.Hash;
 import quarry.sim.liars.Lie;
 import quarry.sim.scenarios.Settings;
+import quarry.sim.scenarios.fleet.Demand;
 import quarry.sim.scenarios.fleet.FleetOptions;
 import quarry.sim.scenarios.fleet.FleetOptions.Ingredient;
 import quarry.sim.scenarios.fleet.FleetScript;
@@ -171,7 +172,7 @@ final class SetupOptions {
           FleetOptions.MIN_LENGTH_MS / 1000,
           86_400);
     } else if (!without.isEmpty()) {
-      throw Problem.usage("--without is only for fleet");
+      throw Problem.usage("--without is only for fleet and fleet-heavy");
     }
     if (without.contains(Ingredient.JOBS) || without.contains(Ingredient.DRAIN)) {
       throw Problem.usage("only `lab sim` can leave out the jobs or the drain");
@@ -180,7 +181,7 @@ final class SetupOptions {
   }
 
   private boolean isFleet() {
-    return scenario() == RealScenario.FLEET;
+    return Demand.of(scenario).isPresent();
   }
 
   private Duration length() {

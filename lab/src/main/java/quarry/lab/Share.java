@@ -356,10 +356,7 @@ final class Share {
   }
 
   private void enrolAll(Research research, int steadyPeers) throws IOException {
-    int count =
-        research.researchers()
-            + 1
-            + research.smallJobs().stream().mapToInt(Research.SmallJob::researcher).max().orElse(0);
+    int count = research.researchers() + research.smallResearchers();
     for (int index : IntStream.range(0, count).filter(layout::isHere).toArray()) {
       enrol(index, layout.steadyGatewaysOf(index, steadyPeers));
     }

@@ -25,6 +25,7 @@ import quarry.sim.scenarios.Scenario;
 import quarry.sim.scenarios.Scenarios;
 import quarry.sim.scenarios.Settings;
 import quarry.sim.scenarios.Sweep;
+import quarry.sim.scenarios.fleet.Demand;
 import quarry.sim.scenarios.fleet.FleetOptions;
 
 /** {@code quarry lab sim}. */
@@ -91,8 +92,9 @@ final class SimCommand implements Callable<Integer> {
     Problem.requireRange("--collusion", collusion, 0, Job.MAX_COLLUSION);
     Problem.requireRange("--seeds", seeds, 1, 1_000_000);
     Problem.requireRange("--threads", threads, 1, 1024);
-    if (fleet != null && !name.equals(Scenarios.FLEET)) {
-      throw Problem.usage("--duration, --bell-at, --cut-at and --without are only for fleet");
+    if (fleet != null && Demand.of(name).isEmpty()) {
+      throw Problem.usage(
+          "--duration, --bell-at, --cut-at and --without are only for fleet and fleet-heavy");
     }
     FleetOptions options = fleet == null ? FleetOptions.USUAL : fleet.options();
     try {

@@ -11,9 +11,11 @@ import java.util.function.Predicate;
 import quarry.core.transport.DefaultCaps;
 import quarry.core.transport.LinkRules;
 import quarry.lab.script.Script;
+import quarry.sim.history.History;
 import quarry.sim.history.Report;
 import quarry.sim.history.Spread;
 import quarry.sim.scenarios.fleet.FleetOptions;
+import quarry.sim.scenarios.fleet.JobFates;
 import quarry.sim.scenarios.fleet.Role;
 
 /** The goodput and the traffic of a real run of {@code fleet}, by the simulator's definitions. */
@@ -53,6 +55,9 @@ final class FleetTally {
   /** The time of the first f + 1 runs of each task, by the second in which they ended. */
   private final NavigableMap<Long, Long> neededUs = new TreeMap<>();
 
+  /** Of the runs that ended while the grid was full, by the first bits of their job's ID. */
+  private final Map<Long, Double> coreMsByJob = new HashMap<>();
+
   private final Map<Integer, Pace> idle = new TreeMap<>();
   private final Map<Integer, Pace> busy = new TreeMap<>();
 
@@ -67,6 +72,11 @@ final class FleetTally {
     if (entry instanceof Entry.Leaf leaf
         && runsByTask.merge(leaf.task(), 1, Integer::sum) <= collusion + 1) {
       neededUs.merge(atMs / 1000, leaf.costUs(), Long::sum);
+    } else if (entry instanceof Entry.Run run && run.finished()) {
+      if (options.fullFromMs() <= atMs && atMs < options.lengthMs()) {
+        double coreMs = run.cpuUs() / 1000.0 * script.seats().get(peer).speed();
+        coreMsByJob.merge(run.step().job(), coreMs, Double::sum);
+      }
     } else if (entry instanceof Entry.Traffic it && script.conductOf(peer).isHonest()) {
       Pace second =
           new Pace(script.seats().get(peer).role(), 1, it.bytes(), it.inputBytes(), it.links());
@@ -78,7 +88,7 @@ final class FleetTally {
     }
   }
 
-  void addTo(Report report, Report.Capacity offered) {
+  void addTo(Report report, History history, Report.Capacity offered) {
     List<Double> levels = new ArrayList<>();
     for (long atMs = 0; atMs + WINDOW_MS <= options.lengthMs(); atMs += WINDOW_MS) {
       levels.add(Report.round(goodput(atMs, atMs + WINDOW_MS, offered)));
@@ -86,6 +96,8 @@ final class FleetTally {
     report
         .put("goodput_while_full", goodput(options.fullFromMs(), options.lengthMs(), offered))
         .put("goodput_by_30_s", levels);
+    new JobFates(options, history, 0)
+        .addTo(report, offered, job -> coreMsByJob.getOrDefault(job.a(), 0.0));
     addTraffic(report, busy, options.lengthMs() - options.paceFromMs(), "");
     addTraffic(report, idle, options.idleMs(), "_idle");
   }

@@ -119,7 +119,7 @@ public final class Merger {
       FleetTally tally = new FleetTally(script(), setup.fleet(), setup.collusion());
       long startMs = shares.getFirst().startMs();
       lines.forEach(it -> tally.add(it.peer(), it.entry().atUs() / 1000 - startMs, it.entry()));
-      tally.addTo(report, this::offeredMs);
+      tally.addTo(report, history, this::offeredMs);
     }
     report.put("longest_stall_s", longestStallMs() / 1000.0);
     for (History.Attempt attempt : history.attempts()) {

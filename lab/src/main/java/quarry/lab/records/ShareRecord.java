@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import quarry.lab.script.Setup;
 import quarry.sim.history.History;
+import quarry.sim.scenarios.fleet.Demand;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,7 +30,7 @@ public record ShareRecord(
     List<Resources> resources,
     List<String> notes,
     Findings findings) {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
   public static final String FILE_NAME = "share.json";
 
   private static final JsonMapper JSON = JsonMapper.shared();
@@ -60,10 +61,14 @@ public record ShareRecord(
     try {
       JsonNode record = JSON.readTree(Files.readString(file));
       int version = record.path("version").asInt(0);
-      if (version == 1 && record instanceof ObjectNode first) {
-        migrate(first);
-      } else if (version != VERSION) {
+      if (version < 1 || version > VERSION) {
         throw new IOException(file + " was written by another version of the lab");
+      }
+      if (version < 2) {
+        migrateFirst(record.asObject());
+      }
+      if (version < 3) {
+        migrateSecond(record.asObject());
       }
       return JSON.treeToValue(record, ShareRecord.class);
     } catch (JacksonException e) {
@@ -72,7 +77,7 @@ public record ShareRecord(
   }
 
   /** Version 1 had one f for all jobs and no longest task, and at first no drills. */
-  private static void migrate(ObjectNode record) {
+  private static void migrateFirst(ObjectNode record) {
     ObjectNode setup = record.withObjectProperty("setup");
     setup.put("oneOwner", setup.path("oneOwner").asBoolean(false));
     if (!record.hasNonNull("findings")) {
@@ -80,6 +85,14 @@ public record ShareRecord(
     }
     for (JsonNode plan : record.path("history").path("plans")) {
       plan.asObject().put("longestTaskMs", 0).set("collusion", setup.path("collusion"));
+    }
+  }
+
+  /** Up to version 2, {@code fleet} was the name of the heavy one. */
+  private static void migrateSecond(ObjectNode record) {
+    ObjectNode setup = record.withObjectProperty("setup");
+    if (setup.path("scenario").asString("").equals(Demand.USUAL.scenario())) {
+      setup.put("scenario", Demand.HEAVY.scenario());
     }
   }
 }

@@ -13,7 +13,11 @@ import quarry.wire.Charter;
 /** Every scenario that runs on real processes. The simulator plays the same scripts. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum RealScenario {
-  FLEET("laptops behind NAT on slow lines, and jobs with large files", 600, VolunteerFleet::write),
+  FLEET("laptops behind NAT on slow lines, and jobs of real sizes", 600, VolunteerFleet::write),
+  FLEET_HEAVY(
+      "fleet with a researcher for five peers, and jars of up to 20 MB",
+      600,
+      VolunteerFleet::write),
   CAMPUS("many researchers' jobs of every kind, with churn, pauses and liars", 60, Campus::campus),
   CAMPUS_BASELINE("a frozen campus, for comparing versions", 60, Campus::baseline),
   CAMPUS_DEATHS("campus-baseline, and two peers die at peak load", 60, Campus::deaths),
@@ -98,7 +102,7 @@ public enum RealScenario {
 
   /** Whether its job is the simulator's alone. */
   public boolean mustWait() {
-    return this == WIDE_JOIN || this == FLEET;
+    return this == WIDE_JOIN || this == FLEET || this == FLEET_HEAVY;
   }
 
   /** Changes what the scenario needs changed in a new cooperative's charter. */

@@ -3,6 +3,7 @@ package quarry.lab.script;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.sim.liars.Lie;
+import quarry.sim.scenarios.fleet.Demand;
 import quarry.sim.scenarios.fleet.FleetOptions;
 import quarry.sim.scenarios.fleet.FleetScript;
 
@@ -14,7 +15,7 @@ import quarry.sim.scenarios.fleet.FleetScript;
  * @param tree the job of the {@code tree} scenario
  * @param lie what every liar tells; if null, the scenario and the seed choose
  * @param oneOwner whether the liars are one owner's machines, and hold each other's keys
- * @param fleet null unless the scenario is {@code fleet}
+ * @param fleet null unless the scenario is {@code fleet} or {@code fleet-heavy}
  */
 public record Setup(
     String scenario,
@@ -33,7 +34,8 @@ public record Setup(
   private static final int LEAF_MS = 200;
 
   public FleetScript fleetScript() {
-    return FleetScript.write(peers, seed, collusion, Objects.requireNonNull(fleet));
+    return FleetScript.write(
+        Demand.of(scenario).orElseThrow(), peers, seed, collusion, Objects.requireNonNull(fleet));
   }
 
   /** For how long the grid runs before the first job. */

@@ -19,6 +19,7 @@ import quarry.model.Hash;
 import quarry.sim.history.History;
 import quarry.sim.history.History.State;
 import quarry.sim.history.Report;
+import quarry.sim.scenarios.fleet.FleetOptions;
 
 /** Two machines with a peer each, and figures that can be worked out by hand. */
 class MergerTest {
@@ -103,7 +104,7 @@ class MergerTest {
     String before =
         now.replaceAll(",\"(lie|oneOwner|longestTaskMs)\":\\w+|,\"findings\":.*(?=}$)", "")
             .replace("\"collusion\":1,\"cpuMs", "\"cpuMs")
-            .replace("\"version\":2", "\"version\":1");
+            .replace("\"version\":" + ShareRecord.VERSION, "\"version\":1");
     assertThat(now).contains("oneOwner", "findings", "longestTaskMs", "\"collusion\":1,\"cpuMs");
     assertThat(before)
         .contains("\"version\":1")
@@ -111,6 +112,19 @@ class MergerTest {
     Files.writeString(file, before);
     assertThat(Merger.merge(List.of(dir)).ok()).isTrue();
     assertThat(Merger.merge(List.of(dir)).number("goodput")).isEqualTo(goodput);
+  }
+
+  @Test
+  void aFleetOfVersionTwoIsTheHeavyOne() throws IOException {
+    FleetOptions options = FleetOptions.lasting(60_000);
+    setup = new Setup("fleet", 2, 1, 1, 1, 60_000, true, setup.tree(), null, false, options);
+    writeShare(0, history("42"), 1000, List.of());
+    Path file = dir.resolve("machine-0").resolve(ShareRecord.FILE_NAME);
+    assertThat(ShareRecord.read(file).setup()).isEqualTo(setup);
+    Files.writeString(
+        file,
+        Files.readString(file).replace("\"version\":" + ShareRecord.VERSION, "\"version\":2"));
+    assertThat(ShareRecord.read(file).setup().scenario()).isEqualTo("fleet-heavy");
   }
 
   @Test

@@ -27,7 +27,9 @@ class ScriptTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "FLEET", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"FLEET", "FLEET_HEAVY"},
+      mode = EnumSource.Mode.EXCLUDE)
   void everyMachineWritesTheSameScriptAtAnySize(RealScenario scenario) {
     for (int peers : List.of(8, 1000)) {
       for (long durationMs : List.of(1000L, 3_600_000L)) {

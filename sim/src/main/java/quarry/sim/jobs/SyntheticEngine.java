@@ -84,6 +84,13 @@ public final class SyntheticEngine implements Engine {
     return books.values().stream().mapToLong(Books::discreditedUs).sum();
   }
 
+  /** For each job, the time of all its runs that have finished so far. */
+  public Map<Hash, Long> finishedUsByJob() {
+    Map<Hash, Long> us = new LinkedHashMap<>();
+    books.forEach((job, it) -> us.put(job, it.totals().allUs() - it.totals().abandonedUs()));
+    return us;
+  }
+
   public void listen(Listener listener) {
     listeners.add(listener);
   }

@@ -6,6 +6,7 @@ import static quarry.sim.scenarios.Hazards.LIAR_SHARE;
 import java.util.List;
 import java.util.Optional;
 import quarry.sim.history.Report;
+import quarry.sim.scenarios.fleet.Demand;
 import quarry.sim.scenarios.fleet.FleetRun;
 import quarry.sim.scenarios.fleet.FleetScript;
 
@@ -15,7 +16,6 @@ import quarry.sim.scenarios.fleet.FleetScript;
  * which real processes and the simulator both play.
  */
 public final class Scenarios {
-  public static final String FLEET = "fleet";
 
   private static final int USUAL_FLEET_PEERS = 200;
 
@@ -24,9 +24,13 @@ public final class Scenarios {
   public static List<Scenario> all() {
     return List.of(
         new Scenario(
-            FLEET,
+            Demand.USUAL.scenario(),
             "campus on laptops behind NAT, with slow links, caps and jobs of real sizes",
-            Scenarios::fleet),
+            settings -> fleet(Demand.USUAL, settings)),
+        new Scenario(
+            Demand.HEAVY.scenario(),
+            "fleet with a researcher for five peers, and jars of up to 20 MB",
+            settings -> fleet(Demand.HEAVY, settings)),
         new Scenario(
             "campus",
             "a full grid with mixed jobs, liars, pauses, roaming and 5% churn an hour",
@@ -98,13 +102,13 @@ public final class Scenarios {
             Chaos::runAll));
   }
 
-  private static Report fleet(Settings settings) {
+  private static Report fleet(Demand demand, Settings settings) {
     int peers = settings.peersOr(USUAL_FLEET_PEERS);
     if (peers < FleetScript.MIN_PEERS) {
       throw new Settings.Unfit("fleet needs " + FleetScript.MIN_PEERS + " peers or more");
     }
     return FleetRun.play(
-        FleetScript.write(peers, settings.seed(), settings.collusion(), settings.fleet()),
+        FleetScript.write(demand, peers, settings.seed(), settings.collusion(), settings.fleet()),
         settings.progress());
   }
 

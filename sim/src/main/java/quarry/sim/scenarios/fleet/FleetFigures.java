@@ -53,7 +53,7 @@ final class FleetFigures {
 
   /** Ends the run. */
   Report report() {
-    Report report = grid.report("fleet");
+    Report report = grid.report(script.research().demand().scenario());
     Books.Totals books = grid.engine().totals();
     double neededUs = Math.max(1, books.firstUs() + books.checkUs());
     report

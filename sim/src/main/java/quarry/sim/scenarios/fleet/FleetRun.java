@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
 import quarry.core.transport.LinkRules;
+import quarry.model.Hash;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Daemon;
 import quarry.sim.grid.Fleet;
@@ -59,8 +60,9 @@ public final class FleetRun {
 
   public static Report play(FleetScript script, Consumer<String> progress) {
     FleetRun run = new FleetRun(script);
-    new Progress(run.grid, run.zeroMs, progress).tellLater();
-    return run.play();
+    Progress told = new Progress(run.grid, run.zeroMs, progress);
+    told.tellLater();
+    return run.play().put("wall_s", told.wallS());
   }
 
   private Report play() {
@@ -75,9 +77,12 @@ public final class FleetRun {
       scheduleJobs();
     }
     CoreMeter cores = new CoreMeter(grid, script.collusion());
-    runSeconds(options.paceFromMs(), cores::tick);
+    runSeconds(options.fullFromMs(), cores::tick);
+    Map<Hash, Long> beforeFullUs = grid.engine().finishedUsByJob();
+    runSeconds(options.paceFromMs() - options.fullFromMs(), cores::tick);
     TrafficMeter busy = meterTraffic(options.lengthMs() - options.paceFromMs(), cores::tick);
     FleetFigures figures = new FleetFigures(script, grid, cores, smallJobs);
+    Map<Hash, Long> afterFullUs = grid.engine().finishedUsByJob();
 
     if (options.has(Ingredient.DRAIN)) {
       drain();
@@ -85,6 +90,11 @@ public final class FleetRun {
       cancelAll();
     }
     Report report = figures.report();
+    new JobFates(options, grid.history(), zeroMs)
+        .addTo(
+            report,
+            grid.offered(),
+            job -> (afterFullUs.getOrDefault(job, 0L) - beforeFullUs.getOrDefault(job, 0L)) / 1e3);
     busy.addTo(report, "");
     idle.addTo(report, "_idle");
     return report;
@@ -158,7 +168,7 @@ public final class FleetRun {
       at(research.firstJobAtMs(i), () -> keepOneOpen(researcher, index, 0));
     }
     List<Researcher> others = new ArrayList<>();
-    for (int i = 0; i < Research.SMALL_RESEARCHERS; i++) {
+    for (int i = 0; i < research.smallResearchers(); i++) {
       // Outside the campus that is cut off, where a job can only wait.
       others.add(grid.newResearcher(FleetScript.CUT_CAMPUS + 1 + i % (Seat.CAMPUSES - 1)));
     }
@@ -209,11 +219,15 @@ public final class FleetRun {
   }
 
   private void runSeconds(long forMs, Runnable eachSecond) {
-    for (long second = 0; second < forMs / 1000; second++) {
-      world.runFor(1000);
-      eachSecond.run();
+    long untilMs = world.nowMs() + forMs;
+    while (world.nowMs() < untilMs) {
+      long toSecondMs = 1000L - Math.floorMod(world.nowMs() - zeroMs, 1000);
+      boolean endsSecond = world.nowMs() + toSecondMs <= untilMs;
+      world.runFor(Math.min(toSecondMs, untilMs - world.nowMs()));
+      if (endsSecond) {
+        eachSecond.run();
+      }
     }
-    world.runFor(forMs % 1000);
   }
 
   private void at(long atMs, Runnable action) {

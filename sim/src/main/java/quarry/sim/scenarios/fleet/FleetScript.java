@@ -22,7 +22,8 @@ public record FleetScript(
   public static final int CUT_CAMPUS = 0;
 
   /** Leaving one ingredient out changes little of the others. */
-  public static FleetScript write(int peers, long seed, int collusion, FleetOptions options) {
+  public static FleetScript write(
+      Demand demand, int peers, long seed, int collusion, FleetOptions options) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Seat> seats = Seat.draw(peers, options, random.split());
     return new FleetScript(
@@ -32,6 +33,6 @@ public record FleetScript(
         seats,
         Absence.draw(seats, options, random.split()),
         Betrayal.draw(seats, options, random.split()),
-        Research.of(seats, random.nextLong(), collusion, options));
+        Research.of(seats, random.nextLong(), collusion, demand, options));
   }
 }

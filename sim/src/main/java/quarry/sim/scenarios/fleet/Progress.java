@@ -23,6 +23,11 @@ final class Progress {
     grid.world().after(EVERY_MS, this::tell);
   }
 
+  /** How long the run has taken on this machine. */
+  long wallS() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+  }
+
   private void tell() {
     user.accept(
         "At %+d s from the first job: %d jobs are open. %,d events took %d s."
@@ -30,7 +35,7 @@ final class Progress {
                 (grid.world().nowMs() - firstJobMs) / 1000,
                 grid.orders().stream().filter(order -> !order.isClosed()).count(),
                 grid.world().events(),
-                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()));
+                wallS()));
     tellLater();
   }
 }

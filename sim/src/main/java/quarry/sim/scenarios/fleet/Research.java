@@ -15,12 +15,8 @@ import quarry.sim.world.Mix;
  *
  * @param shareCores what one researcher's first runs get in a grid that is full and fair
  */
-public record Research(long seed, FleetOptions options, int researchers, double shareCores) {
-  static final int SMALL_RESEARCHERS = 20;
-
-  private static final int MAX_RESEARCHERS = 200;
-  private static final int PEERS_PER_RESEARCHER = 5;
-
+public record Research(
+    long seed, Demand demand, FleetOptions options, int researchers, double shareCores) {
   /** At its fair share the largest job takes this long, and that of rank r takes 1/r of it. */
   private static final double LARGEST_MS = 3_600_000;
 
@@ -34,16 +30,18 @@ public record Research(long seed, FleetOptions options, int researchers, double 
   private static final int MAX_SHORTEST_LEAF_MS = 5000;
   private static final int MAX_LEAF_MS = 30_000;
   private static final long MIN_CODE_BYTES = 50_000;
-  private static final long MEDIAN_CODE_BYTES = 2_000_000;
-  private static final long MAX_CODE_BYTES = 20_000_000;
   private static final long MIN_INPUT_BYTES = 50_000_000;
   private static final long MAX_INPUT_BYTES = 1_000_000_000;
   private static final int ONE_IN = 5;
   private static final long ROUND_MS = 60_000;
   private static final int MAX_ROUNDS = 40;
+  private static final int SMALL_RESEARCHERS = 20;
   private static final long SMALL_EVERY_MS = 3000;
   private static final int SMALL_LEAVES = 16;
   private static final int SMALL_LEAF_MS = 250;
+
+  /** The CPU time of a small job. */
+  static final long SMALL_MS = (long) SMALL_LEAVES * SMALL_LEAF_MS;
 
   /** No search is among them, since how much of one runs is luck. */
   private static final List<Shape> SHAPES = List.of(Shape.BINARY, Shape.SKEWED, Shape.WIDE);
@@ -54,14 +52,15 @@ public record Research(long seed, FleetOptions options, int researchers, double 
   /** One of the small jobs, which have researchers of their own. */
   public record SmallJob(long atMs, int researcher, Job job) {}
 
-  static Research of(List<Seat> seats, long seed, int collusion, FleetOptions options) {
+  static Research of(
+      List<Seat> seats, long seed, int collusion, Demand demand, FleetOptions options) {
     double cores = 0;
     for (Seat seat : seats) {
       double awake = seat.role() == Role.LAPTOP ? Absence.awakeShare(options) : 1;
       cores += seat.cores() * seat.speed() * awake;
     }
-    int researchers = Math.min(MAX_RESEARCHERS, seats.size() / PEERS_PER_RESEARCHER);
-    return new Research(seed, options, researchers, cores / researchers / (collusion + 1));
+    int researchers = demand.researchers(seats.size());
+    return new Research(seed, demand, options, researchers, cores / researchers / (collusion + 1));
   }
 
   public long firstJobAtMs(int researcher) {
@@ -85,10 +84,7 @@ public record Research(long seed, FleetOptions options, int researchers, double 
             ? JobSpec.of(Shape.WIDE_ROUNDS, leaves, leafMs)
                 .withDepth(Math.clamp(Math.round(lastsMs / ROUND_MS), 2, MAX_ROUNDS))
             : JobSpec.of(shape, leaves, leafMs);
-    long codeBytes =
-        random.nextBoolean()
-            ? between(MIN_CODE_BYTES, MEDIAN_CODE_BYTES, random)
-            : between(MEDIAN_CODE_BYTES, MAX_CODE_BYTES, random);
+    long codeBytes = codeBytes(earlier * researchers + researcher, random);
     long inputBytes = between(MIN_INPUT_BYTES, MAX_INPUT_BYTES, random);
     return new Job(
         spec.withTailUpToMs(MAX_LEAF_MS).withSalt(random.nextLong()),
@@ -97,15 +93,29 @@ public record Research(long seed, FleetOptions options, int researchers, double 
             turn % ONE_IN == 0 && options.has(Ingredient.INPUTS) ? inputBytes : 0));
   }
 
+  /** How many researchers send the small jobs. */
+  public int smallResearchers() {
+    return (int) Math.ceil(SMALL_RESEARCHERS * demand.smallJobScale(researchers));
+  }
+
   /** They are all of one size, so that their times can be compared. */
   public List<SmallJob> smallJobs() {
     List<SmallJob> jobs = new ArrayList<>();
-    for (long atMs = SMALL_EVERY_MS; atMs < options.lengthMs(); atMs += SMALL_EVERY_MS) {
+    long everyMs = Math.round(SMALL_EVERY_MS / demand.smallJobScale(researchers));
+    for (long atMs = SMALL_EVERY_MS; atMs < options.lengthMs(); atMs += everyMs) {
       JobSpec spec = JobSpec.of(Shape.BINARY, SMALL_LEAVES, SMALL_LEAF_MS).withSalt(seed + atMs);
       Job job = new Job(spec, new JobFiles(MIN_CODE_BYTES, 0));
-      jobs.add(new SmallJob(atMs, jobs.size() % SMALL_RESEARCHERS, job));
+      jobs.add(new SmallJob(atMs, jobs.size() % smallResearchers(), job));
     }
     return jobs;
+  }
+
+  private long codeBytes(int job, RandomGenerator random) {
+    long drawn =
+        random.nextBoolean()
+            ? between(MIN_CODE_BYTES, demand.medianCodeBytes, random)
+            : between(demand.medianCodeBytes, demand.maxCodeBytes, random);
+    return demand.hasLargestCode(job) ? Demand.LARGEST_CODE_BYTES : drawn;
   }
 
   /** A job that is found open is likely to be a long one, and some of it is done already. */

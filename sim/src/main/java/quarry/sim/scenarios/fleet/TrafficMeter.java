@@ -18,6 +18,7 @@ import quarry.sim.transport.TrafficKinds;
 import quarry.sim.world.Engine;
 import quarry.sim.world.Line.Use;
 import quarry.sim.world.Machine;
+import quarry.sim.world.World;
 
 /**
  * What the honest hosts send and receive over a stretch of time, as a pace for a day awake. It
@@ -92,9 +93,16 @@ final class TrafficMeter {
   }
 
   private final List<Watch> watches = new ArrayList<>();
+  private final World world;
+  private final int seats;
+  private final long eventsBefore;
   private int seconds;
+  private double eventsPerPeerS;
 
   TrafficMeter(List<Host> hosts, Function<Host, Role> roles) {
+    world = hosts.getFirst().machine().world();
+    seats = hosts.size();
+    eventsBefore = world.events();
     hosts.stream()
         .filter(host -> host.isHonest() && !host.isGone())
         .forEach(host -> watches.add(new Watch(host, roles.apply(host))));
@@ -116,6 +124,7 @@ final class TrafficMeter {
 
   /** Call it once, before any figure is asked for. */
   void stop() {
+    eventsPerPeerS = (double) (world.events() - eventsBefore) / seats / seconds;
     watches.removeIf(watch -> watch.awakeS * 4 < seconds);
     watches.forEach(it -> it.reading = Reading.of(it.host.machine()).since(it.reading));
   }
@@ -135,6 +144,7 @@ final class TrafficMeter {
             spread(where(it -> it.role != Role.DEDICATED), Watch::mbPerDay))
         .put("capped_peers" + suffix, where(it -> it.nearsTrafficCap() || it.nearsLinkCap()).size())
         .put("peers_measured" + suffix, watches.size())
+        .put("events_per_peer_s" + suffix, eventsPerPeerS)
         .put("traffic_by_kind" + suffix, byKind(watches))
         .put("traffic_by_role" + suffix, byRole);
   }

@@ -14,7 +14,7 @@ import quarry.sim.scenarios.fleet.FleetOptions.Ingredient;
 
 class FleetTest {
   private static final FleetOptions HOUR = FleetOptions.lasting(3_600_000);
-  private static final FleetScript LARGE = FleetScript.write(6000, 1, 1, HOUR);
+  private static final FleetScript LARGE = FleetScript.write(Demand.HEAVY, 6000, 1, 1, HOUR);
 
   @Test
   void theMachinesAreThoseOfTheBrief() {
@@ -59,11 +59,48 @@ class FleetTest {
   }
 
   @Test
+  void researchersAndSmallJobsGrowWithTheGrid() {
+    assertThat(usual(300).researchers()).isEqualTo(8);
+    assertThat(usual(300).smallJobs()).hasSize(48);
+    assertThat(usual(3000).researchers()).isEqualTo(20);
+    assertThat(usual(3000).smallJobs()).hasSize(120);
+    assertThat(usual(30_000).researchers()).isEqualTo(200);
+    assertThat(usual(30_000).smallJobs()).hasSameSizeAs(LARGE.research().smallJobs());
+  }
+
+  @Test
+  void jarsArePrunedButForOneInFifty() {
+    List<Long> sizes = firstJarSizes(usual(30_000));
+    assertThat(sizes).filteredOn(size -> size > 2_000_000).hasSize(4).containsOnly(20_000_000L);
+    assertThat(sizes).allMatch(size -> size >= 50_000);
+    assertThat(sizes).filteredOn(size -> size < 300_000).hasSizeBetween(80, 120);
+    assertThat(firstJarSizes(usual(40))).containsOnlyOnce(20_000_000L);
+  }
+
+  @Test
+  void theUsualFleetDrainsAndTellsWhoGotTheirShare() {
+    FleetOptions options =
+        FleetOptions.lasting(FleetOptions.MIN_LENGTH_MS).leavingOut(Set.of(Ingredient.INPUTS));
+    Report report =
+        FleetRun.play(
+            FleetScript.write(Demand.USUAL, FleetScript.MIN_PEERS, 1, 1, options), _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.number("unfinished")).isZero();
+    assertThat(report.number("drain_s")).isCloseTo(report.number("seconds") - 60, within(0.01));
+    assertThat(report.number("poorest_job_over_share")).isBetween(0.01, 1.0);
+    assertThat(report.number("events_per_peer_s"))
+        .isGreaterThan(report.number("events_per_peer_s_idle"));
+  }
+
+  @Test
   void aSmallFleetKeepsItsPromisesAndAccountsForItsCores() {
     // Inputs would take minutes to spread.
     FleetOptions options =
         FleetOptions.lasting(FleetOptions.MIN_LENGTH_MS).leavingOut(Set.of(Ingredient.INPUTS));
-    Report report = FleetRun.play(FleetScript.write(FleetScript.MIN_PEERS, 1, 1, options), _ -> {});
+    Report report =
+        FleetRun.play(
+            FleetScript.write(Demand.HEAVY, FleetScript.MIN_PEERS, 1, 1, options), _ -> {});
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.number("goodput_while_full")).isCloseTo(0.35, within(0.16));
@@ -72,6 +109,16 @@ class FleetTest {
     assertThat(report.spread("volunteer_mb_per_day").p50())
         .isGreaterThan(2 * report.spread("volunteer_mb_per_day_idle").p50());
     assertThat(report.spread("small_job_s_in_bell").p50()).isPositive();
+  }
+
+  private static Research usual(int peers) {
+    return FleetScript.write(Demand.USUAL, peers, 1, 1, HOUR).research();
+  }
+
+  private static List<Long> firstJarSizes(Research research) {
+    return IntStream.range(0, research.researchers())
+        .mapToObj(it -> research.job(it, 0, 0).files().codeBytes())
+        .toList();
   }
 
   private static long sleepsInTheMinuteFrom(long fromMs) {
