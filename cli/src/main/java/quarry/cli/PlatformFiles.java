@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import quarry.peer.JvmFlags;
 import quarry.peer.disk.NativeLibraries;
 import quarry.peer.keys.Version;
+import quarry.runtime.sandbox.support.ChangedJdk;
 import quarry.runtime.sandbox.support.Meter;
 
 /**
@@ -17,7 +18,7 @@ import quarry.runtime.sandbox.support.Meter;
 public final class PlatformFiles {
   private PlatformFiles() {}
 
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws IOException, ClassNotFoundException {
     Path file = Path.of(args[0]);
     String platform = args.length > 1 ? args[1] : Version.PLATFORM;
     Files.write(file.resolveSibling("peer.flags"), JvmFlags.forPeerOn(platform));
@@ -31,6 +32,7 @@ public final class PlatformFiles {
         NativeLibraries.unpack(jar, platform, file.resolveSibling(""));
       }
       NativeLibraries.removeConscrypt(jar);
+      ChangedJdk.addTo(jar);
     }
   }
 }

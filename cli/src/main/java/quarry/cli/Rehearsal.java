@@ -8,11 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import quarry.cli.grid.Examples;
 import quarry.cli.grid.SmallCharter;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
+import quarry.peer.Hooks;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
@@ -23,11 +26,15 @@ import quarry.runtime.worker.WarmUp;
 
 /**
  * Runs once after a build: a worker's first job, two peers and the common commands in one JVM,
- * which then archives the classes that they loaded. The caller deletes the named folder afterwards,
- * as Windows deletes no database that is open.
+ * which lists the classes that they load. The peers' workers list theirs in the named folder. The
+ * caller deletes that afterwards, as Windows deletes no database that is open.
  */
 public final class Rehearsal {
-  private static final Duration LIMIT = Duration.ofSeconds(20);
+  private static final Duration LIMIT = Duration.ofSeconds(40);
+
+  /** Each is an example and its arguments. Between them they use most of the engine. */
+  private static final List<String> WORKERS_JOBS =
+      List.of("Queens 7", "Diamond 100000", "Integrate 30 1e-6", "ConnectFour 4 4", "Tsp 8 1");
 
   private Rehearsal() {}
 
@@ -38,7 +45,16 @@ public final class Rehearsal {
     worker.join(LIMIT);
     var _ = SelfTest.around(() -> "", Files.createFile(folder.resolve("scratch")));
     Thread.ofPlatform().daemon().start(() -> rehearse(folder)).join(LIMIT);
+    endWorkers();
     System.exit(Exit.OK);
+  }
+
+  /** A worker that is asked to end also lists the calls and lambdas that it has linked. */
+  private static void endWorkers() {
+    List<ProcessHandle> workers = ProcessHandle.current().children().toList();
+    workers.forEach(ProcessHandle::destroy);
+    workers.forEach(
+        worker -> worker.onExit().orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS).join());
   }
 
   private static void rehearse(Path folder) {
@@ -61,6 +77,12 @@ public final class Rehearsal {
       run("status", "first", profile, via);
       run("result", "first", profile, via);
       run("list", profile, via);
+      for (String line : WORKERS_JOBS) {
+        List<String> words = new ArrayList<>(List.of(line.split(" ", -1)));
+        String source = Examples.extract(words.removeFirst(), folder).toString();
+        words.addAll(0, List.of("submit", source, profile, via, "--"));
+        run(words.toArray(String[]::new));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -71,8 +93,16 @@ public final class Rehearsal {
   }
 
   private static Daemon start(Invitation invitation, Path folder) throws IOException {
+    Hooks listing =
+        new Hooks() {
+          @Override
+          public List<String> workerFlags() {
+            return List.of("-XX:DumpLoadedClassList=" + folder.resolveSibling("worker-%p.classes"));
+          }
+        };
     return Daemon.start(
-        invitation.join(folder).folder(), DaemonOptions.dedicated(new Address("127.0.0.1", 0), 1));
+        invitation.join(folder).folder(),
+        DaemonOptions.dedicated(new Address("127.0.0.1", 0), 1).with(listing));
   }
 
   private static void run(String... args) {

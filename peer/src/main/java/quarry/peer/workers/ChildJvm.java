@@ -23,8 +23,12 @@ public final class ChildJvm {
 
   private static final InstalledRuntime RUNTIME = InstalledRuntime.CURRENT;
 
+  private static final String ARCHIVE = "-XX:SharedArchiveFile=";
+
   private static final List<String> JVM_FLAGS =
       List.of(
+          // The objects in a worker's archive take 3 MB of the old generation.
+          "-Xms12m",
           "-XX:NewSize=5m",
           // Or loading the first few jobs would set off a full collection.
           "-XX:MetaspaceSize=64m",
@@ -41,6 +45,8 @@ public final class ChildJvm {
           "-XX:+DisplayVMOutputToStderr",
           "-XX:+ErrorFileToStderr",
           "-Xlog:disable",
+          // Confinement makes a few dozen native calls, for which no stub is worth writing.
+          "-Djdk.internal.foreign.DowncallLinker.USE_SPEC=false",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
@@ -51,7 +57,7 @@ public final class ChildJvm {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(flag -> flag.startsWith("-XX:SharedArchiveFile="))
+        .filter(flag -> flag.startsWith(ARCHIVE))
         .forEach(command::add);
     // Windows finds its temporary folder only through the environment, which a worker lacks.
     for (String folder : List.of("java.library.path", "java.io.tmpdir")) {
@@ -83,11 +89,17 @@ public final class ChildJvm {
     String name = String.valueOf(agent.getFileName());
     ProcessBuilder builder = builder(InstalledRuntime.Role.WORKER, options);
     builder.command().add(1, "-javaagent:" + name + (isBuild ? "" : "=" + name));
+    builder.command().replaceAll(ChildJvm::withWorkersArchive);
     if (Platform.current() == Platform.LINUX) {
       // The heap grows and shrinks with large arrays, and would take a fault for each 4 KB of them.
       builder.command().add(1, "-XX:+UseTransparentHugePages");
     }
     return builder.directory(agent.resolveSibling("").toFile());
+  }
+
+  /** A build puts it beside the peer's. It fits only a JVM that has the agent. */
+  private static String withWorkersArchive(String flag) {
+    return flag.startsWith(ARCHIVE) ? flag.replaceFirst("quarry\\.jsa$", "worker.jsa") : flag;
   }
 
   /**

@@ -67,12 +67,15 @@ public final class SelfTest {
                   () -> FileChannel.open(scratchFile, StandardOpenOption.WRITE).close()),
               new Probe("the network", () -> connect(listener)),
               new Probe("starting programs", SelfTest::startJava));
-      List<Probe> possible =
-          probes.stream().filter(it -> it.attempt() == Finding.NOT_DENIED).toList();
+      List<String> possible =
+          probes.stream()
+              .filter(it -> it.attempt() == Finding.NOT_DENIED)
+              .map(Probe::name)
+              .toList();
       String means = confine.get();
       Map<Finding, List<String>> names = new EnumMap<>(Finding.class);
       for (Probe probe : probes) {
-        Finding finding = possible.contains(probe) ? probe.attempt() : Finding.NOT_TESTED;
+        Finding finding = possible.contains(probe.name()) ? probe.attempt() : Finding.NOT_TESTED;
         names.computeIfAbsent(finding, _ -> new ArrayList<>()).add(probe.name());
       }
       return names.entrySet().stream()

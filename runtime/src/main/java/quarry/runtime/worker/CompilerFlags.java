@@ -8,13 +8,12 @@ import java.util.stream.Stream;
  * more on that than on the jobs, whose loops wait behind it.
  */
 public final class CompilerFlags {
-  /** Most of the loader runs too seldom to leave the interpreter otherwise. */
-  private static final List<String> EARLY =
+  /** Compiling a method takes as long as some 1,500 calls save. Loops are compiled as ever. */
+  private static final List<String> QUICK =
       List.of(
-          "-XX:Tier0InvokeNotifyFreqLog=4",
-          "-XX:Tier3InvocationThreshold=30",
-          "-XX:Tier3MinInvocationThreshold=16",
-          "-XX:Tier3CompileThreshold=300");
+          "-XX:Tier3InvocationThreshold=1500",
+          "-XX:Tier3MinInvocationThreshold=500",
+          "-XX:Tier3CompileThreshold=10000");
 
   /** Optimising a method takes as long as some 100,000 calls save. Loops are optimised as ever. */
   private static final List<String> LATE =
@@ -70,7 +69,7 @@ public final class CompilerFlags {
     Stream<String> apart =
         Stream.concat(SEAMS.stream().map(method -> "quarry.runtime." + method), ENTRIES.stream())
             .map(method -> "-XX:CompileCommand=dontinline," + method);
-    return Stream.of(EARLY.stream(), LATE.stream(), DRAWS.stream(), unoptimised, apart)
+    return Stream.of(QUICK.stream(), LATE.stream(), DRAWS.stream(), unoptimised, apart)
         .flatMap(flags -> flags)
         .toList();
   }

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -60,14 +60,9 @@ public final class Worker {
         Optional.ofNullable(System.getenv(ChildProtocol.PAYLOADS_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
     String confinement = confine(folder.stream().toArray(Path[]::new));
-    CountDownLatch warm = new CountDownLatch(1);
-    worker.threads.execute(() -> {
-      WarmUp.run();
-      warm.countDown();
-    });
     if (Confinement.isOnTrial()) {
       // The first message tells the peer that a job can run so confined.
-      warm.await();
+      CompletableFuture.runAsync(WarmUp::run, worker.threads).join();
     }
     worker.peer.send(
         FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));

@@ -112,6 +112,14 @@ public final class Buckets {
   /** {@code spentJar} is the file that {@link #temporaryJar} wrote, if it named this agent. */
   public static void premain(@Nullable String spentJar, Instrumentation jvm)
       throws IOException, ClassNotFoundException, UnmodifiableClassException {
+    jvm.redefineClasses(ChangedJdk.classes().toArray(new ClassDefinition[0]));
+    isInstalled = true;
+    if (spentJar != null) {
+      boolean _ = new File(spentJar).delete();
+    }
+  }
+
+  static List<ClassDefinition> changeClasses() throws IOException, ClassNotFoundException {
     CodeTransform sameAddress =
         (code, element) -> {
           if (element instanceof InvokeInstruction call
@@ -139,11 +147,7 @@ public final class Buckets {
             Class.forName("java.util.HashMap$TreeNode"),
             inMethod("putTreeVal", startingWith(Buckets::becomeAList)),
             inMethod("tieBreakOrder", sameAddress)));
-    jvm.redefineClasses(classes.toArray(ClassDefinition[]::new));
-    isInstalled = true;
-    if (spentJar != null) {
-      boolean _ = new File(spentJar).delete();
-    }
+    return classes;
   }
 
   /** Begins {@code treeifyBin(table, hash)}: returns if any key of the bucket is not for a tree. */
