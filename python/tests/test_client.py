@@ -15,7 +15,6 @@ import sys
 import tempfile
 import threading
 import time
-import unittest
 import weakref
 import zipfile
 from collections import namedtuple
@@ -25,38 +24,18 @@ from json import loads
 from pathlib import Path
 from unittest import mock
 
+from grid_case import PATIENCE_S, ROOT, GridCase, command, value_of
+
 import quarry
 from quarry import _connection
 
-ROOT = Path(__file__).resolve().parents[2]
 FIB = ROOT / "examples/Fib.java"
 LOGISTIC = ROOT / "examples/Logistic.java"
 JOBS = ROOT / "cli/src/test/resources/jobs"
 ENDLESS = (ROOT / "examples/Tree.java", "binary", 1_000_000, 100.0)
-PATIENCE_S = 120
 
 
-def command(*args):
-    words = [ROOT / "quarry", *map(str, args), "--json"]
-    return loads(subprocess.run(words, check=True, stdout=subprocess.PIPE).stdout)
-
-
-def value_of(job):
-    return job.result(PATIENCE_S)
-
-
-class ClientTest(unittest.TestCase):
-    @classmethod
-    def setUpClass(cls):
-        scratch = tempfile.TemporaryDirectory(prefix="quarry python ")
-        cls.addClassCleanup(scratch.cleanup)
-        cls.scratch = Path(scratch.name)
-        os.environ["XDG_CACHE_HOME"] = scratch.name
-        cls.grid = cls.scratch / "grid"
-        cls.profile = command("grid", "up", "--peers", 3, "--dir", cls.grid)["profile"]
-        cls.addClassCleanup(command, "grid", "down", "--dir", cls.grid)
-        cls.client = quarry.Client(cls.profile)
-
+class ClientTest(GridCase):
     def kill(self, index, how=signal.SIGKILL):
         pid = loads((self.grid / "peers.json").read_text())[index]["pid"]
         os.kill(pid, how)

@@ -14,13 +14,16 @@ from stat import S_ISREG
 from threading import Thread
 from typing import Any
 
+from . import _arrays, _folders
+from ._folders import StrPath
 from ._peer import Peer, UploadLost
 from .errors import Busy, NoAnswer, QuarryError, Refused
 from .job import Job
 
-StrPath = str | os.PathLike[str]
-Inputs = StrPath | Iterable[StrPath] | Mapping[str, bytes | os.PathLike[str] | Job]
+Inputs = StrPath | Iterable[StrPath] | Mapping[str, object]
 Progress = Callable[[str, int, int], None]
+# Makes a submission from the members that describe its inputs.
+Body = Callable[[Mapping[str, object]], bytes]
 
 _MAX_BYTES = 8 << 30
 _MAX_FILES = 100_000
@@ -42,6 +45,8 @@ class _File:
     size: int
     # Changes whenever the content does.
     stamp: str
+    # The dtype and shape, if the content is an array's elements.
+    array: dict[str, object] | None = None
 
     def blocks(self, start: int) -> Iterator[bytes]:
         if isinstance(self.content, bytes):
@@ -65,9 +70,7 @@ def show_bar(activity: str, done: int, total: int) -> None:
         print("\r\033[K" + (line if done < total else ""), end="", file=sys.stderr, flush=True)
 
 
-def submit(
-    peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
-) -> str:
+def submit(peer: Peer, body: Body, inputs: Inputs, key: str, progress: Progress) -> str:
     """Sends the inputs again if the peer has lost them, or another try has deleted them."""
     if isinstance(inputs, Iterator):
         inputs = list(inputs)
@@ -77,23 +80,23 @@ def submit(
     return _submit_once(peer, body, inputs, key, progress)
 
 
-def _submit_once(
-    peer: Peer, body: Callable[[object], bytes], inputs: Inputs, key: str, progress: Progress
-) -> str:
-    """Saves the job, and returns its ID. `body` makes the submission from its "inputs"."""
+def _submit_once(peer: Peer, body: Body, inputs: Inputs, key: str, progress: Progress) -> str:
+    """Saves the job, and returns its ID."""
     files, listed = _sorted_out(inputs)
+    arrays = {file.name: file.array for file in files if file.array}
+    described: dict[str, object] = {"inputs": listed, **({"arrays": arrays} if arrays else {})}
     total = sum(file.size for file in files)
     if total <= _INLINE_BYTES:
         for file in files:
             listed[file.name] = base64.b64encode(b"".join(file.blocks(0))).decode()
-        return str(peer.call("POST", "jobs", body(listed), key)["id"])
+        return str(peer.call("POST", "jobs", body(described), key)["id"])
     # A later try with the same key and files has the same upload, and goes on where this stopped.
     stamps = "\n".join([ascii(key), *(file.stamp for file in files)])
     upload, offset = hashlib.sha256(stamps.encode()).hexdigest()[:32], 0
     for file in files:
         listed[file.name] = {"upload": upload, "offset": offset, "size": file.size}
         offset += file.size
-    submission = body(listed)
+    submission = body(described)
     try:
         saved = _stream_and_save(peer, upload, files, submission, key, progress)
     except NoAnswer as silence:
@@ -137,7 +140,7 @@ def _sorted_out(inputs: Inputs) -> tuple[list[_File], dict[str, object]]:
     files: dict[str, _File] = {}
     results: dict[str, object] = {}
     total = 0
-    for name, content in inputs.items() if isinstance(inputs, Mapping) else _named(inputs):
+    for name, content in inputs.items() if isinstance(inputs, Mapping) else _folders.named(inputs):
         if name in files:
             raise Refused("two inputs have the same file name, and a job finds them by that")
         if isinstance(content, Job):
@@ -150,23 +153,10 @@ def _sorted_out(inputs: Inputs) -> tuple[list[_File], dict[str, object]]:
     return [files[name] for name in sorted(files)], results
 
 
-def _named(paths: StrPath | Iterable[StrPath]) -> Iterator[tuple[str, Path]]:
-    def fail(error: OSError) -> None:
-        raise error
-
-    for path in map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths):
-        if not path.is_dir():
-            yield path.name, path
-            continue
-        for parent, _, names in os.walk(path, onerror=fail, followlinks=True):
-            prefix = "".join(f"{part}/" for part in Path(parent).relative_to(path).parts)
-            yield from ((prefix + name, Path(parent, name)) for name in names)
-
-
-def _file(name: str, content: bytes | os.PathLike[str]) -> _File:
+def _file(name: str, content: object) -> _File:
     if not isinstance(content, os.PathLike):
-        data = content if isinstance(content, bytes) else memoryview(content).tobytes()
-        return _File(name, data, len(data), hashlib.sha256(data).hexdigest())
+        data, array = _arrays.contents(name, content)
+        return _File(name, data, len(data), hashlib.sha256(data).hexdigest(), array)
     status = os.stat(content)
     if not S_ISREG(status.st_mode):
         raise Refused(f"the input {content} is not a file")

@@ -4,24 +4,24 @@ import base64
 import codecs
 import json
 import os
+import reprlib
 import zipfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from decimal import Decimal
 from numbers import Number
 from pathlib import Path
 from urllib.parse import unquote
 
-from ._inputs import StrPath
+from ._folders import StrPath
+from ._inputs import Body
 from .errors import Refused
 
 _MAX_CODE_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
 
 
-def body(
-    job: StrPath | None, args: Sequence[object], settings: Mapping[str, object]
-) -> Callable[[object], bytes]:
+def body(job: StrPath | None, args: Sequence[object], settings: Mapping[str, object]) -> Body:
     """Reads the code now, and gives the body once it is told the inputs."""
     code = {} if job is None else _code(Path(job))
     if sum(path.stat().st_size for path in code.values()) > _MAX_CODE_BYTES:
@@ -36,7 +36,7 @@ def body(
         submission["folder"] = Path(os.path.abspath(job)).name
     elif job is not None and Path(job).suffix == ".wasm":
         submission["module"] = {key: _base64(path.read_bytes()) for key, path in code.items()}
-    return lambda inputs: json.dumps({**submission, "inputs": inputs}).encode()
+    return lambda inputs: json.dumps({**submission, **inputs}).encode()
 
 
 def _code(job: Path) -> dict[str, Path]:
@@ -107,8 +107,10 @@ def word(value: object) -> float | dict[str, str]:
     """An argument with its type, which picks among constructors."""
     text, value = argument(value), plain(value)
     if isinstance(value, list | tuple):
-        has_text = any(isinstance(item, str | os.PathLike) for item in value)
-        return {"texts" if has_text else "list": text}
+        are_text = {isinstance(item, str | os.PathLike) for item in value}
+        if len(are_text) > 1:
+            raise TypeError(f"a list has either texts or numbers, unlike {reprlib.repr(value)}")
+        return {"texts" if True in are_text else "list": text}
     if isinstance(value, str | os.PathLike):
         return {"text": text}
     if isinstance(value, int | float) and abs(value) < _ROUNDED_IN_PRINT:

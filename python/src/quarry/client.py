@@ -1,15 +1,16 @@
 """The client."""
 
 import uuid
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import _inputs, _upload
+from ._folders import StrPath
 from ._peer import Peer, default_profile
 from .job import Job
-from .sweep import Sweep, table
+from .sweep import Sweep, table, zipped
 
 _PAGE_SIZE = 10_000
 
@@ -41,7 +42,7 @@ class Client:
     `patience` seconds. Jobs go on when the program ends.
     """
 
-    def __init__(self, profile: _inputs.StrPath | None = None, *, patience: float = 10) -> None:
+    def __init__(self, profile: StrPath | None = None, *, patience: float = 10) -> None:
         folder = default_profile() if profile is None else Path(profile).expanduser()
         if not folder.is_dir():
             raise FileNotFoundError(f"there is no profile {folder}; `quarry join FILE` makes one")
@@ -49,7 +50,7 @@ class Client:
 
     def submit(
         self,
-        job: _inputs.StrPath | None = None,
+        job: StrPath | None = None,
         *args: object,
         inputs: _inputs.Inputs = (),
         per_task: Iterable[str] = (),
@@ -66,8 +67,8 @@ class Client:
         """Returns once the job is saved.
 
         `job` is a .java, .jar or .wasm file, or a folder.
-        `inputs` are paths of files and folders, or map
-        names to contents, paths or jobs that are done. For large inputs, `progress` is called with
+        `inputs` are paths of files and folders, whose hidden files are left out, or map
+        names to bytes, arrays of numbers, paths or jobs that are done. For large inputs, `progress` is called with
         an activity, the bytes done and all bytes.
         Submissions with the same `key` are one job. The other settings are those of
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
@@ -81,9 +82,10 @@ class Client:
 
     def map(
         self,
-        job: _inputs.StrPath,
+        job: StrPath,
         rows: Iterable[object],
         *args: object,
+        shared: Sequence[object] = (),
         return_exceptions: bool = False,
         inputs: _inputs.Inputs = (),
         key: str | None = None,
@@ -94,14 +96,20 @@ class Client:
         """Saves one job with a root task for each row. Iterate over it for their values.
 
         A row is one argument, a tuple or list of them, or a dictionary by the names of the root's
-        components. `args` are the other arguments, for all rows. The rest is as for `submit`.
+        components. Numbers and strings in `args` are further arguments for all rows. If there are
+        iterables in `args`, each row takes one argument from `rows` and one from each of them, as
+        with the built-in `map`. `shared` are the last arguments of all rows, and may be lists.
+        The rest is as for `submit`.
         """
+        if isinstance(shared, str):
+            raise TypeError("shared is a list of arguments")
+        rows, args = zipped(rows, args)
         names, cells, count = table(rows)
         if count == 0:
             return Sweep(self._peer, "", 0, return_exceptions, final)
-        rest = _upload.body(job, args, {**_settings(**settings), **names})
+        rest = _upload.body(job, [*args, *shared], {**_settings(**settings), **names})
 
-        def body(given: object) -> bytes:
+        def body(given: Mapping[str, object]) -> bytes:
             return b'{"rows":[%b],%b' % (cells, rest(given)[1:])
 
         key = uuid.uuid4().hex if key is None else key

@@ -2,8 +2,9 @@
 
 import json
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sized
 from concurrent.futures import CancelledError
+from itertools import repeat
 from typing import Any
 
 from . import _upload
@@ -29,6 +30,28 @@ def _by_name(row: Any) -> object:
     if len(set(names)) < len(names):
         raise Refused(f"a row has two fields of one name: {', '.join(names)}")
     return dict(zip(names, row, strict=True))
+
+
+def _is_column(value: Any) -> bool:
+    is_single = isinstance(value, str | bytes) or getattr(value, "ndim", 1) == 0
+    return isinstance(value, Iterable) and not is_single
+
+
+def zipped(rows: Iterable[object], args: tuple[Any, ...]) -> tuple[Iterable[Any], tuple[Any, ...]]:
+    """The rows and the arguments for all of them, once several iterables have been paired."""
+    if not any(map(_is_column, args)):
+        return rows, args
+    columns: list[Any] = [rows, *filter(_is_column, args)]
+    for column in columns:
+        if isinstance(column, Mapping | set | frozenset | str) or hasattr(column, "columns"):
+            raise TypeError(f"a {type(column).__name__} has no row of items to pair: give a list")
+    lengths = [len(column) for column in columns if isinstance(column, Sized)]
+    if len(set(lengths)) > 1:
+        raise ValueError(
+            f"map pairs the items of its iterables, but their lengths are {lengths}."
+            " To give all rows the same list, pass shared=[that_list]"
+        )
+    return zip(rows, *(arg if _is_column(arg) else repeat(arg) for arg in args), strict=False), ()
 
 
 def table(rows: Iterable[object]) -> tuple[dict[str, object], bytes, int]:

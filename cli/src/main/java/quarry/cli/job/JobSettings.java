@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -69,10 +70,11 @@ final class JobSettings {
   }
 
   /** The source's inputs, and the results that were named. */
-  InputPacker inputs(JobSource source, InputPacker.Filter filter, GridClient client, Lookup lookup)
+  InputPacker inputs(
+      JobSource source, InputPacker.Filter filter, GridClient client, Lookup lookup, Output output)
       throws IOException, RefusedJob {
     NativeSha256.install();
-    InputPacker inputs = source.inputs(filter);
+    InputPacker inputs = source.inputs(filter, output);
     for (Map.Entry<String, String> result : resultsByName().entrySet()) {
       client.addResult(inputs, result.getKey(), lookup.resolve(result.getValue()));
     }

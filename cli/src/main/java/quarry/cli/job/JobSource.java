@@ -39,21 +39,28 @@ final class JobSource {
       description = "A file or a folder of read-only data for the job; may be repeated.")
   private List<Path> inputs = new ArrayList<>();
 
+  // No gain to measure (journal/inputs-as-users-have-them.md). Off, because hidden files hold keys
+  // and stale copies, and any member can read inputs. Turn it on for a format such as Zarr.
+  @Option(
+      names = "--include-hidden",
+      description = "Also take the hidden files of an --input folder, such as .env and .git.")
+  private boolean takesHidden;
+
   @Mixin private JobFlagOptions flags;
 
   boolean isGiven() {
     return job != null || !inputs.isEmpty() || !flags.get().isEmpty();
   }
 
-  InputPacker inputs() throws IOException, RefusedJob {
-    return inputs(_ -> true);
-  }
-
-  InputPacker inputs(InputPacker.Filter filter) throws IOException, RefusedJob {
+  InputPacker inputs(InputPacker.Filter filter, Output output) throws IOException, RefusedJob {
     InputPacker packer = new InputPacker();
     try {
       for (Path input : inputs) {
-        packer.add(input, filter);
+        packer.add(
+            input,
+            filter,
+            takesHidden,
+            note -> output.note(note + " --include-hidden takes them."));
       }
     } catch (Malformed pastLimit) {
       throw new RefusedJob(String.valueOf(pastLimit.getMessage()));

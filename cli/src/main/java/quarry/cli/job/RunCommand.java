@@ -22,7 +22,7 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, RefusedJob {
-    JobPackage job = source.prepare(source.inputs(), output);
+    JobPackage job = source.prepare(source.inputs(_ -> true, output), output);
     // What tasks print goes to standard error, which leaves standard output to the value.
     Outcome outcome = SequentialRun.run(job, System.err).outcome();
     Failures.Code code = new Failures.Code(job.jar(), job.inputs());

@@ -128,7 +128,8 @@ public final class SubmitCommand implements Callable<Integer> {
     boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
     JobPackage job =
         isGiven
-            ? source.prepare(settings.inputs(source, _ -> true, client, client::resolve), output)
+            ? source.prepare(
+                settings.inputs(source, _ -> true, client, client::resolve, output), output)
             : null;
     client.deduct(Startup.elapsed());
     Draft draft = options.draft(job, client);

@@ -87,7 +87,8 @@ public final class SweepCommand implements Callable<Integer> {
                   source,
                   file -> !folder.owns(file),
                   client,
-                  it -> folder.input(it, client.resolve(it))),
+                  it -> folder.input(it, client.resolve(it)),
+                  output),
               table,
               folder.tasks,
               output);

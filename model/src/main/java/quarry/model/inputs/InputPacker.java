@@ -4,12 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystemLoopException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,9 +18,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
@@ -59,6 +56,7 @@ public final class InputPacker {
   private static final int SMALL_BYTES = 64 << 10;
 
   private static final int NAME_PAGE_FILES = 256;
+  private static final String TOO_MANY = "a job has at most 100,000 inputs";
 
   /** Hears how many bytes have been dealt with, from any thread. */
   public interface Progress {
@@ -90,13 +88,21 @@ public final class InputPacker {
   private long streamBytes;
   private long placedBytes;
 
-  /** Adds a file by its own name, or a folder's files by their paths within it. */
+  /**
+   * Adds a file by its own name, or a folder's files by their paths within it. A folder's hidden
+   * files are left out, with a warning in the {@linkplain System#getLogger system's log}.
+   */
   public InputPacker add(Path path) throws IOException {
-    return add(path, _ -> true);
+    return add(
+        path,
+        _ -> true,
+        false,
+        note -> System.getLogger("quarry").log(System.Logger.Level.WARNING, note));
   }
 
-  /** The same, with only some of a folder's files. */
-  public InputPacker add(Path path, Filter filter) throws IOException {
+  /** The same, with only some of a folder's files. {@code tell} hears of hidden ones left out. */
+  public InputPacker add(Path path, Filter filter, boolean takesHidden, Consumer<String> tell)
+      throws IOException {
     if (!Files.isDirectory(path)) {
       Malformed.unless(
           Files.isRegularFile(path), "the input " + path + " is not a file or a folder");
@@ -104,26 +110,16 @@ public final class InputPacker {
       return add(path.getFileName().toString(), path, 0, sizeOf(path));
     }
     stamps.note(path);
-    SortedMap<String, Path> found = new TreeMap<>();
-    try (Stream<Path> walk =
-        Files.find(
-            path, Integer.MAX_VALUE, (_, it) -> !it.isDirectory(), FileVisitOption.FOLLOW_LINKS)) {
-      walk.limit(InputIndex.MAX_FILES + 1L)
-          .forEach(file ->
-              found.put(path.relativize(file).toString().replace(File.separatorChar, '/'), file));
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof FileSystemLoopException loop) {
-        throw new Malformed("the input " + loop.getFile() + " links to a folder that holds it");
-      }
-      throw e.getCause();
-    }
-    for (Map.Entry<String, Path> file : found.entrySet()) {
-      Malformed.unless(
-          Files.isRegularFile(file.getValue()), "the input " + file.getValue() + " is not a file");
+    InputFolder folder = InputFolder.list(path, takesHidden);
+    Malformed.unless(folder.files.size() <= InputIndex.MAX_FILES, TOO_MANY);
+    for (Map.Entry<String, Path> file : folder.files.entrySet()) {
       if (filter.takes(file.getValue())) {
         stamps.note(file.getValue());
         add(file.getKey(), file.getValue(), 0, sizeOf(file.getValue()));
       }
+    }
+    if (!folder.noteOfSkipped().isEmpty()) {
+      tell.accept(folder.noteOfSkipped());
     }
     return this;
   }
@@ -137,8 +133,27 @@ public final class InputPacker {
     return add(name, sliceOf(bytes));
   }
 
-  private InputPacker add(String name, Slice whole) {
-    list(name, whole.getSize(), false);
+  /**
+   * Says that an input which has been added holds the elements of an array, row by row.
+   *
+   * @param dtype as NumPy's {@code dtype.str}, such as {@code <f8}
+   */
+  public InputPacker markAsArray(String name, String dtype, List<Long> shape) {
+    InputFile file = files.get(InputNames.composed(name));
+    if (file == null || file.getIsResult()) {
+      throw new Malformed("no file among the inputs is named " + name);
+    }
+    Malformed.unless(
+        ElementType.parse(dtype).fills(shape, file.getSize()),
+        "the input %s has %d bytes, unlike an array of %s with the shape %s"
+            .formatted(name, file.getSize(), dtype, shape));
+    files.put(
+        file.getName(), file.toBuilder().setDtype(dtype).clearShape().addAllShape(shape).build());
+    return this;
+  }
+
+  private InputPacker add(String given, Slice whole) {
+    String name = list(given, whole.getSize(), false);
     unplaced.put(name, () -> appendFile(name, whole));
     return this;
   }
@@ -156,8 +171,8 @@ public final class InputPacker {
    * Adds another job's value. Its payloads become chunks as they are, so none is read, unless a
    * gateway would not look for them.
    */
-  public InputPacker addResult(String name, Hash job, Rope value) {
-    list(name, value.size(), true);
+  public InputPacker addResult(String given, Hash job, Rope value) {
+    String name = list(given, value.size(), true);
     boolean isFetched =
         sourceJobs.size() >= MAX_SOURCE_JOBS
             && !sourceJobs.contains(job.bytes())
@@ -245,17 +260,20 @@ public final class InputPacker {
     return size;
   }
 
-  private void list(String name, long size, boolean isResult) {
+  /** Returns the name that the job will see. */
+  private String list(String given, long size, boolean isResult) {
+    String name = InputNames.composed(given);
     Malformed.unless(
         !name.isEmpty() && name.getBytes(UTF_8).length <= InputIndex.MAX_NAME_BYTES,
         "an input's name has from 1 to 512 bytes, unlike \"" + name + "\"");
     Malformed.unless(
         !files.containsKey(name), "two inputs are named " + name + "; a job finds them by name");
-    Malformed.unless(files.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
+    Malformed.unless(files.size() < InputIndex.MAX_FILES, TOO_MANY);
     Malformed.unless(size <= InputIndex.MAX_BYTES - streamBytes, InputIndex.TOO_LARGE);
     InputFile.Builder file = InputFile.newBuilder().setName(name).setIsResult(isResult);
     files.put(name, file.setSize(size).build());
     streamBytes += size;
+    return name;
   }
 
   private void append(Slice whole) {

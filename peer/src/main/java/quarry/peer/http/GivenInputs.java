@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,6 +29,10 @@ final class GivenInputs {
   private static final String FORMS =
       " must be base 64, {\"upload\": NAME} with an optional offset and size, or {\"result\": JOB}";
 
+  private static final String ARRAY_FORM =
+      "arrays must map names of inputs to objects such as {\"dtype\": \"<f8\", \"shape\": [2, 3]}";
+  private static final int MAX_AXES = 64;
+
   /** Any that a file system allows, since no file is written under it. */
   private static final Pattern NAME_PART = Pattern.compile("[^\\x00\\p{Cs}]{1,255}");
 
@@ -39,7 +45,10 @@ final class GivenInputs {
 
   private record Result(String job) implements Given {}
 
+  private record ArrayType(String dtype, List<Long> shape) {}
+
   private final SortedMap<String, Given> inputs = new TreeMap<>();
+  private final SortedMap<String, ArrayType> arrays = new TreeMap<>();
 
   /**
    * The ID of each job whose result is an input, by what the request calls it. A retry takes those
@@ -48,7 +57,7 @@ final class GivenInputs {
   final Map<String, Hash> resolved = new TreeMap<>();
 
   boolean isEmpty() {
-    return inputs.isEmpty();
+    return inputs.isEmpty() && arrays.isEmpty();
   }
 
   void read(JsonParser in) {
@@ -66,6 +75,46 @@ final class GivenInputs {
               ? new Inline(UnsafeByteOperations.unsafeWrap(Upload.binary(in)))
               : readReference(name, in));
     }
+  }
+
+  void readArrays(JsonParser in) {
+    Upload.require(in.hasToken(JsonToken.START_OBJECT), ARRAY_FORM);
+    for (String name; (name = in.nextName()) != null; ) {
+      Upload.require(arrays.size() < InputIndex.MAX_FILES, "a job has at most 100,000 inputs");
+      Upload.require(in.nextToken() == JsonToken.START_OBJECT, ARRAY_FORM);
+      arrays.put(name, readArrayType(in));
+    }
+  }
+
+  private static ArrayType readArrayType(JsonParser in) {
+    String dtype = null;
+    List<Long> shape = null;
+    for (String key; (key = in.nextName()) != null; ) {
+      JsonToken value = in.nextToken();
+      if (key.equals("dtype") && value == JsonToken.VALUE_STRING) {
+        dtype = in.getString();
+      } else {
+        Upload.require(key.equals("shape") && value == JsonToken.START_ARRAY, ARRAY_FORM);
+        shape = new ArrayList<>();
+        while (in.nextToken() == JsonToken.VALUE_NUMBER_INT && shape.size() < MAX_AXES) {
+          shape.add(in.getLongValue());
+        }
+        Upload.require(in.hasToken(JsonToken.END_ARRAY), ARRAY_FORM);
+      }
+    }
+    if (dtype == null || shape == null) {
+      throw Problem.bad(ARRAY_FORM);
+    }
+    return new ArrayType(dtype, shape);
+  }
+
+  /** A module copies an input's bytes to its memory as they are. */
+  void requireLittleEndian() {
+    arrays.forEach((name, type) ->
+        Upload.require(
+            !type.dtype().startsWith(">"),
+            "the array %s is big-endian, which WebAssembly misreads: convert it with astype(\"%s\")"
+                .formatted(name, type.dtype().replace('>', '<'))));
   }
 
   Set<String> uploads() {
@@ -127,6 +176,7 @@ final class GivenInputs {
                 requireNonNull(sizes.get(name)));
       }
     }
+    arrays.forEach((name, type) -> packer.markAsArray(name, type.dtype(), type.shape()));
     return packer;
   }
 

@@ -106,6 +106,9 @@ final class Upload {
         upload.code.size() == 1
             || upload.code.keySet().stream().noneMatch(path -> path.endsWith(".wasm")),
         "a job with a module has no other code");
+    if (upload.code.keySet().stream().anyMatch(path -> path.endsWith(".wasm"))) {
+      upload.inputs.requireLittleEndian();
+    }
     require(upload.columns.isEmpty() || !upload.rows.isEmpty(), "columns need rows");
     require(
         upload.fewestCells >= upload.columns.size(),
@@ -132,6 +135,7 @@ final class Upload {
       case "jars" -> readFiles(key, ".jar", in);
       case "module" -> readFiles(key, ".wasm", in);
       case "inputs" -> inputs.read(in);
+      case "arrays" -> inputs.readArrays(in);
       case "args" -> args = words(key, in);
       case "columns", "fields" -> {
         require(columns.isEmpty(), "give columns or fields, but not both");
@@ -168,7 +172,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, module, folder, inputs, args, rows, columns, fields, per_task, still_clock, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, module, folder, inputs, arrays, args, rows, columns, fields, per_task, still_clock, name, collusion, priority, memory and resume");
     }
   }
 

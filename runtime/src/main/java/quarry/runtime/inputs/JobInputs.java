@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Inputs;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputNames;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.TaskFailure;
@@ -35,7 +37,12 @@ public final class JobInputs implements Inputs.Source {
   private static final int FUEL_PER_CALL = 500;
   private static final int FUEL_PER_NAME = 50;
   private static final int FIRST_LINE_END_BYTES = 1 << 10;
+  private static final int FUEL_PER_INDEX = 10;
   private static final int NAMES_SHOWN = 20;
+
+  /** The names of files whose bytes are surely not just their numbers. */
+  private static final Pattern NOT_BARE =
+      Pattern.compile("(?i)\\.(npy|npz|csv|tsv|txt|json|gz|zip|pkl|mat|h5|parquet)$");
 
   private final InputTree tree;
   private final ChunkSource source;
@@ -131,7 +138,7 @@ public final class JobInputs implements Inputs.Source {
 
   @Override
   public List<String> names(String prefix) {
-    List<String> names = sound(() -> reader.names(String.valueOf(prefix)));
+    List<String> names = sound(() -> reader.names(InputNames.composed(String.valueOf(prefix))));
     names.remove(LARGE_ROOT);
     charge(FUEL_PER_CALL + (long) FUEL_PER_NAME * names.size());
     return names;
@@ -145,10 +152,8 @@ public final class JobInputs implements Inputs.Source {
   @Override
   public ByteBuffer bytes(String name) {
     InputFile file = findFile(name);
-    // Inputs that all fit the cache are copied only once or twice, however often they are read.
-    boolean isCopied = tree.getBytes() > InputCache.WHOLE_FILES_BYTES;
-    charge(isCopied ? file.getSize() / BYTES_PER_FUEL : 0);
-    return ByteBuffer.wrap(whole(file)).asReadOnlyBuffer();
+    chargeForWhole(file);
+    return view(file, whole(file));
   }
 
   @Override
@@ -156,7 +161,99 @@ public final class JobInputs implements Inputs.Source {
     InputFile file = findFile(name);
     requireRange(file, offset, offset + length);
     charge(length / BYTES_PER_FUEL);
-    return ByteBuffer.wrap(read(file, offset, lengthOf(file, length))).asReadOnlyBuffer();
+    return view(file, read(file, offset, lengthOf(file, length)));
+  }
+
+  private ByteBuffer view(InputFile file, byte[] bytes) {
+    ByteBuffer view = ByteBuffer.wrap(bytes).asReadOnlyBuffer();
+    // Looking into every file for a header would cost each range a second trip.
+    if (!file.getDtype().isEmpty() || file.getName().endsWith(".npy")) {
+      try {
+        StoredArray array = arrayIn(file);
+        return array == null ? view : view.order(array.type().order());
+      } catch (Malformed notOfNumbers) {
+        // The job knows this format better.
+      }
+    }
+    return view;
+  }
+
+  @Override
+  public long[] shape(String name) {
+    InputFile file = findFile(name);
+    StoredArray array =
+        asArray(file, () -> Optional.ofNullable(arrayIn(file)))
+            .orElseThrow(() -> mistake(file, "has no shape, as it is no array and no .npy file"));
+    return array.shape().stream().mapToLong(it -> it).toArray();
+  }
+
+  @Override
+  public <T> T elements(String name, Class<T> type) {
+    InputFile file = findFile(name);
+    StoredArray array = arrayOrBare(file, type);
+    return elements(file, array, type, 0, lengthOf(file, array.count()));
+  }
+
+  @Override
+  public <T> T elements(String name, Class<T> type, long from, int count) {
+    InputFile file = findFile(name);
+    return elements(file, arrayOrBare(file, type), type, from, count);
+  }
+
+  private <T> T elements(InputFile file, StoredArray array, Class<T> type, long from, int count) {
+    if (from < 0 || count < 0 || count > array.count() - from) {
+      throw mistake(
+          file, "has " + array.count() + " elements, and not " + count + " from index " + from);
+    }
+    long size = array.type().bytes();
+    charge(lengthOf(file, count * Math.max(size, Elements.typeOf(type).bytes())) / 2);
+    byte[] bytes;
+    if (array.isByColumns()) {
+      if (file.getSize() > MAX_READ_BYTES) {
+        throw mistake(file, "is over 1 GiB in Fortran's order: save numpy.ascontiguousarray of it");
+      }
+      chargeForWhole(file);
+      charge((long) count * array.shape().size() * FUEL_PER_INDEX);
+      bytes = array.gather(whole(file), from, count);
+    } else {
+      bytes = read(file, array.offset() + from * size, (int) (count * size));
+    }
+    return asArray(file, () -> Elements.decode(array.type(), bytes, from, type));
+  }
+
+  private StoredArray arrayOrBare(InputFile file, Class<?> type) {
+    return asArray(
+        file,
+        () -> {
+          StoredArray array = arrayIn(file);
+          Malformed.unless(
+              array != null || !NOT_BARE.matcher(file.getName()).find(),
+              "save it with numpy.save, or read text with Inputs.lines");
+          return array != null ? array : StoredArray.bare(Elements.typeOf(type), file.getSize());
+        });
+  }
+
+  private @Nullable StoredArray arrayIn(InputFile file) {
+    return StoredArray.of(
+        file,
+        length -> {
+          charge(FUEL_PER_CALL + (long) FUEL_PER_INDEX * length);
+          return read(file, 0, length);
+        });
+  }
+
+  private static <T> T asArray(InputFile file, Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (Malformed e) {
+      throw mistake(file, "cannot be read as an array: " + e.getMessage());
+    }
+  }
+
+  private void chargeForWhole(InputFile file) {
+    // Inputs that all fit the cache are copied only once or twice, however often they are read.
+    boolean isCopied = tree.getBytes() > InputCache.WHOLE_FILES_BYTES;
+    charge(isCopied ? file.getSize() / BYTES_PER_FUEL : 0);
   }
 
   @Override
@@ -235,7 +332,7 @@ public final class JobInputs implements Inputs.Source {
 
   private InputFile find(String name) {
     charge(FUEL_PER_CALL);
-    String wanted = String.valueOf(name);
+    String wanted = InputNames.composed(String.valueOf(name));
     return sound(() -> Optional.ofNullable(wanted.equals(LARGE_ROOT) ? null : reader.find(wanted)))
         .orElseThrow(() ->
             TaskFailure.mistake(

@@ -42,6 +42,9 @@ final class Arguments {
   private static final Pattern UNDERSCORES = Pattern.compile("(?<=\\p{XDigit})_+(?=\\p{XDigit})");
   private static final Pattern HEXADECIMAL = Pattern.compile("[-+]?0[xX]\\p{XDigit}+");
 
+  /** R and NumPy write these, where Java writes NaN and Infinity. */
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf|infinity)");
+
   /** Java's own parser also takes 7d and 72F, which people write for days and degrees. */
   private static final Pattern REAL =
       Pattern.compile(
@@ -98,14 +101,14 @@ final class Arguments {
   }
 
   /** Takes a word for each of the record's components, and tries no other constructor. */
-  Object constructFromComponents(List<String> words) throws RefusedJob {
+  Object constructFromComponents(List<String> words, List<WordForm> forms) throws RefusedJob {
     // Of those with so many parameters, the canonical one is sorted first.
     Constructor<?> canonical =
         constructors.stream()
             .filter(it -> it.getParameterCount() == components.size())
             .findFirst()
             .orElseThrow();
-    return call(canonical, values(canonical, words));
+    return call(canonical, values(canonical, words, forms));
   }
 
   /** Calls a public constructor that the words fit, as {@link Overloads} chooses. */
@@ -121,7 +124,7 @@ final class Arguments {
     for (Constructor<?> constructor : constructors) {
       if (constructor.getParameterCount() == args.size()) {
         try {
-          fitting.put(constructor, values(constructor, args));
+          fitting.put(constructor, values(constructor, args, forms));
         } catch (RefusedJob misfit) {
           misfits.add(misfit);
         }
@@ -210,18 +213,48 @@ final class Arguments {
             .collect(Collectors.joining(" "));
   }
 
-  private Object[] values(Constructor<?> constructor, List<String> args) throws RefusedJob {
+  private Object[] values(Constructor<?> constructor, List<String> args, List<WordForm> forms)
+      throws RefusedJob {
     String job = constructor.getDeclaringClass().getSimpleName();
     List<Named> parameters = knownParameters.computeIfAbsent(constructor, this::parameters);
     Object[] values = new Object[args.size()];
     for (int i = 0; i < values.length; i++) {
       try {
+        if (i < forms.size()) {
+          requireKind(args.get(i), forms.get(i), parameters.get(i).type);
+        }
         values[i] = parse(args.get(i), parameters.get(i).type);
       } catch (RefusedJob e) {
         throw new RefusedJob(job + "'s parameter " + parameters.get(i).name + " " + reason(e));
       }
     }
     return values;
+  }
+
+  /**
+   * Nothing but text becomes text, and only a list is taken for one. Text may still spell a number
+   * or a list of them, as it does on a command line.
+   */
+  private static void requireKind(String word, WordForm form, Type type) throws RefusedJob {
+    Class<?> element = Overloads.elementOf(type);
+    boolean isList = !element.equals(type);
+    boolean isText = element == String.class || element == char.class || element == Character.class;
+    String given =
+        switch (form) {
+          case ANY_WORD, UNRECOGNIZED -> "";
+          case TEXT_WORD -> isList && isText ? "the single text \"%s\"" : "";
+          case NUMBER_WORD, DECIMAL_WORD -> isList || isText ? "the number or boolean %s" : "";
+          case TEXTS_WORD -> isList ? "" : "the list [%s]";
+          case LIST_WORD -> isList && (!isText || word.isEmpty()) ? "" : "the list [%s]";
+        };
+    if (!given.isEmpty()) {
+      String single = isText ? "text" : "a single value";
+      throw new RefusedJob(
+          "must be %s, and not %s"
+              .formatted(
+                  isList ? (isText ? "a list of texts" : "a list") : single,
+                  given.replace("%s", Titles.clip(word, MAX_ECHOED_CHARS))));
+    }
   }
 
   private static Object call(Constructor<?> constructor, Object[] values) throws RefusedJob {
@@ -311,6 +344,8 @@ final class Arguments {
       } else if (type == Double.class || type == Float.class) {
         if (HEXADECIMAL.matcher(digits).matches()) {
           digits += "p0";
+        } else if (NOT_FINITE.matcher(digits).matches()) {
+          digits = digits.replaceFirst("(?i)nan", "NaN").replaceFirst("(?i)inf.*", "Infinity");
         } else if (!REAL.matcher(digits).matches()) {
           throw wrong(expected, word);
         }

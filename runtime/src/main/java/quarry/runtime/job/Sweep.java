@@ -245,13 +245,23 @@ public final class Sweep {
   private Object construct(List<String> words, Row row) throws RefusedJob {
     Arguments parser = Objects.requireNonNull(arguments);
     if (!columnOf.isEmpty()) {
-      return parser.constructFromComponents(words);
+      List<WordForm> byComponent = new ArrayList<>();
+      int nextShared = 0;
+      for (int column : columnOf) {
+        byComponent.add(
+            column < 0 ? formAt(sharedForms, nextShared++) : formAt(row.forms(), column));
+      }
+      return parser.constructFromComponents(words, byComponent);
     }
     List<WordForm> forms = new ArrayList<>(row.forms());
     forms.addAll(
         Collections.nCopies(words.size() - shared.size() - forms.size(), WordForm.ANY_WORD));
     forms.addAll(sharedForms);
     return parser.constructFromFields(words, forms, table.columns());
+  }
+
+  private static WordForm formAt(List<WordForm> forms, int index) {
+    return index < forms.size() ? forms.get(index) : WordForm.ANY_WORD;
   }
 
   private List<String> wordsOf(Row row) throws RefusedJob {
