@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quarry.core.Peer;
@@ -56,6 +57,12 @@ class HiddenOutbreakTest extends Outbreaks {
   /** Each is the first of twenty, of which one gives a false certificate. */
   static LongStream seeds() {
     return LongStream.range(0, 3 * SWEEPS).map(i -> FIRST_SEED + 20 * i);
+  }
+
+  static Stream<Arguments> seedsAndDelays() {
+    return seeds()
+        .boxed()
+        .flatMap(seed -> Stream.of(Arguments.of(seed, 20), Arguments.of(seed, 10_000)));
   }
 
   @ParameterizedTest
@@ -205,19 +212,34 @@ class HiddenOutbreakTest extends Outbreaks {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
-  void aDisputeOnALargeItemOutlivesABlackout(long seed) {
+  @MethodSource("seedsAndDelays")
+  void aDisputeOnALargeItemOutlivesABlackout(long seed, long delayMs) {
     firstSeed = seed;
     leaves = 3 * LEAVES;
-    withOneFaultyMachineLeft();
+    Order order = withOneFaultyMachineLeft();
     advice = ByteString.copyFrom(new byte[2 * DissentingVotes.MAX_ITEM_BYTES]);
     SimNetwork.Undo deafness = keepPanelsFromSitting();
-    meetOne(others);
-    grid.world().runFor(15_000);
+    awaitADissent();
+    grid.world().runFor(delayMs);
+    assertThat(order.isClosed()).isFalse();
+    assertThat(grid.world().log().count("lies_proven")).isZero();
     new Faults(grid).blackout(5000);
     deafness.undo();
 
     assertRight();
+  }
+
+  /** A run that is lost before its check has come back leaves no sign, and so no dispute. */
+  private void awaitADissent() {
+    boolean[] isTold = {false};
+    grid.world()
+        .network()
+        .filter((_, _, message) -> {
+          isTold[0] |= tellsOfADissent(message);
+          return true;
+        });
+    meetOne(others);
+    assertThat(grid.world().runUntil(() -> isTold[0], 120_000)).as("two votes differ").isTrue();
   }
 
   /** Keepers that give no cores know the job's steps only from the root's holder. */
