@@ -1,9 +1,12 @@
 package quarry.core.homes;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Cost;
@@ -18,6 +21,7 @@ import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Weight;
+import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
 import quarry.wire.Outcome;
@@ -131,6 +135,10 @@ public final class Home {
       readers.put(taskId, new Reader(from.peer(), env.clock().nowMs()));
     }
     List<Ledger> ledgers = new ArrayList<>();
+    // Each holder copies what it has read into its own ledger, so most outcomes are in all of them.
+    Set<Fact> shown = new HashSet<>();
+    Predicate<Fact> isLeftOut =
+        fact -> lookup.getWithoutFacts() || (fact.hasOutcome() && !shown.add(fact));
     long weight = 0;
     long mostWeight = byteQuota.isSpent(from.owner()) ? 0 : MAX_ANSWER_WEIGHT;
     for (LedgerStore.Key key : ledgerStore.keysOf(taskId).reversed()) {
@@ -139,8 +147,7 @@ public final class Home {
               ? ledgerStore.get(key)
               : null;
       if (stored != null) {
-        ledgers.add(
-            lookup.getWithoutFacts() ? withoutFacts(stored.getLedger()) : stored.getLedger());
+        ledgers.add(without(stored.getLedger(), isLeftOut));
         weight += Weight.of(stored);
       }
     }
@@ -148,10 +155,13 @@ public final class Home {
     answer(from.peer(), found(taskId, ledgers.reversed()).setForClient(lookup.getForClient()));
   }
 
-  private static Ledger withoutFacts(Ledger ledger) {
+  private static Ledger without(Ledger ledger, Predicate<Fact> isLeftOut) {
     return ledger.toBuilder()
         .clearEntries()
-        .addAllEntries(ledger.getEntriesList().stream().filter(it -> !it.hasFact()).toList())
+        .addAllEntries(
+            ledger.getEntriesList().stream()
+                .filter(it -> !it.hasFact() || !isLeftOut.test(it.getFact()))
+                .toList())
         .build();
   }
 

@@ -25,6 +25,7 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.wire.Fact;
 import quarry.wire.Graph;
@@ -74,10 +75,12 @@ public final class LedgerLookup {
     default void heardSpan(long task, long micros) {}
 
     default void heardLeads(PeerId shownBy, PeerId writer, List<Lead> leads) {}
-  }
 
-  /** One entry of one writer's. */
-  private record Said(ByteString writer, Ledger.Entry entry) {}
+    /** Once it is not, late news of the task is of no use. */
+    default boolean isWanted() {
+      return true;
+    }
+  }
 
   private record Note(Ledger ledger, Ledger.Entry entry, boolean fromHolder) {}
 
@@ -104,9 +107,6 @@ public final class LedgerLookup {
   private final Env env;
   private final ArrayDeque<Answer> backlog = new ArrayDeque<>(0);
 
-  /** Each home has most of them. */
-  private final Map<Long, Certified> verified = new HashMap<>();
-
   private final Payloads payloads;
   private final Job job;
   private final FactStore store;
@@ -119,7 +119,8 @@ public final class LedgerLookup {
   /** Once for each lookup that it has not answered. */
   private final List<PeerId> awaitedHomes = new ArrayList<>();
 
-  private final Map<Said, Set<PeerId>> sightings = new HashMap<>();
+  /** For the digest of each writer's entry, a bit for each home that has shown it. */
+  private final Map<Long, Integer> sightings = new HashMap<>();
 
   /** Notes wait for the end, which shows whose count. */
   private final List<Note> notes = new ArrayList<>();
@@ -209,6 +210,11 @@ public final class LedgerLookup {
 
   boolean isOpenFor(FactStore other) {
     return store == other && env.clock().nowMs() - startMs < Timings.LATE_NEWS_MS;
+  }
+
+  /** Whether it has ended, and nobody waits for late news any more. */
+  boolean isSpent() {
+    return over && (!listener.isWanted() || env.clock().nowMs() - startMs >= Timings.LATE_FACTS_MS);
   }
 
   boolean hasAsked(PeerId holder) {
@@ -340,16 +346,18 @@ public final class LedgerLookup {
   private void learn(PeerId from, boolean fromHolder, Ledger ledger, Ledger.Entry entry) {
     boolean isNamed = holders.containsKey(PeerId.from(ledger.getWriter()));
 
-    int homesAgreeing =
-        fromHolder ? 0 : sight(from, new Said(ledger.getWriter(), withoutGraph(entry)));
-    boolean credible = fromHolder || homesAgreeing >= Math.min(2, homes.size() - 1);
+    long digest = Hasher.of("entry 1").add(ledger.getWriter()).add(withoutGraph(entry)).hash().a();
+    int seenAt = sightings.getOrDefault(digest, 0);
+    int seenNowAt = seenAt | (fromHolder ? 0 : 1 << homes.indexOf(from));
+
+    boolean credible = fromHolder || Integer.bitCount(seenNowAt) >= Math.min(2, homes.size() - 1);
     int rank =
         fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
     if (hasLostItsVoters(entry.getFact())) {
       env.monitor().count("homes_facts_lapsed", 1);
       return;
-    } else if (entry.hasFact()) {
-      Certified fact = verify(entry);
+    } else if (entry.hasFact() && (seenAt == 0 || entry.getFact().hasGraph())) {
+      Certified fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
       if (fact.fact().hasGraph() && fact.taskId().equals(taskId) && !over && !lastIsFromHolder) {
@@ -365,6 +373,9 @@ public final class LedgerLookup {
         !entry.hasHolder() || entry.getHolder().size() == Hash.BYTES, "a holder is no key");
     entry.getEarlierHoldersList().forEach(PeerId::from);
     Malformed.unless(entry.getEarlierHoldersCount() < FactStore.MAX_HOLDERS, "too many holders");
+    if (seenNowAt != 0 && sightings.size() < MAX_SIGHTINGS) {
+      sightings.put(digest, seenNowAt);
+    }
     if (credible && entry.getTask() != taskId.a()) {
       notes.add(new Note(ledger, withoutGraph(entry), fromHolder));
     } else if (entry.hasHolder() && !over && rumours.size() < MAX_SIGHTINGS) {
@@ -384,17 +395,6 @@ public final class LedgerLookup {
     return entry.getFact().hasGraph()
         ? entry.toBuilder().setFact(entry.getFact().toBuilder().clearGraph()).build()
         : entry;
-  }
-
-  private Certified verify(Ledger.Entry entry) {
-    Certified fact = verified.get(entry.getTask());
-    if (fact == null || !fact.fact().equals(entry.getFact())) {
-      fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
-      if (fact.fact().hasOutcome() && verified.size() < MAX_SIGHTINGS) {
-        verified.put(fact.taskId().a(), fact);
-      }
-    }
-    return fact;
   }
 
   private void finish(boolean fromHolder, Ledger ledger) {
@@ -422,16 +422,6 @@ public final class LedgerLookup {
       }
       payloads.heard(job, named, PeerId.from(ledger.getWriter()), ledger.getStockList());
     }
-  }
-
-  /** How many homes have now shown it. */
-  private int sight(PeerId home, Said said) {
-    if (sightings.size() >= MAX_SIGHTINGS && !sightings.containsKey(said)) {
-      return 0;
-    }
-    Set<PeerId> seenAt = sightings.computeIfAbsent(said, _ -> new HashSet<>(4));
-    seenAt.add(home);
-    return seenAt.size();
   }
 
   /**

@@ -8,6 +8,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Members;
 import quarry.model.Hash;
@@ -17,7 +18,7 @@ import quarry.wire.LoanMessage;
 
 /** The looks that this peer has under way, or that may still get late news. */
 public final class LedgerLookups {
-  /** A reading keeps all that it is told while it is open. */
+  /** What is read goes into the stores of jobs. */
   private static final long MAX_BYTES_PER_OWNER = 48 << 20;
 
   private final Env env;
@@ -25,18 +26,28 @@ public final class LedgerLookups {
   private final Members members;
   private final Map<Hash, LedgerLookup> readings = new LinkedHashMap<>();
 
+  /**
+   * A reading keeps its job's whole graph and store alive, and a liar can start one each second.
+   */
+  private final Repeater sweeps;
+
   public LedgerLookups(Env env, Members members) {
     this.env = env;
     byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.LATE_FACTS_MS);
     this.members = members;
+    sweeps =
+        new Repeater(
+            env.clock(),
+            () -> Timings.LATE_NEWS_MS,
+            () -> !readings.isEmpty(),
+            () -> readings.values().removeIf(LedgerLookup::isSpent));
   }
 
   /** Asks the homes, and shows each earlier holder its ticket, which makes it hand over. */
   public void start(LedgerLookup ledgerLookup, List<LoanMessage.Ticket> earlier) {
     readings.put(ledgerLookup.taskId, ledgerLookup);
+    sweeps.keepGoing();
     ledgerLookup.start(members, earlier);
-    env.clock()
-        .after(Timings.LATE_FACTS_MS, () -> readings.remove(ledgerLookup.taskId, ledgerLookup));
   }
 
   /** Shows more tickets as a part of a look that is still open, and says whether there was one. */

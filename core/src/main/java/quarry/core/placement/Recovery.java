@@ -143,6 +143,11 @@ final class Recovery {
           }
 
           @Override
+          public boolean isWanted() {
+            return !node.isDropped();
+          }
+
+          @Override
           public void heardLarge() {
             isLarge = true;
           }

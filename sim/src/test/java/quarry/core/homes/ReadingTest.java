@@ -2,6 +2,7 @@ package quarry.core.homes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import quarry.core.facts.FactStore;
 import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
+import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.HomeMessage;
 import quarry.wire.Ledger;
@@ -113,6 +115,80 @@ class ReadingTest {
     reading.found(homes.getFirst(), found.build());
     script.pass(2 * Timings.READ_MS);
     assertThat(known()).isNull();
+  }
+
+  @Test
+  void whatHasBeenReadStaysOnlyInTheStore() {
+    WeakReference<Fact> fact = show(script.fact(CHILD, Script.value("x"), 1, 2));
+    script.pass(2 * Timings.READ_MS);
+    assertThat(store.take(script.job.taskId(CHILD)).hasOutcome()).isTrue();
+
+    System.gc();
+    assertThat(fact.refersTo(null)).isTrue();
+  }
+
+  @Test
+  void aHomeShowsAnOutcomeOnceHoweverManyHoldersHaveCopiedIt() {
+    Home home = new Home(script.env, script.peer.work().provenance());
+    Fact fact = script.fact(CHILD, Script.value("x"), 1, 2);
+    Fact forgery = script.fact(CHILD, Script.value("y"), 3);
+    for (int writer = 1; writer <= 3; writer++) {
+      home.deposit(
+          script.signer(writer).identity(),
+          HomeMessage.Deposit.newBuilder()
+              .setTaskId(script.job.taskId(TOP).bytes())
+              .setJobId(script.job.id().bytes())
+              .setChanges(ledger(writer, entry().setFact(writer == 3 ? forgery : fact)))
+              .build());
+    }
+
+    home.lookup(
+        script.signer(1).identity(),
+        HomeMessage.Lookup.newBuilder().setTaskId(script.job.taskId(TOP).bytes()).build());
+
+    assertThat(
+            script.takeSent().getLast().message().getWork().getHome().getFound().getLedgersList())
+        .flatExtracting(Ledger::getEntriesList)
+        .extracting(Ledger.Entry::getFact)
+        .containsExactly(fact, forgery);
+  }
+
+  private WeakReference<Fact> show(Fact fact) {
+    IntStream.range(0, homes.size()).forEach(i -> answer(i, ledger(1, entry().setFact(fact))));
+    return new WeakReference<>(fact);
+  }
+
+  @Test
+  void aLookThatIsReplacedOrWhoseTaskHasGoneKeepsNoStoreAlive() {
+    LedgerLookups lookups = new LedgerLookups(script.env, script.members);
+    WeakReference<FactStore> replaced = look(lookups, TOP, true);
+    WeakReference<FactStore> wanted = look(lookups, TOP, true);
+    WeakReference<FactStore> unwanted = look(lookups, CHILD, false);
+    script.pass(2 * Timings.LATE_NEWS_MS);
+
+    System.gc();
+    assertThat(replaced.refersTo(null)).isTrue();
+    assertThat(unwanted.refersTo(null)).isTrue();
+    assertThat(wanted.refersTo(null)).isFalse();
+  }
+
+  private WeakReference<FactStore> look(LedgerLookups lookups, Task task, boolean isWanted) {
+    FactStore own = new FactStore(script.job, script.peer.work().provenance());
+    LedgerLookup.Listener listener =
+        new LedgerLookup.Listener() {
+          @Override
+          public void over(Ledger last, List<PeerId> silentHolders) {}
+
+          @Override
+          public boolean isWanted() {
+            return isWanted;
+          }
+        };
+    Hash id = script.job.taskId(task);
+    lookups.start(
+        new LedgerLookup(script.env, script.peer.payloads(), script.job, id, 0, own, listener),
+        List.of());
+    return new WeakReference<>(own);
   }
 
   private List<PeerId> start() {
