@@ -1,7 +1,7 @@
 package quarry.model;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.Message;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -45,9 +45,8 @@ public final class Hasher {
     return this;
   }
 
-  /** Only for messages without map fields, whose encoding is the same everywhere. */
-  public Hasher add(MessageLite message) {
-    return add(message.toByteArray());
+  public Hasher add(Message message) {
+    return add(Canonical.bytesOf(message));
   }
 
   public Hasher add(byte[] bytes) {

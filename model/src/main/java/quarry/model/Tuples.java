@@ -17,7 +17,7 @@ public final class Tuples {
     Tuple.Builder tuple = Tuple.newBuilder();
     elements.forEach(it -> tuple.addElements(distinct.computeIfAbsent(it, _ -> distinct.size())));
     return Outcome.newBuilder()
-        .setValue(tuple.addAllOutcomes(distinct.keySet()).build().toByteString())
+        .setValue(Canonical.bytesOf(tuple.addAllOutcomes(distinct.keySet()).build()))
         .addAllPayloads(
             elements.stream().flatMap(it -> it.getPayloadsList().stream()).distinct().toList())
         .build();

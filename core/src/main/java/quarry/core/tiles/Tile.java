@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import quarry.model.Canonical;
 import quarry.model.Incoming;
 import quarry.model.Join;
 import quarry.model.Malformed;
@@ -42,7 +43,7 @@ public final class Tile {
     }
     return Task.newBuilder()
         .setTile(true)
-        .setBody(graph.toByteString())
+        .setBody(Canonical.bytesOf(graph))
         .setDepth(depth)
         .addAllPayloads(payloads)
         .build();
