@@ -58,8 +58,8 @@ public final class Peer {
     payloads = new PayloadStore(joined, membership.members());
     blobs = new BlobStore(joined, payloads);
     work =
-        new Work(joined, membership.members(), membership.bulletins(), blobs, payloads, defences);
-    stealing = new Stealing(joined, membership.members(), work.workload());
+        new Work(joined, membership.coworkers(), membership.bulletins(), blobs, payloads, defences);
+    stealing = new Stealing(joined, membership.coworkers(), work.workload());
     keepers =
         new Keepers(joined, membership.members(), blobs, payloads, work.roots(), keeperLimits);
     work.fetchInputsBy(keepers.inputFetcher());

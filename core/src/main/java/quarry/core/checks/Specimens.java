@@ -41,7 +41,8 @@ import quarry.wire.Vote;
  * outlasts the board.
  */
 final class Specimens {
-  private static final String TOPIC = "specimens";
+  /** Named after the protocol, since peers of another could not read the items. */
+  private static final String TOPIC = "specimens 6";
 
   // Jobs share places on the board, which must keep its room for proofs. These take 16 MiB at most.
   private static final int SMALL_BYTES = 32 << 10;

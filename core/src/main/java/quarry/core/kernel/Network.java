@@ -27,11 +27,6 @@ public interface Network {
     return "";
   }
 
-  /** The highest protocol that this peer and that one both speak, or 0 if that is not known. */
-  default int protocolWith(PeerId peer) {
-    return 0;
-  }
-
   /** The peers from which a long message has been arriving slowly in the last few seconds. */
   default Set<PeerId> slowSenders() {
     return Set.of();

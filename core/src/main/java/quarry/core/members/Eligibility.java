@@ -34,7 +34,9 @@ public final class Eligibility {
     Member member = members.find(peer);
     return member != null
         && !peer.equals(env.self().peer())
-        && !(members.isAlive(peer) && reliesOn(job, member.identity()));
+        && !(members.isAlive(peer)
+            && members.sharesWork(member)
+            && reliesOn(job, member.identity()));
   }
 
   /** For a lie that this peer is sure of, but cannot prove to others. */
@@ -50,8 +52,7 @@ public final class Eligibility {
 
   /** Whether the grid seems to have no other person, who could be a witness. */
   public boolean isAlone() {
-    return members.settled()
-        && members.sample(1, member -> !member.person().equals(env.self().person())).isEmpty();
+    return members.settled() && !members.hasOtherThan(env.self().person());
   }
 
   public void hadWitness(Job job) {

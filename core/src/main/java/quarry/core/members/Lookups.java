@@ -89,14 +89,6 @@ final class Lookups implements Network {
     return env.network().newestProtocol();
   }
 
-  /** A link's hello is fresher than an announcement, but many peers are reached through relays. */
-  @Override
-  public int protocolWith(PeerId peer) {
-    int ofLink = env.network().protocolWith(peer);
-    Member member = ofLink == 0 ? find(peer) : null;
-    return member == null ? ofLink : Math.min(newestProtocol(), member.abilities().protocol());
-  }
-
   @Override
   public void send(PeerId to, Message message) {
     if (needsLookup(to)) {

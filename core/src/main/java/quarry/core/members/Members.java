@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 import quarry.model.Hash;
 
 /**
@@ -18,6 +19,19 @@ public interface Members {
 
   /** An unlisted peer has the benefit of the doubt, until its registrars have been asked. */
   boolean isAlive(PeerId peer);
+
+  /**
+   * Whether the two peers exchange messages about work, which only those of one protocol do. So a
+   * release may change those freely. See journal/mixed-releases.md.
+   */
+  default boolean sharesWork(Member member) {
+    return true;
+  }
+
+  /** Whether anyone else is there, of whatever release. */
+  default boolean hasOtherThan(Person person) {
+    return !sample(1, member -> !member.person().equals(person)).isEmpty();
+  }
 
   /** Grows whenever the peer starts or announces itself anew; 0 if it is unknown. */
   default long incarnation(PeerId peer) {

@@ -127,13 +127,19 @@ public final class Membership {
             unlistedPeerCache,
             unlistedEstimate,
             samples,
-            new Pages(list, queries));
+            new Pages(list, queries),
+            false);
     env.monitor().watchInvariants(this::checkInvariants);
     board.subscribe(CHARTER_TOPIC, this::readCharter);
   }
 
   public Members members() {
     return view;
+  }
+
+  /** The same, but draws, closest peers and neighbours are those who share work with this one. */
+  public Members coworkers() {
+    return view.forWork();
   }
 
   /** The first contacts, and those that the disk remembered at the start. */
@@ -680,7 +686,7 @@ public final class Membership {
       }
     }
     Charter.Body body = charter.getBody();
-    Hash name = Hasher.of("charter news 1").add(body.toByteString()).hash();
+    Hash name = Hasher.of("charter news 1").add(body).hash();
     return body.equals(newest.getBody())
         ? new Bulletins.Verdict(new Hash(0, 0, 0, 0), body.getSerial(), Long.MAX_VALUE, name)
         : new Bulletins.Verdict(name, 0, env.trust().isRival(body) ? Long.MAX_VALUE : 0, name);

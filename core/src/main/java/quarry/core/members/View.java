@@ -2,14 +2,20 @@ package quarry.core.members;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Person;
 import quarry.core.kernel.Env;
 import quarry.model.Hash;
 
-/** The grid as the other protocols see it: the list, and what is known of the unlisted. */
+/**
+ * The grid as the other protocols see it: the list, and what is known of the unlisted.
+ *
+ * @param isForWork whether it picks only those who {@linkplain Members#sharesWork share work}
+ */
 record View(
     Env env,
     MemberList list,
@@ -20,13 +26,44 @@ record View(
     UnlistedPeerCache acquaintances,
     UnlistedEstimate headcount,
     Samples samples,
-    Pages pages)
+    Pages pages,
+    boolean isForWork)
     implements Members {
   private static final List<Tier> BY_DUTY = List.of(Tier.ON_DUTY, Tier.STEADY, Tier.CASUAL);
   private static final List<Tier> BY_SURETY = List.of(Tier.ALWAYS_ON, Tier.STEADY, Tier.CASUAL);
 
   /** A peer that was found absent is not drawn for this long. */
   private static final long ABSENCE_MS = 120_000;
+
+  View forWork() {
+    return new View(
+        env,
+        list,
+        contacts,
+        links,
+        repair,
+        lookups,
+        acquaintances,
+        headcount,
+        samples,
+        pages,
+        true);
+  }
+
+  @Override
+  public boolean sharesWork(Member member) {
+    int protocol = member.abilities().protocol();
+    return protocol == 0 || protocol == env.network().newestProtocol();
+  }
+
+  private Predicate<Member> narrowed(Predicate<Member> wanted) {
+    return isForWork ? member -> sharesWork(member) && wanted.test(member) : wanted;
+  }
+
+  @Override
+  public boolean hasOtherThan(Person person) {
+    return !draw(Arc.ALL, "", 1, member -> !member.person().equals(person)).isEmpty();
+  }
 
   @Override
   public @Nullable Member find(PeerId peer) {
@@ -128,6 +165,10 @@ record View(
 
   @Override
   public List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
+    return draw(arc, runtime, count, narrowed(wanted));
+  }
+
+  private List<Member> draw(Arc arc, String runtime, int count, Predicate<Member> wanted) {
     Samples.Sample unlisted = samples.of(arc, count, repair.settled());
     if (unlisted == null) {
       return new ArrayList<>();
@@ -165,22 +206,22 @@ record View(
 
   @Override
   public List<Member> sampleListed(int count, Predicate<Member> wanted) {
-    return list.sample(count, wanted);
+    return list.sample(count, narrowed(wanted));
   }
 
   @Override
   public List<Member> closest(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted).anywhere(List.of(Tier.STEADY, Tier.CASUAL));
+    return list.picker(key, count, narrowed(wanted)).anywhere(List.of(Tier.STEADY, Tier.CASUAL));
   }
 
   @Override
   public List<Member> closestOnDuty(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted).anywhere(BY_DUTY);
+    return list.picker(key, count, narrowed(wanted)).anywhere(BY_DUTY);
   }
 
   @Override
   public List<Member> closestAcrossCampuses(Hash key, int count, Predicate<Member> wanted) {
-    return list.picker(key, count, wanted).across(list.liveByCampus().keySet(), BY_DUTY);
+    return list.picker(key, count, narrowed(wanted)).across(list.liveByCampus().keySet(), BY_DUTY);
   }
 
   @Override
@@ -200,6 +241,9 @@ record View(
 
   @Override
   public List<PeerId> neighbours() {
-    return links.neighbours();
+    Predicate<Member> wanted = narrowed(_ -> true);
+    return links.neighbours().stream()
+        .filter(peer -> Optional.ofNullable(lookups.find(peer)).map(wanted::test).orElse(true))
+        .toList();
   }
 }

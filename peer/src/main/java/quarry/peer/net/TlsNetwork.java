@@ -128,8 +128,8 @@ public final class TlsNetwork implements Network {
     return spoken.newest();
   }
 
-  @Override
-  public int protocolWith(PeerId peer) {
+  /** That of the link to the peer, or 0 if there is none. */
+  int protocolWith(PeerId peer) {
     Link link = routes.linkTo(peer);
     return link == null ? 0 : greeter.protocolWith(link.hello());
   }

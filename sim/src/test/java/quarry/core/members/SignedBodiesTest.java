@@ -39,8 +39,8 @@ class SignedBodiesTest {
 
   /**
    * A peer of the release before would drop a new field of any of these, and then find another
-   * hash. Put it in the body's {@link Additions}. Where there are none, raise the protocol, and set
-   * the field only once the charter's oldest protocol has it.
+   * hash. Put it in the body's {@link Additions}. Where there are none, raise the protocol. That is
+   * enough for graphs and items. Set any other only once the charter's oldest protocol has it.
    */
   @Test
   void noMessageThatIsHashedHasGainedOrLostAField() {
@@ -92,7 +92,7 @@ class SignedBodiesTest {
             Submission.Roll: 1 2
             Succession: 1 2
             Task: 1 2 3 4 5
-            Vertex: 1 2 3 4 5 6 7 8 12 14 15 30
+            Vertex: 1 2 3 4 5 6 7 8 12 14 15 16 30
             Vote: 1 2 3
             """);
   }

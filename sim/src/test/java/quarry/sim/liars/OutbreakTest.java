@@ -167,7 +167,7 @@ class OutbreakTest extends Outbreaks {
           }
           List<Bulletin> specimens =
               message.getMembers().getBulletins().getBulletinsList().stream()
-                  .filter(it -> it.getTopic().equals("specimens"))
+                  .filter(it -> it.getTopic().equals("specimens 6"))
                   .toList();
           // A checker's own panel may come first, and sends it no dissent.
           if (lost.isEmpty() && !specimens.isEmpty()) {
@@ -298,7 +298,7 @@ class OutbreakTest extends Outbreaks {
     // A field that comes again is merged into the earlier one.
     var change = Specimen.newBuilder().setItem(CheckItem.newBuilder().setFuel(1)).build();
     message.getMembersBuilder().getBulletinsBuilder().getBulletinsBuilderList().stream()
-        .filter(it -> it.getTopic().equals("specimens"))
+        .filter(it -> it.getTopic().equals("specimens 6"))
         .forEach(it -> it.setNews(it.getNews().concat(change.toByteString())));
   }
 
@@ -775,7 +775,7 @@ class OutbreakTest extends Outbreaks {
     Specimen specimen =
         Specimen.parseFrom(
             news.stream()
-                .filter(it -> it.getTopic().equals("specimens"))
+                .filter(it -> it.getTopic().equals("specimens 6"))
                 .findFirst()
                 .orElseThrow()
                 .getNews());

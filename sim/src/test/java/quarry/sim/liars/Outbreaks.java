@@ -249,6 +249,6 @@ abstract class Outbreaks {
 
   void publish(Specimen.Builder specimen) {
     var board = grid.hosts().getFirst().peer().membership().bulletins();
-    board.publish("specimens", specimen.build().toByteString());
+    board.publish("specimens 6", specimen.build().toByteString());
   }
 }
