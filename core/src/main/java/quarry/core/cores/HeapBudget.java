@@ -2,7 +2,6 @@ package quarry.core.cores;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +55,8 @@ final class HeapBudget {
   void review(
       Collection<JobQueue> accounts,
       Function<JobQueue, @Nullable QueuedStep> next,
-      Comparator<QueuedStep> order) {
-    QueuedStep first = null;
+      Function<List<QueuedStep>, @Nullable QueuedStep> firstOf) {
+    List<QueuedStep> takingRoom = new ArrayList<>(0);
     boolean isShort = false;
     isTurnInUse = false;
     for (JobQueue account : accounts) {
@@ -65,9 +64,8 @@ final class HeapBudget {
       if (queuedStep != null) {
         isShort |= !workers.hasRoom(account.job);
         isTurnInUse |= workers.hasTurn(account.job) && workers.hasRoom(account.job);
-        if (workers.takesRoom(account.job)
-            && (first == null || order.compare(queuedStep, first) < 0)) {
-          first = queuedStep;
+        if (workers.takesRoom(account.job)) {
+          takingRoom.add(queuedStep);
         }
       }
     }
@@ -85,6 +83,7 @@ final class HeapBudget {
         isDraining = false;
       }
     }
+    QueuedStep first = firstOf.apply(takingRoom);
     // A step of its own leaves just the room that the next needs.
     if (awaited == null
         && first != null

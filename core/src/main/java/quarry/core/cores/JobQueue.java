@@ -16,6 +16,7 @@ public final class JobQueue {
   private static final int LATEST_FACTOR = 64;
 
   final Job job;
+  final long serial;
   final TreeSet<QueuedStep> queue = new TreeSet<>(QueuedStep.IN_ORDER);
   private final SearchBounds leads = new SearchBounds();
 
@@ -39,7 +40,8 @@ public final class JobQueue {
   private final long sinceMs;
   private long attainedMicros;
 
-  JobQueue(Job job, long nowMs) {
+  JobQueue(Job job, long serial, long nowMs) {
+    this.serial = serial;
     this.job = job;
     sinceMs = nowMs;
   }

@@ -1,5 +1,7 @@
 package quarry.core.cores;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +24,7 @@ import quarry.wire.StepReport;
 
 /**
  * The one run queue, for steps and checks. No core idles while there is something that it may run.
- * Small jobs go first, then each {@link QueuedStep.Kind} in order, and ordinary turns by researcher
- * and then by job.
+ * {@link RunOrder} says what goes first.
  */
 public final class Scheduler {
   /** How far into one job's queue to look for a turn that can start. */
@@ -99,7 +100,7 @@ public final class Scheduler {
   }
 
   private JobQueue newAccount(Job job) {
-    JobQueue account = new JobQueue(job, env.clock().nowMs());
+    JobQueue account = new JobQueue(job, serial++, env.clock().nowMs());
     for (JobQueue other : accounts.values()) {
       if (other.job.owner().equals(job.owner())) {
         account.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
@@ -190,10 +191,13 @@ public final class Scheduler {
   public boolean isNext(QueuedStep turn) {
     return turn.account.queue.contains(turn)
         && firstOf(turn.account) == turn
-        && accounts.values().stream()
-            .filter(it -> it != turn.account && !it.queue.isEmpty())
-            .map(this::firstOf)
-            .noneMatch(it -> it != null && compare(it, turn) < 0);
+        && turn
+            == first(
+                accounts.values().stream()
+                    .filter(it -> !it.queue.isEmpty())
+                    .map(this::firstOf)
+                    .filter(Objects::nonNull)
+                    .toList());
   }
 
   /** Pauses a running step and frees its slot, or lets it go on. */
@@ -254,16 +258,16 @@ public final class Scheduler {
   }
 
   private @Nullable QueuedStep next() {
-    heapBudget.review(accounts.values(), this::firstOf, this::compare);
+    heapBudget.review(accounts.values(), this::firstOf, this::first);
     boolean free = slots.free() > 0;
-    QueuedStep best = null;
+    List<QueuedStep> startable = new ArrayList<>(0);
     for (JobQueue account : accounts.values()) {
       QueuedStep queuedStep = account.queue.isEmpty() ? null : next(account, free);
-      if (queuedStep != null && (best == null || compare(queuedStep, best) < 0)) {
-        best = queuedStep;
+      if (queuedStep != null) {
+        startable.add(queuedStep);
       }
     }
-    return best;
+    return first(startable);
   }
 
   /** The queue is not empty. */
@@ -304,26 +308,29 @@ public final class Scheduler {
     return null;
   }
 
-  private int compare(QueuedStep one, QueuedStep other) {
-    JobQueue a = one.account;
-    JobQueue b = other.account;
-    boolean areSiblings = a.job.owner().equals(b.job.owner());
-    int byJob =
-        !areSiblings
-            ? Long.compare(a.attainedMicros(), b.attainedMicros())
-            : a.priority() != b.priority()
-                ? Integer.compare(b.priority(), a.priority())
-                : Long.compare(a.servedMicros(), b.servedMicros());
-    if (areSiblings && a.priority() == b.priority() && (a.isFresh() || b.isFresh())) {
-      return byJob;
-    } else if (slots.isSmall(a) || slots.isSmall(b)) {
-      return slots.isSmall(a) == slots.isSmall(b) ? byJob : slots.isSmall(a) ? -1 : 1;
-    } else if (one.kind != QueuedStep.Kind.ORDINARY || other.kind != QueuedStep.Kind.ORDINARY) {
-      return QueuedStep.IN_ORDER.compare(one, other);
+  /** Of the steps, each of another job, the one that comes first in the {@link RunOrder}. */
+  private @Nullable QueuedStep first(List<QueuedStep> steps) {
+    if (steps.size() <= 1) {
+      return steps.isEmpty() ? null : steps.getFirst();
     }
-    int byResearcher =
-        Long.compare(rank.applyAsLong(a.job.owner()), rank.applyAsLong(b.job.owner()));
-    return byResearcher != 0 ? byResearcher : byJob;
+    List<RunOrder.Key> keys = RunOrder.keys(steps.stream().map(this::asRival).toList());
+    return steps.get(keys.indexOf(Collections.min(keys)));
+  }
+
+  private RunOrder.Rival asRival(QueuedStep step) {
+    JobQueue account = step.account;
+    return new RunOrder.Rival(
+        account.job.owner(),
+        rank.applyAsLong(account.job.owner()),
+        account.priority(),
+        account.attainedMicros(),
+        account.servedMicros(),
+        slots.isSmall(account),
+        account.isFresh(),
+        step.kind,
+        step.order,
+        step.serial,
+        account.serial);
   }
 
   private boolean lacksPayloads(QueuedStep queuedStep) {

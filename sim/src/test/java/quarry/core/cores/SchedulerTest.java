@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.Script;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
@@ -64,6 +66,21 @@ class SchedulerTest {
     end("urgent");
     end("check");
     assertThat(log).containsExactly("urgent", "check", "ordinary");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+  void theChoiceDoesNotDependOnTheOrderOfArrival(String arrival) {
+    List<String> names = List.of("urgent", "plain", "another's");
+    List<Job> jobs = List.of(script.job(2, 1, 1), script.job(2, 1, 0), script.job(3, 1, 0));
+    List<Long> attainedMicros = List.of(8_000_000L, 3_000_000L, 5_000_000L);
+    for (int job : arrival.chars().map(Character::getNumericValue).toArray()) {
+      JobQueue account = scheduler.open(jobs.get(job));
+      account.attained(attainedMicros.get(job));
+      queue(account, names.get(job), QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    }
+    fill();
+    assertThat(log).containsExactly("another's");
   }
 
   @Test
