@@ -17,6 +17,11 @@ public abstract class ForwardingWorkers implements Workers {
   }
 
   @Override
+  public Tenants tenants() {
+    return behind.tenants();
+  }
+
+  @Override
   public boolean canRun(Job job) {
     return behind.canRun(job);
   }

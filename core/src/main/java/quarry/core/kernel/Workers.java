@@ -17,6 +17,10 @@ public interface Workers {
     return List.of();
   }
 
+  default Tenants tenants() {
+    return Tenants.FREE;
+  }
+
   /** Whether this machine has the job's runtime, and the memory that it declares. */
   boolean canRun(Job job);
 

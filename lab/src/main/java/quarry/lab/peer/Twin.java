@@ -21,6 +21,8 @@ import quarry.sim.grid.Researcher;
 import quarry.sim.history.Report;
 import quarry.sim.history.Spread;
 import quarry.sim.liars.Cast;
+import quarry.sim.world.Costs;
+import quarry.sim.world.Engine;
 import quarry.sim.world.SimDisk;
 
 /** Plays a real run's script in the simulator, so that the two reports can be compared. */
@@ -82,6 +84,9 @@ public final class Twin {
         new Grid(
             setup.seed(),
             new Fleet(setup.peers(), setup.campuses(), setup.slots(), setup.slots(), 1));
+    if (!setup.waiting()) {
+      grid.world().setCosts(Costs.MEASURED.withStartUs(Costs.START_US));
+    }
     faults = new Faults(grid);
     grid.world().network().setGeography(sites);
     for (Host host : grid.hosts()) {
@@ -107,7 +112,8 @@ public final class Twin {
     report.put("busiest_victim_requests_per_s", mostRequests);
     report.put("answer_s", answerTimes());
     script.notes().forEach(report::note);
-    return report.note("SIMULATED: a prediction of the same run with --tasks wait.");
+    report.put("workers_started", grid.world().log().count(Engine.WORKERS_STARTED));
+    return report.note("SIMULATED: a prediction of the same run.");
   }
 
   private Spread answerTimes() {

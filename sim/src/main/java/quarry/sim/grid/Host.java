@@ -37,6 +37,7 @@ public final class Host {
     this.grid = grid;
     this.machine = machine;
     this.slots = slots;
+    machine.setCores(slots);
     machine.afterEachEvent(this::observe);
   }
 

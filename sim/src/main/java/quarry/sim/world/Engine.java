@@ -19,6 +19,9 @@ public interface Engine {
   /** A machine's counter of the times that its worker loaded a job. */
   String JOBS_LOADED = "sim_jobs_loaded";
 
+  /** A machine's counter of the worker processes that it started. */
+  String WORKERS_STARTED = "sim_workers_started";
+
   Engine NONE =
       (_, _, _, _) ->
           new Step(

@@ -53,6 +53,7 @@ public final class Machine {
   private boolean powered = true;
   private boolean steady = true;
   private double speed = 1;
+  private int cores = 1;
   private int moves;
   private String address;
 
@@ -186,6 +187,15 @@ public final class Machine {
 
   public double speed() {
     return speed;
+  }
+
+  /** Its workers' starts share so many with its steps. */
+  public void setCores(int cores) {
+    this.cores = Math.max(1, cores);
+  }
+
+  int cores() {
+    return cores;
   }
 
   /** How fast steps that start from now on burn fuel. */

@@ -1,17 +1,16 @@
 package quarry.sim.world;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.LastTries;
+import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.Tenants;
 import quarry.core.kernel.Workers;
-import quarry.model.Hash;
 import quarry.wire.InputRange;
 import quarry.wire.Payload;
 import quarry.wire.StepOrder;
@@ -35,9 +34,7 @@ final class SimWorkers implements Workers {
   private final SimInputs inputs;
   private final List<Run> runs = new ArrayList<>();
 
-  /** For each job that the worker has, when it is loaded, by the time that the machine is awake. */
-  private final Map<Hash, Long> loadedUs = new HashMap<>();
-
+  private final SimTenants tenants;
   private final Set<Payload> awaited = new HashSet<>();
 
   long started;
@@ -50,6 +47,12 @@ final class SimWorkers implements Workers {
     this.machine = process.machine;
     SimPayloads payloads = machine.disk().payloads();
     inputs = new SimInputs(payloads::has, payloads::bytesOf);
+    tenants = new SimTenants(machine, this::hasStepOf, this::shareCoresWithStart);
+  }
+
+  @Override
+  public Tenants tenants() {
+    return tenants;
   }
 
   @Override
@@ -94,6 +97,7 @@ final class SimWorkers implements Workers {
       headFuel = reporting.begunFuel();
       reporting = null;
     }
+    tenants.load(job);
     Run run = new Run(job, order, headFuel, done);
     runs.add(run);
     started++;
@@ -102,32 +106,31 @@ final class SimWorkers implements Workers {
 
   @Override
   public void prepare(Job job) {
-    load(job);
+    tenants.load(job);
   }
 
   @Override
   public void forget(Job job) {
-    loadedUs.remove(job.id());
+    tenants.forget(job);
   }
 
-  /** Begins to load the job unless the worker has it, and says how long that still takes. */
-  private long load(Job job) {
-    long nowUs = machine.clocks.awakeUs();
-    long takesUs = (long) ((double) machine.world().costs().loadingUs(job) / machine.speed());
-    if (takesUs == 0) {
-      return 0;
-    } else if (loadedUs.putIfAbsent(job.id(), nowUs + takesUs) == null) {
-      machine.monitor().count(Engine.JOBS_LOADED, 1);
+  private boolean hasStepOf(OwnerId researcher) {
+    return runs.stream().anyMatch(run -> run.job.owner().equals(researcher));
+  }
+
+  /** A start that finds no core free takes its time from the steps. */
+  private void shareCoresWithStart() {
+    for (Run run : runs) {
+      if (run.end != null) {
+        run.suspend();
+        run.resume(0);
+      }
     }
-    return loadingUs(job);
-  }
-
-  private long loadingUs(Job job) {
-    return Math.max(0, loadedUs.getOrDefault(job.id(), 0L) - machine.clocks.awakeUs());
   }
 
   int loading() {
-    return (int) runs.stream().filter(run -> run.end != null && loadingUs(run.job) > 0).count();
+    return (int)
+        runs.stream().filter(run -> run.end != null && tenants.loadingUs(run.job) > 0).count();
   }
 
   int running() {
@@ -202,6 +205,7 @@ final class SimWorkers implements Workers {
     @Override
     public void cancel() {
       if (runs.remove(this)) {
+        tenants.stepEnded(job);
         suspend();
         machine.alone(() -> machine.world().engine().abandoned(job, burntFuel));
       }
@@ -259,11 +263,16 @@ final class SimWorkers implements Workers {
     }
 
     private void resume(long afterUs) {
-      resumedUs = machine.clocks.awakeUs() + load(job) + afterUs;
+      long waitUs = Math.max(tenants.loadingUs(job), crowdedOutUs());
+      resumedUs = machine.clocks.awakeUs() + waitUs + afterUs;
       End next =
           new End(resumedUs + (long) ((double) Math.max(0, step.fuel() - burntFuel) / fuelPerUs));
       end = next;
       machine.lane.schedule(next, machine.lane.nowUs + next.remainingUs());
+    }
+
+    private long crowdedOutUs() {
+      return tenants.startMs() == 0 ? 0 : tenants.crowdedOutUs(busy() - loading());
     }
 
     private void finish() {
@@ -271,6 +280,7 @@ final class SimWorkers implements Workers {
         return;
       }
       runs.remove(this);
+      tenants.stepEnded(job);
       Engine engine = machine.world().engine();
       StepReport report = step.report();
       if (report.hasTrouble() && machine.heap().isTooSmallFor(job)) {

@@ -15,16 +15,24 @@ class CostsTest {
   @Test
   void aJobWaitsForItsCodeToLoad() {
     long freeMs = run(Costs.LIGHT).orders().getFirst().tookMs();
-    long loadedMs = run(new Costs(200, 40, 0, 200_000, 500_000)).orders().getFirst().tookMs();
+    long loadedMs = run(new Costs(200, 40, 0, 200_000, 500_000, 0)).orders().getFirst().tookMs();
     // Its checker loads the code at the same time.
     assertThat(loadedMs - freeMs).isCloseTo(700, within(100L));
   }
 
   @Test
+  void aResearchersFirstJobWaitsForWorkersToStart() {
+    long freeMs = run(Costs.LIGHT).orders().getFirst().tookMs();
+    Grid grid = run(Costs.LIGHT.withStartUs(400_000));
+    assertThat(grid.world().log().count(Engine.WORKERS_STARTED)).isGreaterThanOrEqualTo(2);
+    assertThat(grid.orders().getFirst().tookMs() - freeMs).isBetween(300L, 900L);
+  }
+
+  @Test
   void messagesAndSignaturesKeepThePeersThreadBusy() {
     long lightUs = threadUs(run(Costs.LIGHT));
-    assertThat(threadUs(run(new Costs(450, 40, 0, 0, 0)))).isGreaterThan(lightUs * 3 / 2);
-    assertThat(threadUs(run(new Costs(200, 40, 5000, 0, 0)))).isGreaterThan(lightUs + 200_000);
+    assertThat(threadUs(run(new Costs(450, 40, 0, 0, 0, 0)))).isGreaterThan(lightUs * 3 / 2);
+    assertThat(threadUs(run(new Costs(200, 40, 5000, 0, 0, 0)))).isGreaterThan(lightUs + 200_000);
   }
 
   private static long threadUs(Grid grid) {
