@@ -84,7 +84,7 @@ class RunOrderTest {
               random.nextInt(4),
               random.nextBoolean(),
               random.nextInt(4) == 0,
-              Kind.values()[random.nextInt(Kind.values().length)],
+              List.of(Kind.values()).get(random.nextInt(3)),
               random.nextInt(3),
               serial,
               serial ^ 5);
