@@ -23,6 +23,8 @@ public interface InstalledRuntime {
   enum Role {
     /** Runs steps. */
     WORKER,
+    /** Checks and rewrites jobs' classes for the workers, and loads none of them. */
+    REWRITER,
     /** Makes a job's jar, and loads none of it. */
     COMPILER,
     /** Constructs a root task, or replays a failed one. */

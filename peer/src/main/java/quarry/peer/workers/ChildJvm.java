@@ -45,10 +45,11 @@ public final class ChildJvm {
           "-XX:+DisplayVMOutputToStderr",
           "-XX:+ErrorFileToStderr",
           "-Xlog:disable",
-          // Confinement makes a few dozen native calls, for which no stub is worth writing.
-          "-Djdk.internal.foreign.DowncallLinker.USE_SPEC=false",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
+
+  private static final List<String> QUICK_COMPILER =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
   private ChildJvm() {}
 
@@ -67,10 +68,15 @@ public final class ChildJvm {
   }
 
   public static ProcessBuilder builder(InstalledRuntime.Role role, ProcessWorkers.Options options) {
+    return builder(role, options, RUNTIME.jvmFlags());
+  }
+
+  private static ProcessBuilder builder(
+      InstalledRuntime.Role role, ProcessWorkers.Options options, List<String> tuning) {
     List<String> command = java();
     command.add("-Xmx" + options.heapMiB() + "m");
     command.addAll(HeapTrimmer.JVM_FLAGS);
-    command.addAll(RUNTIME.jvmFlags());
+    command.addAll(tuning);
     command.addAll(JVM_FLAGS);
     command.addAll(options.jvmFlags());
     command.addAll(List.of("-cp", RUNTIME.classPath(), RUNTIME.mainClass(role)));
@@ -78,6 +84,11 @@ public final class ChildJvm {
     // The peer's environment may hold secrets. The JVM needs the locale to find non-ASCII paths.
     builder.environment().keySet().retainAll(Set.of("SystemRoot", "LANG", "LC_ALL", "LC_CTYPE"));
     return builder;
+  }
+
+  /** It runs no job code, so its own is compiled once, early and quickly. */
+  static ProcessBuilder rewriter(ProcessWorkers.Options options) {
+    return builder(InstalledRuntime.Role.REWRITER, options, QUICK_COMPILER);
   }
 
   /** With the runtime's agent, which makes hash tables repeatable. */

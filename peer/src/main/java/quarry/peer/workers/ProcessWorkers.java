@@ -71,6 +71,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private final Options options;
   private final Appetites appetites;
   private final Annex annex;
+  private final Rewriter rewriter;
   private final Map<String, WorkerCommand> commands;
   private final Map<String, WorkerPool> shared = new TreeMap<>();
 
@@ -95,6 +96,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     this.options = options;
     this.commands = Map.copyOf(commands);
     appetites = new Appetites(options.heapMiB());
+    rewriter = new Rewriter(options, peerThread, payloads);
     annex = new Annex(appetites, runtime -> launch(runtime, Annex.options(options)));
     int sharedHeapMiB = options.heapMiB() / Set.copyOf(commands.values()).size();
 
@@ -127,6 +129,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     peerThread.execute(() -> {
       alive.forEach(WorkerProcess::tick);
       annex.tick();
+      rewriter.tick(!alive.isEmpty());
       shared.values().stream().distinct().forEach(WorkerPool::tick);
       keepToTwoHeaps();
     });
@@ -150,7 +153,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   /** How many cores the workers say that they kept busy in the last second. */
   public double busyCores() {
-    return alive.stream().mapToDouble(WorkerProcess::busyCores).sum();
+    return alive.stream().mapToDouble(WorkerProcess::busyCores).sum() + rewriter.busyCores();
   }
 
   @Override
@@ -254,6 +257,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    rewriter.close();
     alive.forEach(WorkerProcess::kill);
   }
 
@@ -263,8 +267,9 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private WorkerProcess launch(String runtime, Options its) {
     WorkerCommand command = requireNonNull(commands.get(runtime), runtime);
+    Rewriter own = command.equals(WorkerCommand.BUILT_IN) ? rewriter.start() : null;
     WorkerProcess worker =
-        new WorkerProcess(command, its, peerThread, payloads, new News(sharedBy(runtime)));
+        new WorkerProcess(command, its, peerThread, payloads, own, new News(sharedBy(runtime)));
     alive.add(worker);
     if (closed) {
       worker.kill();

@@ -10,11 +10,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.blobs.Chunks;
 import quarry.peer.disk.PayloadFiles;
 import quarry.peer.volunteer.Windows;
 import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.InstalledRuntime;
+import quarry.wire.Blob;
 import quarry.wire.FromWorker;
 import quarry.wire.Payload;
 import quarry.wire.ToWorker;
@@ -80,9 +82,18 @@ final class WorkerPipe {
     outbox.send(message.build());
   }
 
-  /** Sends a chunk of a program's file, or says that there is none. */
-  void sendChunk(long program, @Nullable Payload chunk) {
-    outbox.later(() -> payloads.sendChunk(program, chunk));
+  /** Sends the chunk of that code, or says that there is none. */
+  void sendChunk(FromWorker.Need need, @Nullable Blob code) {
+    Payload chunk =
+        code != null && Integer.toUnsignedLong(need.getChunk()) < code.getChunkHashesCount()
+            ? Chunks.payload(code, need.getChunk())
+            : null;
+    outbox.later(() -> payloads.sendChunk(need.getProgram(), chunk));
+  }
+
+  /** Runs that on another thread, once all that was sent has left this process. */
+  void whenSent(Runnable task) {
+    outbox.later(task);
   }
 
   void kill() {

@@ -6,15 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
-import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
 import quarry.wire.InputTree;
-import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.ToWorker;
@@ -41,6 +40,9 @@ final class WorkerProcess {
 
   private static final int MAX_IDLE_PROGRAMS = 64;
 
+  /** At a time. Each takes memory in the rewriter, and then here until the worker reads it. */
+  private static final int MAX_REWRITINGS = 4;
+
   /** A smaller program stays loaded after its job, so that the next like it finds compiled code. */
   private static final long LARGE_PROGRAM_BYTES = 16 << 20;
 
@@ -60,6 +62,8 @@ final class WorkerProcess {
 
   final int maxHeapMiB;
   private final WorkerPipe pipe;
+  private final @Nullable Rewriter rewriter;
+  private final Semaphore rewritings = new Semaphore(MAX_REWRITINGS);
   private final Listener listener;
   private final long maxProgramBytes;
   private final Map<Long, RunningStep> runs = new LinkedHashMap<>();
@@ -81,7 +85,9 @@ final class WorkerProcess {
       ProcessWorkers.Options options,
       Executor peerThread,
       PayloadFiles files,
+      @Nullable Rewriter rewriter,
       Listener listener) {
+    this.rewriter = rewriter;
     this.listener = listener;
     maxHeapMiB = options.heapMiB();
     maxProgramBytes = ((long) options.heapMiB() << 20) / 3;
@@ -234,7 +240,7 @@ final class WorkerProcess {
       makeRoom();
       ToWorker.Define.Builder define = ToWorker.Define.newBuilder().setProgram(id);
       define.setCodeBytes((int) program.code().getSize()).setInputs(program.inputs());
-      pipe.send(ToWorker.newBuilder().setDefine(define));
+      pipe.send(ToWorker.newBuilder().setDefine(define.setHasRewriter(rewriter != null)));
     }
     return id;
   }
@@ -294,7 +300,7 @@ final class WorkerProcess {
       return;
     }
     if (message.hasNeed()) {
-      pipe.sendChunk(message.getNeed().getProgram(), chunkFor(message.getNeed()));
+      serve(message.getNeed());
       return;
     }
     RunningStep step = runs.get(message.getReport().getRun());
@@ -323,13 +329,30 @@ final class WorkerProcess {
     }
   }
 
+  private void serve(FromWorker.Need need) {
+    Blob code = codeOf(need.getProgram());
+    if (!need.hasRewriting()) {
+      pipe.sendChunk(need, code);
+    } else if (code != null && rewriter != null && rewritings.tryAcquire()) {
+      rewriter.rewrite(
+          code,
+          need.getRewriting(),
+          classes -> {
+            ToWorker.Chunk.Builder answer =
+                ToWorker.Chunk.newBuilder().setProgram(need.getProgram());
+            pipe.send(ToWorker.newBuilder().setChunk(answer.setData(classes)));
+            pipe.whenSent(rewritings::release);
+          });
+    } else {
+      pipe.sendChunk(need, null);
+    }
+  }
+
   /** A worker can ask only for the code of programs that it was given. */
-  private @Nullable Payload chunkFor(FromWorker.Need need) {
+  private @Nullable Blob codeOf(long id) {
     for (Map.Entry<Program, Long> program : programs.entrySet()) {
-      Blob code = program.getKey().code();
-      if (program.getValue() == need.getProgram()
-          && Integer.toUnsignedLong(need.getChunk()) < code.getChunkHashesCount()) {
-        return Chunks.payload(code, need.getChunk());
+      if (program.getValue() == id) {
+        return program.getKey().code();
       }
     }
     return null;

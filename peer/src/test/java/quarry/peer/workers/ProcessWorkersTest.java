@@ -346,10 +346,10 @@ class ProcessWorkersTest {
     Job job = job("spin", 9, Files.writeString(folder.resolve("unread"), "a program of its own"));
     long checks = peer.payloads.checks();
     workers.prepare(job);
-    // Each read of the code is checked.
-    peer.passUntil(() -> peer.payloads.checks() == checks + 1);
+    // Each read of the code is checked: the worker's, and then the rewriter's.
+    peer.passUntil(() -> peer.payloads.checks() == checks + 2);
     assertThat(valueOf(await(start(job)))).isEqualTo(9L);
-    assertThat(peer.payloads.checks()).isEqualTo(checks + 1);
+    assertThat(peer.payloads.checks()).isEqualTo(checks + 2);
   }
 
   @Test

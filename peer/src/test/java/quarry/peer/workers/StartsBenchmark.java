@@ -7,17 +7,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import quarry.core.job.Job;
 import quarry.runtime.job.JobPackage;
 
 /**
- * What a new researcher's worker costs on Linux, over all its threads. Each researcher gets a first
- * result of the given job, and then 3 s of steps in a second job. See scripts/bench-starts.
+ * What a new researcher's worker costs on Linux, and the rewriter with it. Each researcher gets a
+ * first result of the given job, and then 3 s of steps in a second job. See scripts/bench-starts.
  */
 public final class StartsBenchmark {
   private static final int RESEARCHERS = Integer.getInteger("researchers", 7);
@@ -28,6 +29,9 @@ public final class StartsBenchmark {
   private static final Duration SETTLING = Duration.ofMillis(300);
 
   private final Map<String, List<Long>> figures = new LinkedHashMap<>();
+
+  private final Set<ProcessHandle> known = new HashSet<>();
+  private long rewriterMillis;
 
   private StartsBenchmark() {}
 
@@ -43,16 +47,19 @@ public final class StartsBenchmark {
             .filter(flag -> !flag.isEmpty())
             .toArray(String[]::new);
     StartsBenchmark benchmark = new StartsBenchmark();
-    for (int i = 0; i < RESEARCHERS; i++) {
-      try (LonePeer peer = new LonePeer(Files.createTempDirectory(folder, "peer"), 512, flags)) {
+    try (LonePeer peer = new LonePeer(folder, 2048, flags)) {
+      for (int i = 0; i < RESEARCHERS; i++) {
+        peer.researcher = LonePeer.researcher(i);
         benchmark.measure(peer, first, second);
       }
     }
-    System.out.printf("%-32s %7s %7s %7s%n", "", "median", "least", "most");
+    System.out.printf("%-36s %7s %7s %7s %7s%n", "", "first", "median", "least", "most");
     benchmark.figures.forEach((name, all) -> {
+      long earliest = all.getFirst();
       all.sort(null);
       System.out.printf(
-          "%-32s %7d %7d %7d%n", name, all.get(all.size() / 2), all.getFirst(), all.getLast());
+          "%-36s %7d %7d %7d %7d%n",
+          name, earliest, all.get(all.size() / 2), all.getFirst(), all.getLast());
     });
   }
 
@@ -61,7 +68,8 @@ public final class StartsBenchmark {
     long beganNanos = System.nanoTime();
     var _ = peer.valueOf(peer.await(peer.solve(job)));
     note("first result: wall ms", (System.nanoTime() - beganNanos) / 1_000_000);
-    ProcessHandle worker = peer.processes().getFirst();
+    ProcessHandle worker =
+        Children.with(".Worker").stream().filter(known::add).findFirst().orElseThrow();
     Map<String, Long> before = settle("first result", worker, Map.of());
     if (!Boolean.getBoolean("firstOnly")) {
       // Its idle second slot has each step cut at once, as in a grid with idle cores.
@@ -79,14 +87,23 @@ public final class StartsBenchmark {
     Thread.sleep(SETTLING);
     Path process = Path.of("/proc/" + worker.pid());
     Map<String, Long> millis = cpuMillis(process);
-    millis.put("all", LonePeer.cpuTime(worker).toMillis());
-    for (String name : Stream.concat(Stream.of("all"), THREADS.stream()).toList()) {
+    millis.put("worker", LonePeer.cpuTime(worker).toMillis());
+    long rewriterBefore = rewriterMillis;
+    rewriterMillis = 0;
+    long rewriterMegabytes = 0;
+    for (ProcessHandle rewriter : Children.with(".SharedRewriter")) {
+      rewriterMillis += LonePeer.cpuTime(rewriter).toMillis();
+      rewriterMegabytes += megabytes(Path.of("/proc/" + rewriter.pid()), "Anonymous:");
+    }
+    note(phase + ": CPU ms, rewriter", rewriterMillis - rewriterBefore);
+    for (String name : Stream.concat(Stream.of("worker"), THREADS.stream()).toList()) {
       note(
           phase + ": CPU ms, " + name,
           millis.getOrDefault(name, 0L) - before.getOrDefault(name, 0L));
     }
     note(phase + ": resident MB", megabytes(process, "Rss:"));
     note(phase + ": private MB", megabytes(process, "Anonymous:"));
+    note(phase + ": rewriter's private MB", rewriterMegabytes);
     return millis;
   }
 
@@ -118,6 +135,6 @@ public final class StartsBenchmark {
   }
 
   private void note(String name, long value) {
-    Objects.requireNonNull(figures.computeIfAbsent(name, _ -> new ArrayList<>())).add(value);
+    figures.computeIfAbsent(name, _ -> new ArrayList<>()).add(value);
   }
 }

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.SocketChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -99,9 +101,11 @@ public final class SelfTest {
     if (!listener.isBound()) {
       listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
     }
-    try (SocketChannel channel = SocketChannel.open()) {
-      channel.configureBlocking(false);
-      channel.connect(listener.getLocalSocketAddress());
+    // A channel would first search the class path for its provider.
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(listener.getLocalSocketAddress(), 1);
+    } catch (SocketTimeoutException unanswered) {
+      // It was allowed to ask.
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.Translated;
 import quarry.runtime.sandbox.classes.Refusal;
 
 /** A kind of code other than Java's, which another module provides as a service. */
@@ -31,6 +32,9 @@ public interface Language {
 
   /** The code that the job travels as. It may start a compiler, and runs nothing of the job. */
   byte[] build(Path job) throws Refusal, IOException;
+
+  /** What {@link #load} may get from {@link Translated#ELSEWHERE}. It loads none of the classes. */
+  Translated translate(byte[] code);
 
   /**
    * As {@link JobCode#load}. The result is a bridge with {@link JobCode#foreign} code, and its main

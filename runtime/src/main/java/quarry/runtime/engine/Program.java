@@ -25,8 +25,9 @@ public record Program(JobCode code, Codec codec, JobInputs inputs, Memory memory
 
   /** The same, with a checkpoint as for {@link JobCode#load(byte[], Runnable)}. */
   public static Program load(byte[] jar, JobInputs inputs, Runnable checkpoint) throws Refusal {
-
-    Language language = Language.of(jar).orElse(null);
+    // To find the languages a JVM opens its own jar, which is a tenth of a worker's start.
+    boolean isZip = jar.length > 1 && jar[0] == 'P' && jar[1] == 'K';
+    Language language = isZip ? null : Language.of(jar).orElse(null);
     JobCode code =
         ScopedValue.where(Inputs.SOURCE, inputs)
             .call(() ->

@@ -1,26 +1,20 @@
 package quarry.runtime.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.ObjectInputFilter;
-import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
 import java.net.URL;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Step;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
-import quarry.runtime.sandbox.support.JobInstance;
 
 /**
  * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
@@ -29,15 +23,6 @@ import quarry.runtime.sandbox.support.JobInstance;
  */
 public final class RewriteCache implements Rewritten.Cache {
   private static final int HASH_BYTES = 32;
-  private static final ObjectInputFilter FILTER =
-      ObjectInputFilter.Config.createFilter(
-          String.join(
-              ";",
-              Rewritten.class.getName(),
-              JobInstance.class.getName(),
-              Step.class.getName(),
-              "java.base/*",
-              "!*"));
 
   private final JarCache files;
 
@@ -54,12 +39,16 @@ public final class RewriteCache implements Rewritten.Cache {
   public Rewritten get(byte[] jar, Map<String, String> leftOut, Rewritten.Rewriting rewriting)
       throws Refusal {
     try {
-      byte[] terms = serialize(List.of(build(), leftOut.toString()));
-      Hash key = Hasher.of("rewritten 1").add(terms).add(jar).hash();
+      Hash key =
+          Hasher.of("rewritten 2")
+              .add(build().getBytes(UTF_8))
+              .add(Rewritten.termsOf(leftOut))
+              .add(jar)
+              .hash();
       Rewritten code = parse(files.get(key));
       if (code == null) {
         code = rewriting.call();
-        byte[] body = serialize(code);
+        byte[] body = code.toBytes();
         byte[] file = Arrays.copyOf(body, body.length + HASH_BYTES);
         checksum(body).bytes().copyTo(file, body.length);
         files.put(key, file);
@@ -86,20 +75,11 @@ public final class RewriteCache implements Rewritten.Cache {
     if (!Arrays.equals(sum, checksum(body).bytes().toByteArray())) {
       return null;
     }
-    try (var in = new ObjectInputStream(new ByteArrayInputStream(body))) {
-      in.setObjectInputFilter(FILTER);
-      return (Rewritten) in.readObject();
-    } catch (IOException | ClassNotFoundException | ClassCastException unreadable) {
+    try {
+      return Rewritten.parse(ByteBuffer.wrap(body));
+    } catch (RuntimeException unreadable) {
       return null;
     }
-  }
-
-  private static byte[] serialize(Object object) throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    try (var out = new ObjectOutputStream(bytes)) {
-      out.writeObject(object);
-    }
-    return bytes.toByteArray();
   }
 
   private static Hash checksum(byte[] body) {

@@ -8,10 +8,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
-import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.classes.UnpackedJar;
 import quarry.runtime.sandbox.support.EnumHashes;
@@ -35,7 +33,6 @@ final class Loading {
   private static final String LOST_CLASS = "Could not initialize class ";
 
   private final byte[] jar;
-  private final JobClasses classes;
   private final Runnable checkpoint;
 
   /** Library classes whose initialisers failed, and why. The load starts again without those. */
@@ -44,22 +41,27 @@ final class Loading {
   /** All of the author's initialisers that have failed. */
   private @Nullable Refusal refusal;
 
+  /** Only once this process has had to rewrite it. */
+  private @Nullable UnpackedJar unpacked;
+
+  /** That of the latest round. */
+  private @Nullable Rewritten code;
+
   private int refusals;
   private long fuelLeft = INITIALISER_FUEL;
 
-  Loading(byte[] jar, Runnable checkpoint) throws Refusal {
+  Loading(byte[] jar, Runnable checkpoint) {
     this.jar = jar;
     this.checkpoint = checkpoint;
-    classes = new JobClasses(UnpackedJar.read(jar));
     EnumHashes.settleJdks();
   }
 
   JobCode load() throws Refusal {
     try {
       for (int round = 0; round < MAX_ROUNDS; round++) {
-        JobCode code = attempt();
-        if (code != null) {
-          return code;
+        JobCode loaded = attempt();
+        if (loaded != null) {
+          return loaded;
         }
       }
       throw new Refusal(
@@ -75,7 +77,7 @@ final class Loading {
   }
 
   /** A refusal is signed, so it must not come from the state of this process. */
-  private void rethrowIfLocal(Throwable thrown) {
+  private void rethrowIfLocal(Throwable thrown) throws Refusal {
     boolean isLocal =
         switch (thrown) {
           case StepStopped stop -> stop.reason() == Reason.CANCELLED;
@@ -88,21 +90,30 @@ final class Loading {
     }
   }
 
-  private boolean namesJobClass(NoClassDefFoundError lost) {
+  private boolean namesJobClass(NoClassDefFoundError lost) throws Refusal {
     String name = firstLine(lost).replace(LOST_CLASS, "");
-    return classes.find(name.replace('.', '/')) != null;
+    return (code != null && code.classFiles.containsKey(name.replace('/', '.')))
+        || unpacked().classFiles().containsKey(name.replace('.', '/'));
   }
 
+  private UnpackedJar unpacked() throws Refusal {
+    if (unpacked == null) {
+      unpacked = UnpackedJar.read(jar);
+    }
+    return unpacked;
+  }
+
+  /** Each round parses the classes afresh, so it gives the same wherever it is rewritten. */
   private @Nullable JobCode attempt() throws Refusal, ClassNotFoundException {
-    Rewritten.Rewriting anew =
-        () -> new Rewritten(new Reach(classes, new Checker(classes, Map.copyOf(uninitialised))));
+    Rewritten.Rewriting anew = () -> new Rewritten(new JobClasses(unpacked()), uninitialised);
     Rewritten code = Rewritten.CACHE.orElse((_, _, it) -> it.call()).get(jar, uninitialised, anew);
+    this.code = code;
     var loader = new JobClassLoader(new HashMap<>(code.classFiles));
     List<Class<?>> loaded = new ArrayList<>();
     for (String name : code.classFiles.keySet()) {
       loaded.add(Class.forName(name, false, loader));
     }
-    String main = classes.mainClass();
+    String main = code.mainClass;
     Class<?> mainClass = loader.loadClass(main.replace('/', '.'));
     var frozen = new Frozen(name -> UnpackedJar.isAuthors(name.replace('.', '/'), main));
     var initialisers = new Initialisers(frozen, code.withReviewedCaches);
@@ -165,7 +176,8 @@ final class Loading {
     // The reason becomes a constant of each class that uses the failed one.
     String brief = why.substring(0, Math.min(why.length(), MAX_REASON_LENGTH));
     boolean outOfFuel = error instanceof StepStopped stop && stop.reason() == Reason.FUEL;
-    if (outOfFuel || classes.isAuthors(name) || uninitialised.put(name, brief) != null) {
+    boolean isAuthors = UnpackedJar.isAuthors(name, Objects.requireNonNull(code).mainClass);
+    if (outOfFuel || isAuthors || uninitialised.put(name, brief) != null) {
       String complaint = "the static initialiser of " + className + " failed: " + why;
       refusal =
           refusal == null

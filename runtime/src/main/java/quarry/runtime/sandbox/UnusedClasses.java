@@ -3,9 +3,7 @@ package quarry.runtime.sandbox;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.JobClasses;
-import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.classes.UnpackedJar;
 
@@ -22,7 +20,7 @@ public final class UnusedClasses {
       unused.removeIf(classes::isAuthors);
       unused.removeAll(unpacked.perTaskClasses());
       if (!unused.isEmpty()) {
-        var _ = new Rewritten(new Reach(classes, new Checker(classes, Map.of())));
+        var _ = new Rewritten(classes, Map.of());
         unused.removeIf(classes::hasParsed);
       }
       return unused;

@@ -30,6 +30,7 @@ public final class BuiltInRuntime implements InstalledRuntime {
   public String mainClass(Role role) {
     return switch (role) {
       case WORKER -> Worker.class.getName();
+      case REWRITER -> SharedRewriter.class.getName();
       case COMPILER -> Packaging.Compiler.class.getName();
       case STARTER -> Packaging.Starter.class.getName();
     };

@@ -58,6 +58,11 @@ final class PeerPipe {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** The first message. */
+  void greet(String confinement) {
+    send(FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
+  }
+
   void send(FromWorker.Builder message) {
     send(message, null);
   }

@@ -2,38 +2,39 @@ package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.engine.Program;
 import quarry.runtime.inputs.InputCache;
 import quarry.runtime.inputs.JobInputs;
+import quarry.runtime.sandbox.Rewritten;
+import quarry.runtime.sandbox.Translated;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.FromWorker;
+import quarry.wire.Rewriting;
 import quarry.wire.ToWorker;
 
 /**
- * A job's code, loaded on a thread of its own. It asks for one chunk at a time, so a large jar
- * never fills the peer's memory or holds up its other steps. The initialisers are job code, so they
- * run only while a step that is not paused waits for them.
+ * A job's code, loaded on a thread of its own. The initialisers are job code, so they run only
+ * while a step that is not paused waits for them.
  */
 final class PipedProgram {
   private final ToWorker.Define definition;
-  private final Consumer<FromWorker.Builder> peer;
+  private final PipedCode code;
   private final Executor threads;
   private final InputCache cache;
   private final RelayedReads reads = new RelayedReads(this::leash, this::wakeWaiting);
-  private final BlockingQueue<ByteString> chunks = new LinkedBlockingQueue<>();
   private final Set<WorkerRun> waiting = new HashSet<>();
-  private volatile boolean dropped;
   private @Nullable CompletableFuture<Program> loaded;
 
   /** From the first initialiser to the end of the load. */
@@ -46,19 +47,18 @@ final class PipedProgram {
       InputCache cache) {
     this.cache = cache;
     this.definition = definition;
-    this.peer = peer;
+    code = new PipedCode(definition, peer);
     this.threads = threads;
   }
 
   void deliver(ByteString chunk) {
-    chunks.add(chunk);
+    code.deliver(chunk);
   }
 
   /** Ends a load, to which no more chunks will come. */
   synchronized void drop() {
-    dropped = true;
     cache.release(definition.getInputs().getRoot());
-    chunks.add(ByteString.EMPTY);
+    code.drop();
     steer();
   }
 
@@ -92,7 +92,7 @@ final class PipedProgram {
 
   /** Call it when a run has been paused or resumed. */
   synchronized void steer() {
-    if (leash != null && dropped) {
+    if (leash != null && code.isDropped()) {
       leash.cancel();
     } else if (leash != null) {
       leash.setRestarts(waiting.stream().mapToInt(WorkerRun::restarts).max().orElse(0));
@@ -114,7 +114,7 @@ final class PipedProgram {
       result.complete(read());
     } catch (Refusal e) {
       result.completeExceptionally(e);
-    } catch (IOException | InterruptedException | StepStopped e) {
+    } catch (IOException | StepStopped e) {
       forgetLoad();
       result.completeExceptionally(e);
     } catch (StackOverflowError e) {
@@ -122,13 +122,29 @@ final class PipedProgram {
     }
   }
 
-  private Program read() throws Refusal, IOException, InterruptedException {
+  private Program read() throws Refusal, IOException {
     JobInputs inputs = new JobInputs(definition.getInputs(), reads, cache);
     try {
-      return Program.load(fetchCode(), inputs, () -> leash().heed());
+      byte[] bytes = code.fetch();
+      Rewritten.Cache shared =
+          (jar, leftOut, anew) -> {
+            Rewriting.Builder order = Rewriting.newBuilder();
+            order.setLeftOut(ByteString.copyFrom(Rewritten.termsOf(leftOut)));
+            order.setBridge(
+                Arrays.equals(jar, bytes) ? ByteString.EMPTY : ByteString.copyFrom(jar));
+            Optional<ByteBuffer> made = code.rewritten(order);
+            return made.isPresent() ? Rewritten.parse(made.get()) : anew.call();
+          };
+      return ScopedValue.where(Rewritten.CACHE, shared)
+          .where(Translated.ELSEWHERE, this::translated)
+          .call(() -> Program.load(bytes, inputs, () -> leash().heed()));
     } finally {
       releaseThread();
     }
+  }
+
+  private Optional<Translated> translated() {
+    return code.rewritten(Rewriting.newBuilder().setTranslate(true)).map(Translated::parse);
   }
 
   private synchronized Leash leash() {
@@ -152,20 +168,5 @@ final class PipedProgram {
 
   private synchronized void overflowed(StackOverflowError error) {
     Worker.endSpoilt(error, waiting);
-  }
-
-  private byte[] fetchCode() throws IOException, InterruptedException {
-    byte[] bytes = new byte[definition.getCodeBytes()];
-    FromWorker.Need.Builder need = FromWorker.Need.newBuilder().setProgram(definition.getProgram());
-    for (int at = 0, index = 0; at < bytes.length; index++) {
-      peer.accept(FromWorker.newBuilder().setNeed(need.setChunk(index)));
-      ByteString chunk = dropped ? ByteString.EMPTY : chunks.take();
-      if (chunk.isEmpty() || chunk.size() > bytes.length - at) {
-        throw new IOException("the job's code is not on this machine's disk");
-      }
-      chunk.copyTo(bytes, at);
-      at += chunk.size();
-    }
-    return bytes;
   }
 }

@@ -12,10 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import quarry.runtime.codec.PayloadCache;
 import quarry.runtime.confine.Confinement;
-import quarry.runtime.confine.SelfTest;
 import quarry.runtime.inputs.InputCache;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.StepThread;
@@ -46,26 +44,16 @@ public final class Worker {
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
-      try {
-        System.err.println("worker: " + error);
-      } finally {
-        Runtime.getRuntime().halt(1);
-      }
-    });
-    System.setOut(System.err);
     WorkerRun.prepare();
-    HeapTrimmer.start();
     Optional<Path> folder =
         Optional.ofNullable(System.getenv(ChildProtocol.PAYLOADS_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
-    String confinement = confine(folder.stream().toArray(Path[]::new));
+    String confinement = ChildStart.confine(folder.stream().toArray(Path[]::new));
     if (Confinement.isOnTrial()) {
       // The first message tells the peer that a job can run so confined.
       CompletableFuture.runAsync(WarmUp::run, worker.threads).join();
     }
-    worker.peer.send(
-        FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
+    worker.peer.greet(confinement);
     CpuGauge.report(
         () -> !worker.runs.isEmpty(),
         cores ->
@@ -76,15 +64,6 @@ public final class Worker {
                     .setHeapMib((int) (Runtime.getRuntime().totalMemory() >> 20))));
     worker.threads.execute(worker::serve);
     Thread.currentThread().join();
-  }
-
-  private static String confine(Path... unlisted) throws IOException {
-    Supplier<String> confine =
-        Confinement.isOnTrial() && System.getenv(ChildProtocol.UNCONFINED_VARIABLE) != null
-            ? () -> "nothing, since a confined worker did not start"
-            : () -> Confinement.apply(unlisted);
-    String scratch = System.getenv(ChildProtocol.SCRATCH_VARIABLE);
-    return scratch == null ? confine.get() : SelfTest.around(confine, Path.of(scratch));
   }
 
   /** An overflow can strike anywhere, and leave a class or a table that all jobs use half made. */

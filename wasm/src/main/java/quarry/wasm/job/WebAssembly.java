@@ -5,10 +5,12 @@ import java.nio.file.Path;
 import quarry.runtime.engine.Language;
 import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
+import quarry.runtime.sandbox.Translated;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.worker.ClassPath;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
+import quarry.wasm.translate.Translation;
 
 /** Jobs in C, C++ and Rust, or whatever else compiles to WebAssembly. */
 public final class WebAssembly implements Language {
@@ -30,6 +32,11 @@ public final class WebAssembly implements Language {
   @Override
   public byte[] build(Path job) throws Refusal, IOException {
     return Toolchain.build(job);
+  }
+
+  @Override
+  public Translated translate(byte[] code) {
+    return Translation.withoutLoading(WasmModule.read(code));
   }
 
   @Override

@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.runtime.sandbox.Translated;
 import quarry.wasm.binary.BadModule;
 import quarry.wasm.binary.Signature;
 import quarry.wasm.binary.WasmModule;
@@ -53,6 +56,10 @@ public final class Translation {
   private final Callees callees;
   private final Runnable checkpoint;
   private final int maxMethodBytes;
+
+  /** If the classes are only collected. */
+  private final @Nullable Map<String, byte[]> unloaded;
+
   private long opsLeft;
   private long classBytesLeft;
 
@@ -67,10 +74,33 @@ public final class Translation {
 
   /** A test may have smaller functions split, which must change neither results nor fuel. */
   public Translation(WasmModule module, Runnable checkpoint, int maxMethodBytes) {
+    this(module, checkpoint, maxMethodBytes, null);
+    Translated.ELSEWHERE
+        .orElse(Optional::empty)
+        .get()
+        .ifPresentOrElse(made -> made.classFiles().forEach(this::load), this::translate);
+  }
+
+  private Translation(
+      WasmModule module,
+      Runnable checkpoint,
+      int maxMethodBytes,
+      @Nullable Map<String, byte[]> unloaded) {
     this.module = module;
     this.checkpoint = checkpoint;
     this.maxMethodBytes = maxMethodBytes;
+    this.unloaded = unloaded;
     callees = new Callees(module);
+  }
+
+  /** For another process to load. Throws {@link BadModule}. */
+  public static Translated withoutLoading(WasmModule module) {
+    Map<String, byte[]> classFiles = new LinkedHashMap<>();
+    new Translation(module, () -> {}, MAX_METHOD_BYTES, classFiles).translate();
+    return new Translated(classFiles);
+  }
+
+  private void translate() {
     long bytes = FREE_BYTES + module.bodies.stream().mapToLong(body -> body.remaining() + 8L).sum();
     opsLeft = OPS_PER_BYTE * bytes;
     classBytesLeft = CLASS_BYTES_PER_BYTE * bytes;
@@ -156,11 +186,20 @@ public final class Translation {
     }
   }
 
-  /** Has the JVM verify the class now, so that no task meets a fault of the translator's. */
   private void define(String name, Consumer<ClassBuilder> contents) {
     byte[] bytes = ClassFile.of().build(ClassDesc.of(name), contents);
     classBytesLeft -= bytes.length;
     BadModule.supports(classBytesLeft >= 0, TOO_MUCH);
+    if (unloaded == null) {
+      load(name, bytes);
+    } else {
+      unloaded.put(name, bytes);
+    }
+  }
+
+  /** Has the JVM verify the class now, so that no task meets a fault of the translator's. */
+  private void load(String name, byte[] bytes) {
+    checkpoint.run();
     Class<?> type = loader.define(name, bytes);
     try {
       MethodHandles.lookup().ensureInitialized(type);

@@ -32,7 +32,7 @@ public final class JobClassLoader extends ClassLoader implements BiPredicate<Obj
       bytes = Buckets.safeForTrees(bytes);
       found = defineClass(name, bytes, 0, bytes.length);
     } else if (found == null && name.startsWith(Freezable.class.getName())) {
-      found = CollectionClasses.freezableNamed(name).orElse(Platform.load(name));
+      found = CollectionClasses.freezableNamed(name).orElseGet(() -> Platform.load(name));
     } else if (found == null) {
       found =
           name.startsWith(SUPPORT_PREFIX)
