@@ -1,29 +1,44 @@
-# Finding a table's layout
+# Reading a table
 
-A table does not say which separator it has, or how many titles stand above its header. `TableReadings` tries each of the first 21 rows under each separator.
+A table does not say which separator it has, how many titles stand above its header, or what its decimal mark is.
 
-- The candidates are the rows that name the most components.
-- A candidate fits if no row below is wider, and at least half have its separator. Two that fit are a refusal.
-- A later candidate replaces the first only if no row lies between them, and every row below has more cells than any above, not counting blank ones at its end. An earlier rule counted those, so in a padded table one remark made a row of data the header.
-- Under a title that is taken for the header, the true header is a row, which a column of numbers or enums refuses. So for such a column, a later candidate counts only if it has numbers below it. A column of Y and N is then no rival to `n`.
-- A rarer separator in the header is a rival even if it names nothing. `Dose, mg;Patient` and `dose;note, long` have the same shape, and only the rarity of semicolons in text tells them apart.
-- A later row that has the only read name in the same column is data. Both readings give the same tasks for the rows below it, so a wrong guess adds rows and changes no value. It is a refusal if the first row has a number or a capitalised name, as titles do, or if the later one follows an empty row, its own twin, or only remarks of several words. A roster stays strict, since a row there is an invitation.
-- A later row is data too if it has a number in an unread column where all rows have one, unless that could be a year.
-- Quotes around just the names mark the header, if its rival has them without. No program writes that, so it lets a user choose with no change to the data. Quoting the *data* was rejected, since a title that is typed above R's output looks like that.
-- `Dose,mg` over `2,5` has the very shape of `rate,seed` over `2,5`, so only signs can tell them apart. If every row could be one fraction, these are a refusal: a space or a unit after the header's comma, a row with no comma, and decimals such as `5` beside `05`. Whole numbers need a capitalised title and a unit, since `n,ms` is a common header. One letter is a unit only after its quantity, as in `Time,s`: taking any refused `Seed,N`. Any list of units left silent holes, such as `Delay,s` and `Dose,daily`. So if the job reads only the first column and takes fractions there, the list is the other way round: the table is refused unless its second title is a usual label, such as `id` or `seed`, or the header has quotes.
-- `20.000` is doubtful if its column has a bare `500`, and no point that can only be decimal. For whole numbers in one column or between tabs, it is enough that the table has no such point. For a `double` there, it is enough that no third decimal is used, or that a cell has bare hundreds or a decimal comma. `1.414` over `2.718` is read as Java reads it. Round hundreds are no sign if every thousand would be twenty times as large, as with `100` beside `2.718`.
-- A second title that only qualifies the first, such as `daily`, `per day`, or `mg` after `dose`, is a sign of one column for a WebAssembly job too.
+## The rule
 
-What no rule can tell:
+`HeaderSearch` tries each of the first 21 rows under each separator, and `Decimals` reads the numbers.
 
-- `text,kind` over `hi,text` has the shape of the remark `word,rare` over the header `kind,word`. It is refused, and quotes settle it. Taking a word that comes again for a sign of data was tried, and misread a preamble.
-- A title in small letters that is exactly its column's name, with a remark of one word right below it, looks like a list of words that holds "word". It adds those rows and changes no value.
+1. The header is the one row that names the most components. Another row that names as many is a rival if the rows below fit it: none is wider, half have its separator, and one has numbers where the job needs them. A rival is a refusal that names both.
+2. A point is a decimal point, unless a column of numbers has a decimal comma.
+3. `--header-line`, `--delimiter` and `--decimal` override each part.
 
-Rejected:
+The command prints the layout and the first row's task, so the reading is in every log.
 
-- Refusing all tables of two whole numbers whose first is read as a fraction. That would include `x,id` and `rate,seed`.
-- Refusing every column of numbers with three decimals. Measurements are saved so, and the manual says that a cell is read like an argument.
-- Refusing every later row that names a component. A list of words under `word` may hold "word". A name in its own column is data, unless its row has several cells and no number. It is a rival too if it is spelt otherwise and the first row has a number, as titles do. The property test found that case.
-- Letting semicolons win for one column of `2,5`. It would read an American `1,000` as 1.
-- Ignoring the components' types. They do not help for text or for `2,5` as a fraction, but without them plain tables of whole numbers were refused.
-- Never replacing the first candidate. It refused 555 of the property test's 3,000 tables.
+Five small cases remain beside the rule. Each keeps a file working, or refuses one, as 0.5.0 did:
+
+| Table | Reading | Why |
+|---|---|---|
+| `Dose` right above the wider `id,dose` | the first is a title | No row can be lost between them |
+| `Dose, mg;Patient` over `2,5;a` | refused | It names a dose only if it is cut in the wrong place. A rarer separator that fits is a rival even if it names nothing |
+| `Dose, mg` over `2,5`, for a fraction | refused | A spreadsheet with decimal commas saves one column so. The space that no row has is the only sign kept |
+| `1,200` with no semicolons, or `1.234` among both marks | refused | The table shows no one mark |
+| `20.000` for a whole number between semicolons | refused | It would be a silent 20 |
+
+## What the rule gives up
+
+No rule can tell these from an ordinary file, so each has one stated reading:
+
+- `x` over `1.234` and `2.345` is two fractions. Measurements are saved so.
+- `dose,oral` over `2,5` is two columns, for any job. It has the very shape of `n,seed` over `10,1`. Refusing it for WebAssembly jobs was planned, and dropped because every table of two whole numbers for a C job would need an option.
+- A title in a WebAssembly job's table that is as wide as the header is taken for the header, since no names can find the true one.
+
+A list of words under `word` that has "word" in its first 20 rows, and not as its last, is now refused. 0.5.0 guessed that it was data, and so let a title add rows.
+
+## What lost
+
+Until 0.5.0 (4aa4c998), `TableReadings`, `DecimalCommas` and `ThousandsPoints` took 590 lines to weigh signs: lists of units and of usual labels, capital letters, remarks of several words, quotes around just the names, and the sizes of bare hundreds. Every list left silent holes, such as `Delay,s`, and every patch of a hole refused right tables, such as `dose,weight` over `10,70`. The way out of a refusal was to edit the file. An option is simpler to explain and to trust.
+
+Also rejected:
+
+- Plain CSV alone, with options for all else. Every table with a title or semicolons would stop working.
+- Searching the whole file for rivals. A dictionary under `word` has "word" somewhere. Only a whole repeated header of several titles is refused at any line.
+- Letting any column show decimal commas. An unread `1,2` may be a pair, so it only makes `1.234` a refusal.
+- Never taking a later row in place of the first that names a column. It refused 555 of the 3,000 tables of the property test in `SpreadsheetTest`.

@@ -89,12 +89,17 @@ def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
                 run.cancel(job)
         said += cli.stdout.read()
     reply = (CLI_REPLIES | {-9: "unknown"}).get(cli.returncode, "undocumented")
-    # A command that is killed as it exits has already forgotten its job.
-    if cli.returncode == 0 or (cli.returncode == -9 and not Path(f"{output}.sweep").exists()):
+    # Failed rows give status 1, and a command that is killed as it exits has forgotten its job.
+    has_all_rows = cli.returncode == 1 and re.search(r'"state": ?"done"', said)
+    is_forgotten = cli.returncode == -9 and not Path(f"{output}.sweep").exists()
+    if cli.returncode == 0 or has_all_rows or is_forgotten:
         reply, state = "ok", "done"
     else:
         state = "cancelled" if cli.returncode == 1 else "running"
-    run.shown(job, t0, by, reply, dict(state=state, parts=rows_in(output), message=said[-300:]))
+    # An earlier output stays until the new one is whole.
+    newer = Path(f"{output}.sweep/rows.csv")
+    parts = rows_in(newer if state != "done" and newer.exists() else output)
+    run.shown(job, t0, by, reply, dict(state=state, parts=parts, message=said[-300:]))
     return reply
 
 

@@ -12,4 +12,4 @@
 
 **Cost.** Some right tables need that edit: whole numbers for a `double` beside one unread column of whole numbers, a lone column such as `1.500` and `2.250`, and a list under `Word` with "word" in its first 20 rows.
 
-**Still open.** `1.234` over `2.345` is decimal if nothing says otherwise. A WebAssembly job gets `dose,oral` over `2,5` as two arguments. [The signs were refined later](ordinary-tables-refused.md).
+**Later.** [The signs were refined](ordinary-tables-refused.md), and then replaced by [one stated rule with options](../reading-tables.md). Its tests are in `SweepTableTest`.

@@ -12,3 +12,5 @@ For the rest, the client names the next 62 jobs whenever the gateway lacks a chu
 **Test.** `JobInputsTest.resultsThatAGatewayWouldNotLookForComeFromTheClient` and `HardUploadsTest.resultsAreFoundWhereverTheyLie`.
 
 **Cost.** Those downloads, and half a second for each 62 jobs.
+
+**Later.** The fetching was only for gateways of 0.4.0. It also made the tree of inputs depend on the order in which results were added, so a resume through another client could be refused. It is gone, and `JobInputsTest.manyLargeResultsGiveOneTreeInAnyOrder` has taken its test's place.

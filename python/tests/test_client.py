@@ -156,11 +156,17 @@ class ClientTest(GridCase):
         self.assertIsInstance(job.exception(PATIENCE_S), quarry.JobFailed)
         self.assertTrue(job.partial() == {i: f"{i}{'x' * 1_000_000}" for i in range(3)})
 
-    def test_a_result_that_rests_on_convicted_members_comes_with_a_warning(self):
+    def test_a_result_that_rests_on_convicted_members_is_raised_unless_accepted(self):
         peer = mock.Mock()
-        peer.call_once.return_value = {"state": "done", "value": 7, "convicted": ["eve"]}
+        parts = [{"index": 0, "value": {"value": 7, "error": None}}]
+        reply = {"state": "done", "value": 7, "parts": parts, "convicted": ["eve"]}
+        peer.call_once.return_value = peer.call.return_value = reply
+        job = quarry.Job(peer, "ab")
+        self.assertEqual(job.exception(PATIENCE_S).members, ["eve"])
+        self.assertRaises(quarry.Convicted, job.partial)
+        self.assertRaises(quarry.Convicted, list, quarry.Sweep(peer, "ab", 1, True, False))
         with self.assertWarnsRegex(RuntimeWarning, "eve alone"):
-            self.assertEqual(value_of(quarry.Job(peer, "ab")), 7)
+            self.assertEqual(value_of(quarry.Job(peer, "ab", accept_convicted=True)), 7)
 
     def test_an_outcome_that_is_not_final_is_raised_and_never_returned(self):
         def running(outcome):

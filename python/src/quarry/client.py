@@ -62,6 +62,7 @@ class Client:
         resume: Job | str | None = None,
         key: str | None = None,
         final: bool = False,
+        accept_convicted: bool = False,
         progress: _inputs.Progress = _inputs.show_bar,
     ) -> Job:
         """Returns once the job is saved.
@@ -74,11 +75,17 @@ class Client:
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
         `per_task` names classes of the job's libraries that count as `@PerTask`.
         With `final`, the handle waits for the job's end instead of raising `NotFinal`.
+        With `accept_convicted`, it gives a value and a warning instead of raising `Convicted`.
         """
         settings = _settings(per_task, still_clock, name, collusion, priority, memory, resume)
         body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
-        return Job(self._peer, _inputs.submit(self._peer, body, inputs, key, progress), final)
+        return Job(
+            self._peer,
+            _inputs.submit(self._peer, body, inputs, key, progress),
+            final,
+            accept_convicted,
+        )
 
     def map(
         self,
@@ -90,6 +97,7 @@ class Client:
         inputs: _inputs.Inputs = (),
         key: str | None = None,
         final: bool = False,
+        accept_convicted: bool = False,
         progress: _inputs.Progress = _inputs.show_bar,
         **settings: Any,
     ) -> Sweep:
@@ -114,12 +122,12 @@ class Client:
 
         key = uuid.uuid4().hex if key is None else key
         job_id = _inputs.submit(self._peer, body, inputs, key, progress)
-        return Sweep(self._peer, job_id, count, return_exceptions, final)
+        return Sweep(self._peer, job_id, count, return_exceptions, final, accept_convicted)
 
-    def job(self, reference: str, *, final: bool = False) -> Job:
+    def job(self, reference: str, *, final: bool = False, accept_convicted: bool = False) -> Job:
         """An earlier job: by its ID, or one of yours by its name or the start of its ID."""
         found = self._peer.call("GET", f"jobs/{quote(reference, safe='')}")
-        return Job(self._peer, found["id"], final)
+        return Job(self._peer, found["id"], final, accept_convicted)
 
     def jobs(self) -> list[dict[str, Any]]:
         """Your jobs, the newest first."""

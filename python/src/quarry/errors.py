@@ -41,6 +41,17 @@ class JobFailed(QuarryError):
         self.path = list(path)
 
 
+class Convicted(QuarryError):
+    """The result may rest on `members`, who were convicted of a wrong answer since.
+
+    Submit the job again. With `accept_convicted=True` the result is given, with a warning.
+    """
+
+    def __init__(self, message: str, members: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.members = list(members)
+
+
 class NotFinal(QuarryError):
     """The job has a certified outcome, but its keepers cannot decide its end for now.
 

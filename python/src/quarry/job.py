@@ -14,21 +14,28 @@ from typing import Any
 
 from . import _watchers
 from ._peer import FETCHING_S, Peer
-from .errors import Busy, JobFailed, NoAnswer, NotFinal
+from .errors import Busy, Convicted, JobFailed, NoAnswer, NotFinal
 
+# The handles raise Convicted themselves, as a cancellation may bring such a result too.
+READING = "numbers=typed&accept_convicted=true"
 _WATCH_S = 2
 _PAUSE_AFTER_SILENCE_S = 1
 
 
-def warn_of_convicted(job_id: str, names: list[str]) -> None:
+def _doubt(job_id: str, names: list[str]) -> Convicted:
+    return Convicted(
+        f"a part of the result of job {job_id} may rest on the word of "
+        f"{' and '.join(names)} alone, since convicted of a wrong answer: "
+        "submit the job again before you rely on it",
+        names,
+    )
+
+
+def heed_convicted(job_id: str, names: list[str], accepts: bool) -> None:
+    if names and not accepts:
+        raise _doubt(job_id, names)
     if names:
-        warnings.warn(
-            f"a part of the result of job {job_id} may rest on the word of "
-            f"{' and '.join(names)} alone, since convicted of a wrong answer: "
-            "submit the job again before you rely on it",
-            RuntimeWarning,
-            stacklevel=3,
-        )
+        warnings.warn(str(_doubt(job_id, names)), RuntimeWarning, stacklevel=3)
 
 
 class _Turns:
@@ -49,8 +56,11 @@ class _Turns:
 class Job(Future[Any]):
     """A saved job. `concurrent.futures.wait` and `as_completed` take it like any future."""
 
-    def __init__(self, peer: Peer, job_id: str, final: bool = False) -> None:
+    def __init__(
+        self, peer: Peer, job_id: str, final: bool = False, accept_convicted: bool = False
+    ) -> None:
         self.id = job_id
+        self._accepts_convicted = accept_convicted
         self._final = final
         self._is_not_final = False
         self._peer = peer
@@ -65,7 +75,7 @@ class Job(Future[Any]):
         return f"<Job {self.id[:12]} {state}>"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Job, (self._peer, self.id, self._final)
+        return Job, (self._peer, self.id, self._final, self._accepts_convicted)
 
     def cancel(self) -> bool:
         """Cancels the job on the grid, even if it runs. False if it had already finished."""
@@ -86,12 +96,12 @@ class Job(Future[Any]):
         try:
             return super().result(timeout)
         finally:
-            warn_of_convicted(self.id, self._convicted)
+            heed_convicted(self.id, self._convicted, accepts=True)
 
     def partial(self) -> dict[int, Any]:
         """The certified values of the finished parts of the job's top join, by their indexes."""
-        reply = self._peer.call("GET", f"jobs/{self.id}/partial?numbers=typed", work_s=FETCHING_S)
-        warn_of_convicted(self.id, reply.get("convicted", []))
+        reply = self._peer.call("GET", f"jobs/{self.id}/partial?{READING}", work_s=FETCHING_S)
+        heed_convicted(self.id, reply.get("convicted", []), self._accepts_convicted)
         return {part["index"]: part["value"] for part in reply["parts"]}
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
@@ -137,7 +147,7 @@ class Job(Future[Any]):
         if self.done():
             return True
         try:
-            query = f"wait={_WATCH_S}&numbers=typed{'&not_final=false' if self._final else ''}"
+            query = f"wait={_WATCH_S}&{READING}{'&not_final=false' if self._final else ''}"
             reply = self._peer.call_once("GET", f"jobs/{self.id}/result?{query}", work_s=FETCHING_S)
             if reply["state"] == "running" and "not_final" not in reply:
                 return False
@@ -169,10 +179,14 @@ class Job(Future[Any]):
         return NotFinal(f"the value {reprlib.repr(outcome['value'])} {why}", outcome["value"])
 
     def _settle(self, reply: dict[str, Any]) -> None:
-        self._convicted = reply.get("convicted", [])
+        convicted = reply.get("convicted", [])
+        self._convicted = convicted if self._accepts_convicted else []
         # A watcher and cancel() may both bring the end.
         with contextlib.suppress(InvalidStateError):
-            if "not_final" in reply:
+            if convicted and not self._accepts_convicted:
+                self._is_not_final = "not_final" in reply
+                self.set_exception(_doubt(self.id, convicted))
+            elif "not_final" in reply:
                 self._is_not_final = True
                 self.set_exception(self._not_final(reply["not_final"]))
             elif reply["state"] == "done":

@@ -10,7 +10,7 @@ from typing import Any
 from . import _upload
 from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
-from .job import warn_of_convicted
+from .job import READING, heed_convicted
 
 _PAGE_ROWS = 100_000
 _FIRST_WAIT_S = 2
@@ -94,13 +94,20 @@ class Sweep:
     """
 
     def __init__(
-        self, peer: Peer, job_id: str, rows: int, return_exceptions: bool, final: bool
+        self,
+        peer: Peer,
+        job_id: str,
+        rows: int,
+        return_exceptions: bool,
+        final: bool,
+        accept_convicted: bool = False,
     ) -> None:
         self.id = job_id
         self._peer = peer
         self._rows = rows
         self._return_exceptions = return_exceptions
         self._final = final
+        self._accepts_convicted = accept_convicted
 
     def __repr__(self) -> str:
         return f"<Sweep {self.id[:12]} of {self._rows} rows>"
@@ -139,7 +146,7 @@ class Sweep:
             page = self._page(offset, wait_s if waits else 0)
             # The first page of a pass says whether a later pass can find more.
             reply = {**page, "parts": ()} if start == 0 else reply
-            warn_of_convicted(self.id, page.get("convicted", []))
+            heed_convicted(self.id, page.get("convicted", []), self._accepts_convicted)
             start, waits = offset + _PAGE_ROWS, False
             for expected, part in enumerate(page.pop("parts"), offset):
                 index = part["index"]
@@ -158,7 +165,7 @@ class Sweep:
 
     def _page(self, offset: int, wait_s: float) -> dict[str, Any]:
         """A saved job outlasts any silence, and so does this."""
-        query = f"offset={offset}&limit={_PAGE_ROWS}&wait={wait_s:.1f}&numbers=typed"
+        query = f"offset={offset}&limit={_PAGE_ROWS}&wait={wait_s:.1f}&{READING}"
         query += "&not_final=false" if self._final else ""
         while True:
             try:

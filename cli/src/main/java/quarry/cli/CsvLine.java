@@ -8,12 +8,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * One record of a table under some separator, with all its cells as they were written.
- *
- * @param quoted a bit for each cell in quotes. Those after the 63rd share one
- */
-record CsvLine(long number, List<String> cells, long quoted) {
+/** One record of a table under some separator, with all its cells as they were written. */
+record CsvLine(long number, List<String> cells, boolean hasQuotes) {
   private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
   private static final Pattern BLANK = Pattern.compile("[\\h\\v]*+");
 
@@ -25,13 +21,11 @@ record CsvLine(long number, List<String> cells, long quoted) {
   static Stream<CsvLine> readAll(Reader text, char separator) {
     var quotes =
         new FieldModifier() {
-          long lastLine;
-          long bits;
+          long lastQuotedLine;
 
           @Override
           public String modify(long line, int index, boolean isQuoted, String cell) {
-            bits = (line == lastLine ? bits : 0) | (isQuoted ? bitOf(index) : 0);
-            lastLine = line;
+            lastQuotedLine = isQuoted ? line : lastQuotedLine;
             return cell;
           }
         };
@@ -47,19 +41,7 @@ record CsvLine(long number, List<String> cells, long quoted) {
             new CsvLine(
                 it.getStartingLineNumber(),
                 it.getFields(),
-                quotes.lastLine == it.getStartingLineNumber() ? quotes.bits : 0));
-  }
-
-  boolean hasQuotes() {
-    return quoted != 0;
-  }
-
-  boolean isQuoted(int cell) {
-    return (quoted & bitOf(cell)) != 0;
-  }
-
-  private static long bitOf(int cell) {
-    return 1L << Math.min(cell, Long.SIZE - 1);
+                quotes.lastQuotedLine == it.getStartingLineNumber()));
   }
 
   static String trimmed(String cell) {

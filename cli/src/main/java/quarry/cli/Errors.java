@@ -84,6 +84,7 @@ public final class Errors {
                       .formatted(messageOf(e), Units.time(busy.retryAfter().toMillis())))
               .with("retry_after_s", busy.retryAfter().toMillis() / 1000.0);
       case GridException.NoAnswer _ -> new Problem(Exit.NO_ANSWER, messageOf(e));
+      case GridException.Convicted _ -> new Problem(Exit.CONVICTED, messageOf(e));
       case GridException.Refused _ -> Problem.usage(messageOf(e));
     };
   }

@@ -7,10 +7,9 @@ import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quarry.peer.keys.PrivateFiles;
+import quarry.runtime.codec.Titles;
 
 /**
  * A table as spreadsheets save it: with commas, semicolons or tabs, and perhaps with titles above
@@ -21,6 +20,7 @@ import quarry.peer.keys.PrivateFiles;
 public record Spreadsheet(List<String> header, List<Row> rows) {
 
   private static final String LAST_LINE = "\0the table's end";
+  private static final int MAX_ECHOED_CHARS = 100;
 
   /** A row that is not empty. It may have fewer or more cells than the header. */
   public record Row(long line, List<String> cells) {
@@ -33,17 +33,6 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
   /** Gives a table's text from its start. */
   public interface Text {
     Reader open() throws IOException;
-  }
-
-  /** What the cells under a title are read as. */
-  public enum Cells {
-    UNREAD,
-    /** Anything fits, even a title. */
-    TEXT,
-    /** Fractions or lists, which "2,5" may fit. */
-    WITH_COMMAS,
-    /** Whole numbers, booleans or enums. */
-    PLAIN
   }
 
   /** What it takes to read a table of any size. Its titles and cells keep their spaces. */
@@ -59,6 +48,21 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
                   line.number(),
                   line.cells()
                       .subList(0, Math.clamp(titles.size(), line.width(), line.cells().size()))));
+    }
+
+    public String inWords() {
+      String between =
+          switch (separator) {
+            case ',' -> "commas";
+            case ';' -> "semicolons";
+            case '\t' -> "tabs";
+            default -> "'" + separator + "'";
+          };
+      return "with %s\"%s\" in line %d"
+          .formatted(
+              titles.size() == 1 ? "the one title " : between + " and the titles ",
+              Titles.clip(String.join("\" \"", titles), MAX_ECHOED_CHARS),
+              headerLine);
     }
 
     /** In a single column of text, a line of spaces may be a cell or an empty row. */
@@ -77,41 +81,32 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     }
   }
 
-  /** The header is the row with a cell that names this column. */
-  public static Spreadsheet read(Path file, String column) throws IOException {
-    String text = PrivateFiles.read(file);
-    Layout layout =
-        layoutOf(file, () -> new StringReader(text), column, title -> key(title).equals(column));
-    try (Stream<Row> rows = layout.rows(file, new StringReader(text))) {
-      return new Spreadsheet(
-          layout.titles().stream().map(Spreadsheet::key).toList(),
-          rows.map(row -> new Row(row.line(), row.cells().stream().map(CsvLine::trimmed).toList()))
-              .filter(row -> !row.cells().stream().allMatch(String::isEmpty))
-              .toList());
-    } catch (CsvParseException e) {
-      throw badQuotes(file, column, e);
-    }
-  }
-
-  /**
-   * The header is the row with the most cells that pass the test, which {@code column} puts in
-   * words.
-   */
-  public static Layout layoutOf(Path file, Text text, String column, Predicate<String> isColumn)
+  /** The header is the row that names the first of these columns, and most of the others. */
+  public static Spreadsheet read(Path file, List<String> columns, TableOptions options)
       throws IOException {
-    return new TableReadings(file, text)
-        .naming(column, it -> isColumn.test(it) ? Cells.TEXT : Cells.UNREAD, true);
-  }
-
-  /** For a table whose columns may have any names. The header is its first row. */
-  public static Layout layoutOf(Path file, Text text) throws IOException {
-    return new TableReadings(file, text).unnamed();
-  }
-
-  /** The header is the row with the most titles whose cells are read. */
-  public static Layout typedLayoutOf(
-      Path file, Text text, String column, Function<String, Cells> cellsUnder) throws IOException {
-    return new TableReadings(file, text).naming(column, cellsUnder, false);
+    String text = PrivateFiles.read(file);
+    HeaderSearch.Columns wanted =
+        titles -> {
+          List<String> keys = titles.stream().map(Spreadsheet::key).toList();
+          return keys.contains(columns.getFirst())
+              ? columns.stream().filter(keys::contains).count()
+              : 0;
+        };
+    try {
+      Layout layout =
+          new HeaderSearch(file, () -> new StringReader(text), options)
+              .naming(columns.subList(0, 1), wanted);
+      try (Stream<Row> rows = layout.rows(file, new StringReader(text))) {
+        return new Spreadsheet(
+            layout.titles().stream().map(Spreadsheet::key).toList(),
+            rows.map(
+                    row -> new Row(row.line(), row.cells().stream().map(CsvLine::trimmed).toList()))
+                .filter(row -> !row.cells().stream().allMatch(String::isEmpty))
+                .toList());
+      }
+    } catch (CsvParseException e) {
+      throw badQuotes(file, e);
+    }
   }
 
   private static boolean isLastLine(Path file, CsvLine row) {
@@ -143,10 +138,9 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     }
   }
 
-  static Problem badQuotes(Path file, String column, CsvParseException cause) {
+  public static Problem badQuotes(Path file, CsvParseException cause) {
     return Problem.usage(
-        "%s is not a CSV table with a column \"%s\": check its quotes (%s)"
-            .formatted(file, column, cause.getMessage()));
+        "%s is not a CSV table: check its quotes (%s)".formatted(file, cause.getMessage()));
   }
 
   static CsvLine decoded(Path file, CsvLine row) {

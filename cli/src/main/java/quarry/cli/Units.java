@@ -11,7 +11,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Times and counts as people write and read them. */
 public final class Units {
-  private static final Pattern DURATION = Pattern.compile("(\\d{1,6}(?:\\.\\d+)?) ?(ms|s|m|h|d)");
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,6}(?:\\.\\d+)?)\\h?(ms|s|m|h|d|seconds?|minutes?|hours?|[dD]ays?)");
 
   private Units() {}
 
@@ -23,9 +24,9 @@ public final class Units {
     long unitMs =
         switch (parts.group(2)) {
           case "ms" -> 1;
-          case "s" -> 1000;
-          case "m" -> 60_000;
-          case "h" -> 3_600_000;
+          case "s", "second", "seconds" -> 1000;
+          case "m", "minute", "minutes" -> 60_000;
+          case "h", "hour", "hours" -> 3_600_000;
           default -> 86_400_000;
         };
     return Duration.ofMillis(Math.round(Double.parseDouble(parts.group(1)) * unitMs));

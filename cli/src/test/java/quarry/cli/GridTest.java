@@ -241,6 +241,8 @@ class GridTest {
     asResearcher("result", id, "--wait", "--export", file).expect(Exit.OK);
     assertThat(asResearcher("verify", file, "--json").expect(Exit.OK).text("value"))
         .isEqualTo("92");
+    Shell stranger = quarry("verify", file, "--json", "--profile", file + ".nobody");
+    assertThat(stranger.expect(Exit.FAILED).text("valid")).isEqualTo("false");
     assertThat(quarry("verify", file, "--root-key", "00").expect(Exit.FAILED).err())
         .contains("another cooperative");
     Files.writeString(file, Files.readString(file).replace("\"value\":92", "\"value\":93"));

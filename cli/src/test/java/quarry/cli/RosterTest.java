@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
 import quarry.peer.keys.Terms;
@@ -58,6 +59,60 @@ class RosterTest {
         .map(it -> it.name() + "/" + it.campus() + "/" + it.maySubmit())
         .containsExactly("Zoë 李/north/true", "Ng, Bo/south/false", "007/main/false");
     quarry("join", file("Ng-Bo"), "--profile", dir.resolve("bo")).expect(Exit.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Total,,300",
+        "TOTAL:,,300",
+        "Grand Total,,3000",
+        "north Total,,100",
+        "Subtotal,north,100",
+        "Sum,,300",
+        "Total (2 labs),,",
+        "Gesamt,,300",
+        "合計,,300",
+        ",Total,300",
+        "2,Count,"
+      })
+  void aRowOfTotalsIsNobody(String totals) throws IOException {
+    String roster = "name,campus,machines\nSum Yi,north,100\n" + totals + "\nTotalia,south,200\n";
+    Shell shell = invite(roster.getBytes(UTF_8), "--json").expect(Exit.OK);
+    assertThat(shell.out()).contains("\"invited\":[\"Sum Yi\",\"Totalia\"]");
+    assertThat(shell.err()).contains("look like totals, and were left out: 3.");
+  }
+
+  @Test
+  void aSumUnderAnUnknownWordIsRefused() throws IOException {
+    String roster = "name,campus,machines\na,north,100\nb,south,200\nÖsszesen,,300\n";
+    assertThat(invite(roster.getBytes(UTF_8)).expect(Exit.USAGE).err()).contains("line 4", "sum");
+  }
+
+  @Test
+  void aCampusIsOneHoweverItIsSpelt() throws IOException {
+    quarry(
+        "invite", "a", "--campus=São Paulo", "--dir", dir.resolve("coop"), "-o", dir.resolve("a"));
+    byte[] roster =
+        "name,campus\nb,north\nc,North\nd,SA\u0303O  PAULO\ne,são\u00a0paulo\n".getBytes(UTF_8);
+    invite(roster).expect(Exit.OK);
+    quarry("invite", "f", "--campus=NORTH", "--dir", dir.resolve("coop"), "-o", file("f"));
+    assertThat(Stream.of(terms("b"), terms("c"), terms("d"), terms("e"), terms("f")))
+        .map(Terms::campus)
+        .containsExactly("north", "north", "São Paulo", "São Paulo", "north");
+    assertThat(invite(roster, "--json").text("unchanged")).isEqualTo("4");
+  }
+
+  @Test
+  void numbersAreReadAsSpreadsheetsAndPandasWriteThem() throws IOException {
+    String roster = "name;researcher;machines;valid\na;1.0;128.0;120 days\nb;0,0;1,000\nc;;1.024\n";
+    invite(roster.getBytes(UTF_8)).expect(Exit.OK);
+    assertThat(Stream.of(terms("a"), terms("b"), terms("c")))
+        .map(it -> it.maySubmit() + " " + it.machines())
+        .containsExactly("true 128", "false 1000", "false 1024");
+    assertThat(terms("a").expires()).isBefore(Instant.now().plus(Duration.ofDays(121)));
+    assertThat(invite("name,machines\nd,128.5\n".getBytes(UTF_8)).expect(Exit.USAGE).err())
+        .contains("machines is \"128.5\"; write a whole number");
   }
 
   @Test

@@ -40,11 +40,13 @@ class SpreadsheetTest {
       value = {
         "Dose, mg;Patient/2,5;a/0,75;b | commas | semicolons",
         "Dose, mg\tPatient/2,5\ta/0,75 | commas | tabs",
-        "Dose, mg/2,5/3 | commas | semicolons",
-        "Dose, mg/2,5/1.250,5 | commas | semicolons",
-        "Dose, mg/2,5 /3,75 | commas | semicolons",
+        "Dose, mg/2,5/3 | commas | one title",
+        "Dose, mg/2,5/1.250,5 | commas | one title",
+        "Dose, mg/2,5 /3,75 | commas | one title",
         "dose,count,/dose,3,check this/run,2, | line 1 | line 2",
         "dose,count,/the,5,/dose,3,check this/run,2, | line 1 | line 3",
+        "dose/a/dose/b;c | line 1 | line 3",
+        "dose,n/a,1/dose,2/b,3 | line 1 | line 3",
         "dose/hello/some,dose/more,stuff | line 1 | line 3",
         "Dose,March run/Operator,Kim/Dose,note/Ann,x | line 1 | line 3",
         "Dose,batch 7/id,dose/1,hello | line 1 | line 2",
@@ -61,8 +63,8 @@ class SpreadsheetTest {
       delimiter = '|',
       value = {
         "dose;note, long/2,5;a/0,75;b | 2,5/0,75",
-        "dose/a/dose/b;c | a/dose/b;c",
-        "dose,n/a,1/dose,2/b,3 | a/dose/b",
+        "dose/a/b;c/dose | a/b;c/dose",
+        "dose/2,5/3/1.250,5 | 2,5/3/1.250,5",
         "Dose/id,dose/1,a | a",
         "id;dose/1;half, dose/2;x | half, dose/x",
         "dose,\tid/1,\t2 | 1",
@@ -70,11 +72,6 @@ class SpreadsheetTest {
       })
   void aTableWithOneReadingIsRead(String lines, String expected) throws IOException {
     assertThat(doses(lines.replace('/', '\n'))).containsExactly(expected.split("/", -1));
-  }
-
-  @Test
-  void aCaptionWithNoUnitIsNotTakenForTwoTitles() {
-    assertThatThrownBy(() -> doses("Dose,daily\n2,5\n")).hasMessageContaining("two ways");
   }
 
   @Test
@@ -111,7 +108,7 @@ class SpreadsheetTest {
             .as(text::toString)
             .isEqualTo(rows.stream().map(it -> it.get(column)).toList());
         if (!hasTitle) {
-          assertThat(Spreadsheet.layoutOf(FILE, () -> new StringReader(text.toString())).titles())
+          assertThat(search(text.toString()).firstRow().titles())
               .as(text::toString)
               .isEqualTo(header);
         }
@@ -137,10 +134,17 @@ class SpreadsheetTest {
         .collect(Collectors.joining(separator));
   }
 
+  private static HeaderSearch search(String text) throws IOException {
+    return new HeaderSearch(FILE, () -> new StringReader(text), new TableOptions());
+  }
+
   private static List<String> doses(String text) throws IOException {
     Spreadsheet.Layout layout =
-        Spreadsheet.layoutOf(
-            FILE, () -> new StringReader(text), "dose", it -> it.strip().equalsIgnoreCase("dose"));
+        search(text)
+            .naming(
+                List.of("dose"),
+                titles ->
+                    titles.stream().anyMatch(it -> it.strip().equalsIgnoreCase("dose")) ? 1 : 0);
     int column =
         layout.titles().stream()
             .map(it -> it.strip().equalsIgnoreCase("dose"))

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.cli.grid.JavaProcess;
 import tools.jackson.databind.JsonNode;
 
@@ -52,7 +50,7 @@ class SweepTest {
     String manual = Files.readString(Path.of(System.getProperty("quarry.root"), "docs/sweeps.md"));
     String[] shown = manual.split("```", -1)[1].split("(?m)^\\$ .*\n", -1);
     Files.writeString(table(), shown[1]);
-    Shell shell = sweep(example("Logistic")).expect(Exit.OK);
+    Shell shell = sweep(example("Logistic")).expect(Exit.FAILED);
     assertThat(shell.out()).isEqualTo(shown[2].replace("values.csv", values().toString()));
     assertThat(values()).hasContent(shown[3]);
     assertThat(folder.toFile().list()).containsOnly("settings.csv", "values.csv");
@@ -78,7 +76,7 @@ class SweepTest {
         .hasContent(
             """
             \uFEFFStep size,text,note,value,error
-            "-2,5",'=1+,007,'=1+-2.5!,
+            -2.5,'=1+,007,'=1+-2.5!,
             1," é,""
             ",'@x," é,""
             1.0!",
@@ -95,7 +93,7 @@ class SweepTest {
         "rate/1 | no column for Logistic's steps",
         "rate,steps,rate/1,2,3 | two columns for rate",
         "rate,steps,note/1,2,\"a/3,4,b | never closed, in row 2",
-        "rate;steps/2,5;20.000 | row 2: 20.000 may be",
+        "rate;steps/2;20.000 | row 2: 20.000 may be",
         "a,b/1,2 | needs a header",
         "rate,steps | no rows"
       })
@@ -109,42 +107,17 @@ class SweepTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "a;b/2,5;1/3;4 | 2,5,1,[2.5,1,9],/3,4,[3,4,9],",
+        "a;b/2,5;1/3;4 | 2.5,1,[2.5,1,9],/3,4,[3,4,9],",
         "a\tb/x,y\t3/5\t6 | x,y,3,[x,y,3,9],/5,6,[5,6,9],",
-        "a,b/3, | 3,,[3,,9],"
+        "a,b/3, | 3,,[3,,9],",
+        "a,b/10,1/20,2 | 10,1,[10,1,9],/20,2,[20,2,9],",
+        "a,b,value,error/1,2,3,/4,5,,x | 1,2,[1,2,9],/4,5,[4,5,9],"
       })
   void aModuleGetsEachRowAndEachCellInItsPlace(String lines, String expected) throws IOException {
     Files.writeString(table(), lines.replace('/', '\n'));
     sweep(moduleThatGivesItsArguments(), "--", 9).expect(Exit.OK);
     assertThat(String.join("/", Files.readAllLines(values())).replace("\"", ""))
         .isEqualTo("a,b,value,error/" + expected);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"dose,daily", "dose,mg", "cost,per day", "length,in cm"})
-  void aModuleDoesNotGetAFractionAsTwoArguments(String title) throws IOException {
-    Files.writeString(table(), title + "\n2,5\n");
-    assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err()).contains("two ways");
-  }
-
-  @Test
-  @ExpectedToFail(value = "it has the shape of width,height", withExceptions = AssertionError.class)
-  void norUnderATitleThatShowsNoSignOfIt() throws IOException {
-    aModuleDoesNotGetAFractionAsTwoArguments("dose,oral");
-  }
-
-  @Test
-  @ExpectedToFail(value = "measurements are saved so", withExceptions = AssertionError.class)
-  void thousandsThatShowNoSignOfItAreRefused() throws IOException {
-    cellsWithTwoReadingsAreRefused("double x", "x/1.234/2.345", "may be 1234");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it has the shape of a list of words",
-      withExceptions = AssertionError.class)
-  void aTitleInSmallLettersOverARemarkOfOneWordIsRefused() throws IOException {
-    cellsWithTwoReadingsAreRefused("String word", "word/draft/word/apple", "two ways");
   }
 
   @Test
@@ -161,32 +134,8 @@ class SweepTest {
         "String a, String b | \"<\" + a + b + \">\" | a,b/x,\" \"/y, /\"\",\"\"/, | x, ,<x >,/y, ,<y >,/,,<>,",
         "String a | a.length() | a/x/\"\"//\" \" | x,1,/,0,/ ,1,",
         "int a, int b | a + b | a,b/\"1\",\"2\"/\"\",\"\" | 1,2,3,",
-        "int n | n | n,control/10,N/20,N/30,Y | 10,N,10,/20,N,20,/30,Y,30,",
-        "int n | n | n, seed/10,1/20,2 | 10,1,10,/20,2,20,",
-        "double x | x | x, seed/0.5,1/1.5,2 | 0.5,1,0.5,/1.5,2,1.5,",
-        "String word | word.length() | word,kind/the,article/word,noun/go,verb | the,article,3,/word,noun,4,/go,verb,2,",
-        "String n | n.length() | N,Stands for/n,ploidy/mu,mean | n,ploidy,1,/mu,mean,2,",
-        "String text | text.length() | id,text,kind/1,hi,text/2,a.png,image | 1,hi,text,2,/2,a.png,image,5,",
-        "int seed | seed | Seed,N/1,100 | 1,100,1,",
-        "int n | n | n,ms/10,250/20,500 | 10,250,10,/20,500,20,",
-        "double x | x | x,id/1,001/2,012 | 1,001,1.0,/2,012,2.0,",
-        "double x | x | x/1.0000/2.500 | 1.0000,1.0,/2.500,2.5,",
-        "double x | x | x/0.500/1.000 | 0.500,0.5,/1.000,1.0,",
-        "double x | x | x/1.414/2.500 | 1.414,1.414,/2.500,2.5,",
-        "double x | x | x,id/1.000,a | 1.000,a,1.0,",
-        "double x | x | x,seed/2,5 | 2,5,2.0,",
-        "double dose | dose | dose,patient/10,1/20,2 | 10,1,10.0,/20,2,20.0,",
-        "double dose | dose | Dose,subject/10,7 | 10,7,10.0,",
-        "double dose | dose | dose,patientId/10,7 | 10,7,10.0,",
-        "double x | x | x/3.142/100/2.718 | 3.142,3.142,/100,100.0,/2.718,2.718,",
-        "int n | n | n/1.0000/2.000 | 1.0000,1,/2.000,2,",
-        "String word | word | \"word\"/by Kim/word | by Kim,by Kim,/word,word,",
-        "double x | x | \"x\",\"daily\"/2,5 | 2,5,2.0,",
-        "double x | x | patient,x/2,5 | 2,5,5.0,",
-        "String word | word | \"Word\"/word/go | word,word,/go,go,",
-        "String text | text | \"text\",kind/hi,text/a,image | hi,text,hi,/a,image,a,",
-        "double x | x | x/1/1.125 | 1,1.0,/1.125,1.125,",
-        "int n | n | n\tx/1.000\t0.500 | 1.000,0.500,1,",
+        "double x | x | x/NaN/nan/-nan/Inf/-Inf/inf/-inf | NaN,NaN,/nan,NaN,/-nan,NaN,/Inf,Infinity,/-Inf,-Infinity,/inf,Infinity,/-inf,-Infinity,",
+        "float x | x | x;n/1.234,5;a/2.000;b | 1234.5,a,1234.5,/2000,b,2000.0,",
         "int n | n | n/1//2 | 1,1,/2,2,",
         "String a | a.substring(0, 1) | a/😀 | 😀,\\uD83D,"
       })
@@ -199,13 +148,6 @@ class SweepTest {
   }
 
   @Test
-  void aUnitInATitleDoesNotMakeAFractionWhole() throws IOException {
-    Files.writeString(table(), "Time,s\n2,5\n");
-    assertThat(sweep(job("int time", "return Step.done(time);")).expect(Exit.USAGE).err())
-        .contains("two ways");
-  }
-
-  @Test
   void aColumnOfRowNumbersIsNoArgumentOfAModule() throws IOException {
     Files.writeString(table(), ",n\n0,40\n1,60\n");
     assertThat(sweep(moduleThatGivesItsArguments()).expect(Exit.USAGE).err())
@@ -215,54 +157,76 @@ class SweepTest {
   @Test
   void aListWithDecimalCommasIsRefused() throws IOException {
     Files.writeString(table(), "xs;note\n1,2,3;a\n2, 5;b\n2,5;c\n");
-    assertThat(sweep(job("double[] xs", "return Step.done(xs);")).expect(Exit.USAGE).err())
+    assertThat(
+            sweep(job("java.util.List<Double> xs", "return Step.done(xs);"))
+                .expect(Exit.USAGE)
+                .err())
         .contains("row 4: 2,5 may be the list 2.5 or 2, 5");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "char x | x/a/ /b | only spaces in line 3",
-        "double[] x | x;note/1.234,5;a | may be the list 1234.5 or 1.234, 5",
-        "double x | x,mg/2,5/0,75 | two ways",
-        "double x | x/2/\"\"/3 | row 3",
-        "double x | x,daily/2,5/3 | two ways",
-        "double x | x,daily/2,5/3,75 | two ways",
-        "double delay | Delay,s/0,5/1,25 | two ways",
-        "double dose | DOSE,MG/2,5 | two ways",
-        "double dose | Dose, \"mg\"/2,5 | two ways",
-        "String x | \"sorted by\",\"x\"/x,operator/A,Kim | two ways",
-        "String x | sorted by,x/operator,Kim/x,operator/A,Kim | two ways",
-        "String word | Word/word/apple | two ways",
-        "String word | word/word/apple | two ways",
-        "String word | Word/by Kim/Word/apple | two ways",
-        "String word | Word,March/word,kind/apple,noun | two ways",
-        "String word | word,rare/kind,word/noun,apple | two ways",
-        "double x | x/1.000/2.500 | write this one as 1.0000",
-        "double x | x/500/1.234 | which may be 1234 or 1.234",
-        "double x | x/4.096/100/1.024 | which may be 4096 or 4.096",
-        "double x | x/3.142/117/2.718 | which may be 3142 or 3.142",
-        "double x | x,per sample/2,5 | two ways",
-        "double x | x,mg_per_run/2,5 | two ways",
-        "String word | word/by Kim/word/apple | two ways",
-        "double x | x\ty/1.234\t2,5 | which may be 1234 or 1.234",
-        "double x | x,daily/2,5/3,05 | two ways",
-        "String x | X,March run//X,note/Ann,a | two ways",
-        "String x | X,batch 7/X,note/Ann,a | two ways",
-        "int x | x/1.000/20.000 | 1.000 in line 2, which may be 1000 or 1",
-        "double x | x/500/1.500 | 1.500 in line 3, which may be 1500 or 1.5",
-        "double x | x/5000/10.000 | which may be 10000 or 10",
-        "int x | x,label/500,1.1/1.000,1.2 | which may be 1000 or 1",
-        "String x | Absorbance by,X/x,450/A,17 | two ways",
-        "int x | X,trial/2024,x/1,2 | two ways",
-        "int x | X,trial/id,x/1,a | must be a whole number"
-      })
-  void cellsWithTwoReadingsAreRefused(String component, String lines, String why)
-      throws IOException {
-    Files.writeString(table(), lines.replace('/', '\n'));
-    assertThat(sweep(job(component, "return Step.done(0);")).expect(Exit.USAGE).err())
-        .contains(why);
+  @Test
+  void theReadingIsShownAndOptionsOverrideIt() throws IOException {
+    Files.writeString(table(), "x|draft\nx|n\n1.234|a\n");
+    Path job = job("double x", "return Step.done(x);");
+    Shell shell = sweep(job, "--delimiter=|", "--header-line=2", "--decimal=,").expect(Exit.OK);
+    assertThat(shell.err()).contains("\"x\" \"n\" in line 2, and decimal commas", "J[x=1234.0]");
+    assertThat(values()).hasContent("x,n,value,error\n1234,a,1234.0,\n");
+  }
+
+  @Test
+  void anOutputIsReadAsTheTableThatMadeIt() throws IOException {
+    Files.writeString(
+        table(), "value;x;=note\n-ve;1,234;@a\n'=b;-2,5;'+\n\"\t\";1.000;\nit's;-inf;'x\n");
+    Path job = job("String value, double x", "return Step.done(value + x);");
+    sweep(job, "--apostrophes=keep").expect(Exit.OK);
+    String first = Files.readString(values());
+    assertThat(first).contains("'-ve,1.234,'@a,'-ve1.234,", "''=b,-2.5,''+,''=b-2.5,");
+    Files.move(values(), table(), StandardCopyOption.REPLACE_EXISTING);
+    sweep(job).expect(Exit.OK);
+    assertThat(values()).content().isEqualTo(first);
+  }
+
+  @Test
+  void aRowOfEmptyCellsOutlastsTheOutput() throws IOException {
+    Files.writeString(table(), "a\n\"\"\nb\n");
+    Path job = job("String a", "return Step.done(a);");
+    sweep(job).expect(Exit.OK);
+    Files.move(values(), table(), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(sweep(job, "--json").expect(Exit.OK).text("rows")).isEqualTo("2");
+  }
+
+  @Test
+  void anEarlierOutputStaysUntilTheNewOneIsWhole() throws Exception {
+    Files.writeString(table(), "rate,steps\n2,12\n");
+    sweep(example("Logistic")).expect(Exit.OK);
+    String earlier = Files.readString(values());
+    Files.writeString(table(), "rate,steps\n2,12\n0,12\n");
+    Path rows = folder.resolve("values.csv.sweep/rows.csv");
+    var waiting =
+        CompletableFuture.supplyAsync(
+            () -> sweep(example("Logistic"), "--name=longer", "--memory=900g", "--json"));
+    Patience.await(
+        PATIENCE, () -> Files.exists(rows) || !Files.readString(values()).equals(earlier));
+    ask("cancel", "longer");
+    Shell cancelled = waiting.join().expect(Exit.FAILED);
+    assertThat(values()).hasContent(earlier);
+    assertThat(cancelled.text("file")).isEqualTo(rows.toString());
+
+    sweep(example("Logistic")).expect(Exit.OK);
+    assertThat(values()).hasContent(earlier + "0,12,0.0,\n");
+    assertThat(folder.toFile().list()).containsOnly("settings.csv", "values.csv");
+  }
+
+  @Test
+  void hiddenInputsAreNamedAndLeftOutUnlessAskedFor() throws IOException {
+    Path data = Files.createDirectory(folder.resolve("data"));
+    Files.createFile(data.resolve(".env"));
+    Path job = job("", "return Step.done(Inputs.names().size());");
+    Shell shell = ask("submit", job, "--input", data).expect(Exit.OK);
+    assertThat(shell.out().strip()).isEqualTo("0");
+    assertThat(shell.err()).contains(".env", "--include-hidden");
+    assertThat(quarry("run", job, "--input", data, "--include-hidden").out().strip())
+        .isEqualTo("1");
   }
 
   @Test

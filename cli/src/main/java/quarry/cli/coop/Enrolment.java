@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import quarry.peer.keys.CampusNames;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
@@ -66,11 +67,12 @@ final class Enrolment {
     List<String> revoked = new ArrayList<>();
     List<String> losingRights = new ArrayList<>();
     List<Terms> all = new ArrayList<>();
+    CampusNames campuses = cooperative.campuses();
     for (Roster.Entry entry : roster.entries()) {
       String name = entry.name();
       MemberCertificate.Body member = members.get(name);
       Terms earlier = member == null ? null : Terms.of(member);
-      Terms terms = entry.terms().orElse(options).applyTo(name, earlier);
+      Terms terms = entry.terms().orElse(options).applyTo(name, earlier).spelt(campuses);
       if (member == null
           ? cooperative.wasEverRevoked(name)
           : cooperative.isRevoked(member.getOwnerKey())) {

@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.TableOptions;
 import quarry.core.identity.Identity;
 import quarry.model.Hash;
 import quarry.peer.keys.Contact;
@@ -99,6 +100,7 @@ public final class InviteCommand implements Callable<Integer> {
       description = "The key that `join` says they have, from before a restore and a rotation.")
   private @Nullable String memberKey;
 
+  @Mixin private TableOptions tableOptions;
   @Mixin private CooperativeOption folder;
   @Mixin private Output output;
 
@@ -121,7 +123,7 @@ public final class InviteCommand implements Callable<Integer> {
     if (name != null) {
       inviteOne(cooperative, name.strip(), given);
     } else if (roster != null) {
-      inviteAll(cooperative, Roster.read(roster, cooperative.names()), given);
+      inviteAll(cooperative, Roster.read(roster, tableOptions, cooperative.names()), given);
     }
     if (cooperative.contacts().isEmpty()) {
       output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
@@ -164,7 +166,7 @@ public final class InviteCommand implements Callable<Integer> {
     Path into = requireNonNullElse(target, Path.of("invitations"));
     Enrolment.Outcome done =
         new Enrolment(cooperative, into).run(people, given, contacts, renewAll);
-    noteAny("These columns were ignored: %s.", people.ignored());
+    people.noteUnused(output);
     noteAny(
         "These are revoked, and were left out: %s. `quarry invite NAME` lets one back in.",
         done.revoked());

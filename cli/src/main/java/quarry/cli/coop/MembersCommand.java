@@ -22,6 +22,7 @@ import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.identity.Identity;
 import quarry.peer.client.GridClient;
+import quarry.peer.keys.CampusNames;
 import quarry.peer.keys.Cooperative;
 import quarry.wire.MemberCertificate;
 import quarry.wire.PeerListing;
@@ -43,7 +44,7 @@ public final class MembersCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Cooperative cooperative = Cooperative.open(folder.dir);
     List<MemberCertificate.Body> members = new ArrayList<>(cooperative.members());
-    members.removeIf(it -> campus != null && !it.getCampus().equalsIgnoreCase(campus));
+    members.removeIf(it -> campus != null && !CampusNames.areOne(it.getCampus(), campus));
     if (offline) {
       try (GridClient client = grid.connect(output)) {
         Set<String> online =

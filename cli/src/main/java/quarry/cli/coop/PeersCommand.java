@@ -17,6 +17,7 @@ import quarry.cli.Units;
 import quarry.model.Hash;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
+import quarry.peer.keys.CampusNames;
 import quarry.wire.PeerListing;
 
 /** {@code quarry peers}. */
@@ -33,7 +34,7 @@ public final class PeersCommand implements Callable<Integer> {
     try (GridClient client = grid.connect(output)) {
       List<PeerListing> peers =
           client.peers().stream()
-              .filter(it -> campus == null || it.getCampus().equalsIgnoreCase(campus))
+              .filter(it -> campus == null || CampusNames.areOne(it.getCampus(), campus))
               .sorted(
                   Comparator.comparing(PeerListing::getCampus)
                       .thenComparing(PeerListing::getOwnerName))

@@ -19,6 +19,7 @@ import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.TableOptions;
 import quarry.cli.Units;
 import quarry.core.identity.Certificates;
 import quarry.peer.keys.Cooperative;
@@ -56,6 +57,7 @@ public final class RenewCommand implements Callable<Integer> {
       description = "Go on even if few peers answer, or the grid's renewals cannot be read.")
   private boolean force;
 
+  @Mixin private TableOptions tableOptions;
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
@@ -104,8 +106,9 @@ public final class RenewCommand implements Callable<Integer> {
     }
     names.forEach(name -> wanted.put(name.strip(), options));
     if (roster != null) {
-      Roster table = Roster.read(roster, cooperative.names());
+      Roster table = Roster.read(roster, tableOptions, cooperative.names());
       Roster.requireNone(table.faults(), "renewed");
+      table.noteUnused(output);
       table.entries().forEach(it -> wanted.put(it.name(), it.terms().orElse(options)));
     }
     List<Terms> renewed = new ArrayList<>();

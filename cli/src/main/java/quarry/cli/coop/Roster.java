@@ -1,6 +1,7 @@
 package quarry.cli.coop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,11 +15,16 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
+import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
+import quarry.cli.TableOptions;
 import quarry.cli.Units;
 import quarry.core.identity.Identity;
 import quarry.peer.keys.MemberNames;
@@ -28,17 +34,34 @@ import quarry.peer.keys.MemberNames;
  *
  * @param faults what is wrong with each other row, by its line
  * @param ignored the columns that are no term of a membership
+ * @param totals the lines that sum up others
  */
-record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> ignored) {
+record Roster(
+    List<Entry> entries, SortedMap<Long, String> faults, List<String> ignored, List<Long> totals) {
   private static final List<String> COLUMNS =
       List.of("name", "campus", "researcher", "always_on", "machines", "valid");
   private static final int MAX_ROWS = 200_000;
   private static final int MAX_FILE_NAME_BYTES = 255;
 
+  /** The words that spreadsheets and people write for a sum, in common languages. */
+  private static final String TOTAL =
+      "(?:(?:grand|sub)[- ]?)?totals?|sous-total|totale|totaal|totalt|gesamt(?:summe|ergebnis)?|insgesamt|(?:zwischen)?summe|ergebnis|razem|celkem|yhteensä|toplam|итого?|всего|合计|总计|合計|総計|小计|小計|합계";
+
+  /** Those that are names too, or parts of names, count only if they stand alone. */
+  private static final String ALONE = "sum|summa|suma|soma|somme|count|average|mean|overall|all";
+
+  private static final Pattern SUMMARY =
+      Pattern.compile(
+          "(?iU)\\W*(?:(?:.*\\s)?(?:%s)(?:[\\s:(].*)?|(?:%s)(?:\\s*[:(].*|\\sof\\s.*)?|[Σ∑])\\W*"
+              .formatted(TOTAL, ALONE));
+
+  /** Spreadsheets and pandas write a whole number as 128.0, 128,00 or 1,000 too. */
+  private static final Pattern WHOLE = Pattern.compile("([1-9][.,'\\h]\\d{3}|\\d{1,9})(?:[.,]0+)?");
+
   record Entry(long line, String name, GivenTerms terms) {}
 
-  static Roster read(Path file, MemberNames names) throws IOException {
-    Spreadsheet table = Spreadsheet.read(file, "name");
+  static Roster read(Path file, TableOptions options, MemberNames names) throws IOException {
+    Spreadsheet table = Spreadsheet.read(file, COLUMNS, options);
     List<String> header = table.header();
     for (String column : COLUMNS) {
       if (Collections.frequency(header, column) > 1) {
@@ -50,8 +73,13 @@ record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> 
     }
     List<Entry> entries = new ArrayList<>();
     SortedMap<Long, String> faults = new TreeMap<>();
+    List<Long> totals = new ArrayList<>();
     Map<String, Entry> byFile = new HashMap<>();
     for (Spreadsheet.Row row : table.rows()) {
+      if (isSummary(row.cell(header.indexOf("name")), row)) {
+        totals.add(row.line());
+        continue;
+      }
       try {
         Entry entry = entryOf(row, header);
         requireOwnFile(entry, byFile);
@@ -61,9 +89,14 @@ record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> 
         faults.put(row.line(), String.valueOf(bad.getMessage()));
       }
     }
+    if (endsWithASum(entries)) {
+      faults.put(
+          entries.getLast().line(),
+          "its machines are the sum of the others'. Delete it if it is a total, or give it a campus");
+    }
     List<String> ignored =
         header.stream().filter(it -> !it.isEmpty() && !COLUMNS.contains(it)).toList();
-    return new Roster(entries, faults, ignored);
+    return new Roster(entries, faults, ignored, totals);
   }
 
   private static Entry entryOf(Spreadsheet.Row row, List<String> header) throws IOException {
@@ -88,6 +121,37 @@ record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> 
             machinesIn(cell.apply("machines"))));
   }
 
+  /** A row of totals has its label in any column, and may count the names. */
+  private static boolean isSummary(String name, Spreadsheet.Row row) {
+    Stream<String> labels = name.matches("[\\d.,]*") ? row.cells().stream() : Stream.of(name);
+    return labels
+        .map(it -> Normalizer.normalize(it, Normalizer.Form.NFKC))
+        .anyMatch(SUMMARY.asMatchPredicate());
+  }
+
+  /** In a language that {@link #SUMMARY} lacks, the sum itself gives such a row away. */
+  private static boolean endsWithASum(List<Entry> entries) {
+    if (entries.size() < 3 || entries.getLast().terms().campus() != null) {
+      return false;
+    }
+    List<Entry> above = entries.subList(0, entries.size() - 1);
+    int sum = above.stream().mapToInt(it -> requireNonNullElse(it.terms().machines(), 0)).sum();
+    return above.stream().filter(it -> it.terms().machines() != null).count() > 1
+        && Integer.valueOf(sum).equals(entries.getLast().terms().machines());
+  }
+
+  /** Says what of the table is not used. */
+  void noteUnused(Output output) {
+    if (!ignored.isEmpty()) {
+      output.note("These columns were ignored: " + String.join("; ", ignored) + ".");
+    }
+    if (!totals.isEmpty()) {
+      output.note(
+          "These lines look like totals, and were left out: %s. If one is a member, give its NAME in place of --from."
+              .formatted(totals.stream().map(String::valueOf).collect(Collectors.joining(", "))));
+    }
+  }
+
   /** Throws if there are faults, which are by line. {@code done} is what then happens to nobody. */
   static void requireNone(SortedMap<Long, String> faults, String done) {
     if (!faults.isEmpty()) {
@@ -101,17 +165,22 @@ record Roster(List<Entry> entries, SortedMap<Long, String> faults, List<String> 
   }
 
   private static @Nullable Integer machinesIn(String cell) throws IOException {
-    int count = cell.matches("\\d{1,9}") ? Integer.parseInt(cell) : 0;
-    if (!cell.isEmpty() && (count < Identity.USUAL_MACHINES || count > Identity.MAX_MACHINES)) {
-      throw new IOException(
-          "machines must be from %d to %d"
-              .formatted(Identity.USUAL_MACHINES, Identity.MAX_MACHINES));
+    if (cell.isEmpty()) {
+      return null;
     }
-    return cell.isEmpty() ? null : count;
+    Matcher whole = WHOLE.matcher(cell);
+    int count = whole.matches() ? Integer.parseInt(whole.group(1).replaceAll("\\D", "")) : 0;
+    if (count < Identity.USUAL_MACHINES || count > Identity.MAX_MACHINES) {
+      throw new IOException(
+          "machines is \"%s\"; write a whole number from %d to %d, or nothing for up to %d"
+              .formatted(
+                  cell, Identity.USUAL_MACHINES, Identity.MAX_MACHINES, Identity.USUAL_MACHINES));
+    }
+    return count;
   }
 
   private static @Nullable Boolean yesOrNo(String column, String cell) throws IOException {
-    return switch (cell.toLowerCase(Locale.ROOT)) {
+    return switch (cell.toLowerCase(Locale.ROOT).replaceFirst("(?<=^[01])[.,]0+$", "")) {
       case "" -> null;
       case "yes", "y", "true", "1", "x" -> true;
       case "no", "n", "false", "0" -> false;

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import quarry.cli.Output;
+import quarry.cli.job.ConvictedOption;
 import quarry.cli.job.Follower;
 import quarry.cli.job.Results;
 import quarry.core.client.JobStatus;
@@ -56,7 +57,9 @@ public final class DemoCommand implements Callable<Integer> {
       // The first peer serves the page, so the jobs go to the second, which dies.
       List<Contact> gateways = profile.contacts().stream().skip(1).toList();
       try (GridClient client = new GridClient(profile, gateways)) {
-        int exit = Results.show(run(tree, queens, grid, client), client, profile, output);
+        int exit =
+            Results.show(
+                run(tree, queens, grid, client), client, profile, new ConvictedOption(), output);
         Thread.sleep(TIME_TO_SEE_RESULT);
         return exit;
       }

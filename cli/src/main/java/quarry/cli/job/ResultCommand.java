@@ -60,6 +60,7 @@ public final class ResultCommand implements Callable<Integer> {
       description = "Give the certified values of the finished parts of the job's top join.")
   private boolean partial;
 
+  @Mixin private ConvictedOption convicted;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -76,12 +77,15 @@ public final class ResultCommand implements Callable<Integer> {
       } else if (exportFile != null) {
         output.note("Nothing is exported, since the job has not ended.");
       }
-      PartialResult parts = partial ? client.partial(status, 0, Integer.MAX_VALUE) : null;
+      PartialResult parts =
+          partial && !convicted.withholds(status)
+              ? client.partial(status, 0, Integer.MAX_VALUE)
+              : null;
       if (parts != null && (parts.total() != null || !status.hasValue())) {
-        return PartialResults.show(parts, valueFile, output);
+        return PartialResults.show(parts, valueFile, convicted, output);
       }
-      if (valueFile == null || !status.hasValue()) {
-        return Results.show(status, client, grid.profile(output), output);
+      if (valueFile == null || !status.hasValue() || convicted.withholds(status)) {
+        return Results.show(status, client, grid.profile(output), convicted, output);
       }
       Map<String, @Nullable Object> object = JobJson.result(status);
       // A script may take the file itself for a sign that the job has ended.
@@ -89,7 +93,7 @@ public final class ResultCommand implements Callable<Integer> {
       Json.write(JobJson.outcomeIn(object).remove("value"), file);
       JobJson.outcomeIn(object).put("file", file.toString());
       output.note(Results.assurance(chain));
-      Results.warnOfConvicted(status, output);
+      convicted.warn(status, output);
       if (chain.hasEnded()) {
         output.answer(object, "The value is in " + file);
       } else {

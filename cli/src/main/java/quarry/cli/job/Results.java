@@ -27,9 +27,19 @@ public final class Results {
   private Results() {}
 
   /** Returns the exit status. */
-  public static int show(JobStatus status, GridClient client, Profile profile, Output output)
+  public static int show(
+      JobStatus status,
+      GridClient client,
+      Profile profile,
+      ConvictedOption convicted,
+      Output output)
       throws InterruptedException {
-    if (status.notFinal() != null) {
+    if (status.hasValue() && convicted.withholds(status)) {
+      convicted.warn(status, output);
+      output.answerScripts(convicted.shown(status, JobJson.result(status)));
+      return convicted.exitStatus(status);
+    } else if (status.notFinal() != null) {
+      convicted.warn(status, output);
       return showNotFinal(status, status.notFinal().outcome(), output);
     }
     Chain chain = status.chain();
@@ -44,7 +54,7 @@ public final class Results {
     } else {
       output.note(assurance(chain));
     }
-    warnOfConvicted(status, output);
+    convicted.warn(status, output);
     if (outcome != null && outcome.hasValue()) {
       output.answerValue(JobJson.result(status));
     } else {
@@ -91,14 +101,6 @@ public final class Results {
     return collusion == 0
         ? "Audited, not certified: at --collusion 0, one liar could have changed this result."
         : "Certified: right unless %d members agreed on a lie.".formatted(collusion + 1);
-  }
-
-  static void warnOfConvicted(JobStatus status, Output output) {
-    if (!status.convicted().isEmpty()) {
-      output.note(
-          "Warning: a part of this result may rest on the word of %s alone, since convicted of a wrong answer (see `quarry lies`). Submit the job again before you rely on it."
-              .formatted(String.join(" and ", status.convictedNames())));
-    }
   }
 
   static int exitStatus(Chain chain) {

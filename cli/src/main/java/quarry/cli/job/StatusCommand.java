@@ -28,6 +28,7 @@ public final class StatusCommand implements Callable<Integer> {
   private static final int MAX_SHOWN_BYTES = 1 << 20;
 
   @Mixin private JobReference job;
+  @Mixin private ConvictedOption convicted;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -36,12 +37,13 @@ public final class StatusCommand implements Callable<Integer> {
     try (GridClient client = grid.connect(output)) {
       JobStatus status = client.statusForProfile(job.resolve(client));
       if (output.isJson()) {
-        output.answerScripts(JobJson.status(client.withValue(status)));
+        output.answerScripts(convicted.shown(status, JobJson.status(client.withValue(status))));
       } else {
         output.answer(
             "", describe(isShown(status.valueBytes()) ? client.withValue(status) : status));
       }
-      return Results.exitStatus(status.chain());
+      convicted.warn(status, output);
+      return convicted.exitStatus(status);
     }
   }
 

@@ -54,6 +54,7 @@ public final class SubmitCommand implements Callable<Integer> {
       description = "Settle a submission that got no answer. It stays one job.")
   private @Nullable String retry;
 
+  @Mixin private ConvictedOption convicted;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -84,7 +85,7 @@ public final class SubmitCommand implements Callable<Integer> {
               () -> output.note("\nThe job goes on. To follow it: quarry result --wait " + id))) {
         end = new Follower(client, output).follow(id, Follower.FOR_EVER, _ -> {});
       }
-      return Results.show(end, client, grid.profile(output), output);
+      return Results.show(end, client, grid.profile(output), convicted, output);
     }
   }
 

@@ -20,7 +20,9 @@ import quarry.cli.GridOptions;
 import quarry.cli.OnInterrupt;
 import quarry.cli.Output;
 import quarry.cli.Problem;
+import quarry.cli.Spreadsheet;
 import quarry.cli.Startup;
+import quarry.cli.TableOptions;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -62,7 +64,10 @@ public final class SweepCommand implements Callable<Integer> {
       description = "Gets the table's rows, with the further columns value and error.")
   private Path outputFile;
 
+  @Mixin private TableOptions tableOptions;
+  @Mixin private CellOptions cellOptions;
   @Mixin private JobSettings settings;
+  @Mixin private ConvictedOption convicted;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
 
@@ -79,7 +84,7 @@ public final class SweepCommand implements Callable<Integer> {
     requireNoSourceAsOutput();
     try (GridClient client = grid.connect(output);
         SweepFolder folder = new SweepFolder(outputFile);
-        SweepTable table = new SweepTable(tableFile, folder.table)) {
+        SweepTable table = new SweepTable(tableFile, folder.table, tableOptions, cellOptions)) {
       client.warm();
       JobPackage job =
           source.prepareSweep(
@@ -92,21 +97,17 @@ public final class SweepCommand implements Callable<Integer> {
               table,
               folder.tasks,
               output);
+      output.note(table.inWords() + " This is " + job.title() + ".");
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash id = save(options.draft(job, client), folder, client);
         output.note("Saved as " + id.hex());
-        int status = follow(id, table, client);
-        if (status == Exit.OK) {
-          folder.forget();
-        }
-        return status;
+        return follow(id, table, folder, client);
       } catch (GridException.NoAnswer e) {
         throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". " + AGAIN);
       }
     } catch (CsvParseException e) {
-      throw Problem.usage(
-          tableFile + " is not a CSV table: check its quotes (" + e.getMessage() + ")");
+      throw Spreadsheet.badQuotes(tableFile, e);
     }
   }
 
@@ -210,21 +211,53 @@ public final class SweepCommand implements Callable<Integer> {
     }
   }
 
-  private int follow(Hash id, SweepTable table, GridClient client)
+  /** {@code early} counts the rows that were written before the job had its outcome. */
+  private record Written(PartialResult rest, int early, int rows, int errors) {}
+
+  private int follow(Hash id, SweepTable table, SweepFolder folder, GridClient client)
       throws IOException, InterruptedException {
-    try (SweepOutput rows = new SweepOutput(outputFile, table)) {
+    Path file = folder.rowsSoFar();
+    if (!file.equals(outputFile)) {
+      output.note(
+          "%s stays until all new rows are there. They go to %s.".formatted(outputFile, file));
+    }
+    Written written;
+    try (SweepOutput rows = new SweepOutput(file, table)) {
       Follower follower = new Follower(client, output);
       JobStatus end = follower.await(id, AGAIN, status -> addRows(status, rows, follower, client));
-      PartialResult rest = client.partial(end, rows.written(), Integer.MAX_VALUE);
-      rows.finish(rest);
-      if (!rows.isOnDisk()) {
-        throw Problem.usage(
-            "another program has changed "
-                + outputFile
-                + ", so it may lack rows. To write it anew, run the same command again.");
-      }
-      return report(rest, rows);
+      written = finish(rows, file, end, client);
     }
+    JobStatus end = written.rest().status();
+    boolean isWhole = end.hasValue() && !convicted.withholds(end);
+    if (isWhole && written.early() > 0 && Files.isRegularFile(file)) {
+      // A part that was read early may have been done again since, after a lie was proven.
+      file = folder.rows;
+      try (SweepOutput rows = new SweepOutput(file, table)) {
+        written = finish(rows, file, end, client);
+      }
+    }
+    if (isWhole && !file.equals(outputFile)) {
+      folder.publishRows();
+      file = outputFile;
+    }
+    if (end.hasValue() && end.chain().hasEnded()) {
+      folder.forget();
+    }
+    return report(written, file);
+  }
+
+  private static Written finish(SweepOutput rows, Path file, JobStatus end, GridClient client)
+      throws IOException {
+    int early = rows.written();
+    PartialResult rest = client.partial(end, early, Integer.MAX_VALUE);
+    rows.finish(rest);
+    if (!rows.isOnDisk()) {
+      throw Problem.usage(
+          "another program has changed "
+              + file
+              + ", so it may lack rows. To write it anew, run the same command again.");
+    }
+    return new Written(rest, early, rows.written(), rows.errors());
   }
 
   private void addRows(JobStatus status, SweepOutput rows, Follower follower, GridClient client) {
@@ -247,7 +280,8 @@ public final class SweepCommand implements Callable<Integer> {
     nextReadNanos = startNanos + Math.max(READ_GAP_NANOS, 4 * (System.nanoTime() - startNanos));
   }
 
-  private int report(PartialResult rest, SweepOutput rows) {
+  private int report(Written written, Path file) {
+    PartialResult rest = written.rest();
     JobStatus end = rest.status();
     Map<String, @Nullable Object> object = rest.about();
     if (!end.hasValue()) {
@@ -259,15 +293,16 @@ public final class SweepCommand implements Callable<Integer> {
                   + AGAIN);
     }
     output.note(Results.assurance(end.chain()));
-    Results.warnOfConvicted(end, output);
+    convicted.warn(end, output);
     Results.warnIfNotFinal(end, output);
-    object.put("rows", rows.written());
-    object.put("errors", rows.errors());
-    object.put("file", outputFile.toString());
+    object.put("rows", written.rows());
+    object.put("errors", written.errors());
+    object.put("file", file.toString());
     output.answer(
         object,
         "Rows in %s: %,d with a value, %,d with an error"
-            .formatted(outputFile, rows.written() - rows.errors(), rows.errors()));
-    return Results.exitStatus(end.chain());
+            .formatted(file, written.rows() - written.errors(), written.errors()));
+    int status = convicted.exitStatus(end);
+    return status == Exit.OK && written.errors() > 0 ? Exit.FAILED : status;
   }
 }

@@ -20,14 +20,18 @@ import quarry.wire.JobRecord;
 import quarry.wire.Submission;
 
 /**
- * What an unfinished sweep keeps beside its output. Only its signed job, and the IDs of the results
- * that it reads, outlast the command.
+ * What an unfinished sweep keeps beside its output. Only its signed job, the IDs of the results
+ * that it reads, and rows that are in no output outlast the command.
  */
 final class SweepFolder implements AutoCloseable {
   /** A copy, since the user may edit the table while its sweep runs. */
   final Path table;
 
   final Path tasks;
+
+  /** Takes the rows in place of an output that must stay until they are all there. */
+  final Path rows;
+
   private final Path output;
   private final Path folder;
   private final Path job;
@@ -41,6 +45,7 @@ final class SweepFolder implements AutoCloseable {
     folder = Files.createDirectories(Path.of(output + ".sweep"));
     table = folder.resolve("table");
     tasks = folder.resolve("tasks");
+    rows = folder.resolve("rows.csv");
     job = folder.resolve("job");
     results = folder.resolve("results");
     lockFile = folder.resolve("lock");
@@ -101,6 +106,18 @@ final class SweepFolder implements AutoCloseable {
     }
   }
 
+  /** Where to write rows as they come. An output that has anything in it is not touched yet. */
+  Path rowsSoFar() throws IOException {
+    Files.deleteIfExists(rows);
+    return Files.isRegularFile(output) && Files.size(output) > 0 ? rows : output;
+  }
+
+  /** Replaces the output in one step. */
+  void publishRows() throws IOException {
+    WholeFiles.write(output, out -> Files.copy(rows, out));
+    Files.delete(rows);
+  }
+
   void forget() throws IOException {
     Files.deleteIfExists(job);
     Files.deleteIfExists(results);
@@ -113,7 +130,7 @@ final class SweepFolder implements AutoCloseable {
       Files.deleteIfExists(tasks);
       Files.deleteIfExists(lockFile);
     }
-    // This fails while it has a job.
+    // This fails while it has a job or rows.
     folder.toFile().delete();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,9 +34,12 @@ import quarry.runtime.job.Sweep;
 
 /** Writes a sweep's rows in their order, each with its value or error. */
 final class SweepOutput implements AutoCloseable {
-  private static final Pattern FORMULA = Pattern.compile("\\s*[-=+@]|[\t\r]");
+  /** The titles that it adds. */
+  static final List<String> ANSWERS = List.of("value", "error");
+
   private static final Pattern NUMBERS =
-      Pattern.compile("(?:\\s*+[-+]?+(?:[\\d._]++(?:[eE][-+]?+\\d++)?+|Infinity)\\s*+(?:,|$))++");
+      Pattern.compile(
+          "(?:\\s*+[-+]?+(?:[\\d._]++(?:[eE][-+]?+\\d++)?+|(?i:infinity|inf|nan))\\s*+(?:,|$))++");
 
   private static final Pattern HEADER_END = Pattern.compile(",value,error\\R");
   private static final int MAX_HEADER_BYTES = 1 << 20;
@@ -55,6 +59,9 @@ final class SweepOutput implements AutoCloseable {
   private int written;
   private int errors;
 
+  /** Without quotes, such a row would be read again as no row. */
+  private boolean isBlankRow;
+
   SweepOutput(Path file, SweepTable table) throws IOException {
     rows = table.rows();
     columns = table.titles().size();
@@ -65,8 +72,24 @@ final class SweepOutput implements AutoCloseable {
     lastRow = new OnInterrupt(batch::freeze);
     Writer text = new EscapingWriter(new OutputStreamWriter(batch, UTF_8), _ -> false);
     text.write(table.hasByteOrderMark() ? "\uFEFF" : "");
-    out = CsvWriter.builder().lineDelimiter(LineDelimiter.PLATFORM).build(text);
-    write(table.titles(), "value", "error");
+    QuoteStrategy blankRows =
+        new QuoteStrategy() {
+          @Override
+          public boolean quoteEmpty(int line, int field) {
+            return isBlankRow;
+          }
+
+          @Override
+          public boolean quoteValue(int line, int field, String value) {
+            return isBlankRow;
+          }
+        };
+    out =
+        CsvWriter.builder()
+            .lineDelimiter(LineDelimiter.PLATFORM)
+            .quoteStrategy(blankRows)
+            .build(text);
+    write(table.titles(), ANSWERS.getFirst(), ANSWERS.getLast());
     batch.passOn();
   }
 
@@ -153,10 +176,11 @@ final class SweepOutput implements AutoCloseable {
     List<String> cells = new ArrayList<>();
     for (int i = 0; i < columns; i++) {
       String cell = i < given.size() ? given.get(i) : "";
-      cells.add(NUMBERS.matcher(cell).matches() ? cell : asText(cell));
+      cells.add(NUMBERS.matcher(cell).matches() ? cell : Apostrophes.guard(cell));
     }
     cells.add(value);
     cells.add(error);
+    isBlankRow = cells.stream().allMatch(String::isBlank);
     out.writeRecord(cells);
     out.flush();
     batch.endRow();
@@ -164,15 +188,10 @@ final class SweepOutput implements AutoCloseable {
 
   private static String cellOf(@Nullable Object value) {
     return switch (value) {
-      case String text -> asText(text);
+      case String text -> Apostrophes.guard(text);
       case Number number -> number.toString();
       case null, default -> Json.write(value);
     };
-  }
-
-  /** A spreadsheet would run it as a formula, and shows what follows an apostrophe as text. */
-  private static String asText(String text) {
-    return FORMULA.matcher(text).lookingAt() ? "'" + text : text;
   }
 
   @Override

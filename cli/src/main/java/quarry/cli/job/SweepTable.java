@@ -1,6 +1,7 @@
 package quarry.cli.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,34 +11,82 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.cli.HeaderSearch;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
-import quarry.cli.Spreadsheet.Cells;
+import quarry.cli.TableOptions;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.job.Sweep;
 
-/** A sweep's table. It is read once for the tasks and once for the output, and never held. */
+/** A sweep's table. It is read several times, and never held. */
 final class SweepTable implements Sweep.Source, AutoCloseable {
+  private static final Pattern NUMERIC = Pattern.compile("(?i)\\d|nan|inf");
+
   private final Path name;
   private final Path copy;
+  private final TableOptions options;
+  private final CellOptions cellOptions;
   private final Charset charset;
   private final String start;
   private Spreadsheet.@Nullable Layout layout;
+  private @Nullable Decimals decimals;
+  private List<Column> columns = List.of();
   private Stream<Spreadsheet.Row> reading = Stream.empty();
+
+  /** Where an earlier sweep's value and error stand, if the new ones replace them. */
+  private int replaced = -1;
+
+  /** Null if nothing says what an apostrophe before a sign means. */
+  private @Nullable Boolean dropsApostrophes;
 
   /** Programs that quote every cell write an empty row as "","". If that can be data, it is. */
   private boolean takesBlankRows;
 
-  SweepTable(Path file, Path copy) throws IOException {
+  /** A job's components, as the columns that its table's header names. */
+  private record Components(SequencedMap<String, Class<?>> types) implements HeaderSearch.Columns {
+    @Override
+    public long namedBy(List<String> titles) {
+      return titles.stream().map(this::named).flatMap(Optional::stream).distinct().count();
+    }
+
+    @Override
+    public boolean mayHold(String title, String cell) {
+      return !columnUnder(title).isNumber() || NUMERIC.matcher(cell).find();
+    }
+
+    @Override
+    public boolean mayBeOneColumn(List<String> titles) {
+      return columnUnder(titles.getFirst()) == Column.FRACTION && named(titles.getLast()).isEmpty();
+    }
+
+    Column columnUnder(String title) {
+      return types.isEmpty()
+          ? Column.ARGUMENT
+          : named(title).map(types::get).map(Column::of).orElse(Column.UNREAD);
+    }
+
+    Optional<String> named(String title) {
+      return Optional.of(title.strip())
+          .filter(types::containsKey)
+          .or(() -> types.keySet().stream().filter(it -> Sweep.names(title, it)).findFirst());
+    }
+  }
+
+  SweepTable(Path file, Path copy, TableOptions options, CellOptions cellOptions)
+      throws IOException {
     this.name = file;
     this.copy = copy;
+    this.options = options;
+    this.cellOptions = cellOptions;
     if (Files.isDirectory(file)) {
       throw Problem.usage("the table " + file + " is a folder");
     }
@@ -53,50 +102,57 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
 
   @Override
   public Sweep.Table open(SequencedMap<String, Class<?>> types) throws IOException {
-    Set<String> components = types.keySet();
-    Function<String, Cells> cellsUnder =
-        title ->
-            types.entrySet().stream()
-                .filter(it -> Sweep.names(title, it.getKey()))
-                .map(it -> cellsOf(it.getValue()))
-                .findFirst()
-                .orElse(Cells.UNREAD);
+    Components components = new Components(types);
+    HeaderSearch search = new HeaderSearch(name, this::text, options);
     layout =
-        components.isEmpty()
-            ? Spreadsheet.layoutOf(name, this::text)
-            : Spreadsheet.typedLayoutOf(
-                name, this::text, String.join("\" or \"", components), cellsUnder);
-    takesBlankRows =
-        titles().size() == 1
-            || (!components.isEmpty()
-                && components.stream()
-                    .filter(it -> titles().stream().anyMatch(title -> Sweep.names(title, it)))
-                    .allMatch(it -> mayBeBlank(requireNonNull(types.get(it)))));
-    if (titles().size() == 1 && cellsUnder.apply(titles().getFirst()) == Cells.TEXT) {
+        types.isEmpty()
+            ? search.firstRow()
+            : search.naming(List.copyOf(types.keySet()), components);
+    columns = new ArrayList<>(layout.titles().stream().map(components::columnUnder).toList());
+    dropsApostrophes = cellOptions.dropsApostrophes();
+    int answers = earlierAnswers();
+    if (answers >= 0) {
+      dropsApostrophes = requireNonNullElse(dropsApostrophes, true);
+      // A job may read them, as the next stage.
+      if (components.namedBy(without(answers, layout.titles()))
+          == components.namedBy(layout.titles())) {
+        replaced = answers;
+        Collections.fill(columns.subList(answers, answers + 2), Column.TEXT);
+      }
+    }
+    takesBlankRows = titles().size() == 1 || columns.stream().allMatch(Column::mayBeBlank);
+    if (columns.equals(List.of(Column.TEXT))) {
       layout.requireNoLineOfSpaces(name, text());
     }
-    if (layout.separator() != ';') {
-      List<Cells> columns =
-          titles().stream()
-              .map(components.isEmpty() ? _ -> Cells.WITH_COMMAS : cellsUnder)
-              .toList();
-      ThousandsPoints.requireNone(name, columns, layout.separator(), rows());
-    }
-    return new Sweep.Table(titles(), rows(), layout.separator() == ';');
+    decimals = new Decimals(cellOptions.mark(), layout);
+    decimals.survey(columns, written().iterator());
+    return new Sweep.Table(titles(), rows(), false);
   }
 
-  private static Cells cellsOf(Class<?> type) {
-    if (type.isArray()) {
-      return cellsOf(type.getComponentType()) == Cells.TEXT ? Cells.TEXT : Cells.WITH_COMMAS;
-    } else if (mayBeBlank(type)) {
-      return Cells.TEXT;
-    }
-    return Sweep.FRACTIONS.contains(type) ? Cells.WITH_COMMAS : Cells.PLAIN;
+  /** Where the columns value and error of a sweep's output begin, or -1. No row has both. */
+  private int earlierAnswers() throws IOException {
+    int at = Collections.lastIndexOfSubList(requireNonNull(layout).titles(), SweepOutput.ANSWERS);
+    return at > 0 && written().allMatch(row -> row.cell(at).isEmpty() || row.cell(at + 1).isEmpty())
+        ? at
+        : -1;
   }
 
-  private static boolean mayBeBlank(Class<?> type) {
-    return type.isArray()
-        || Set.of(String.class, char.class, Character.class, List.class).contains(type);
+  private static List<String> without(int answers, List<String> cells) {
+    List<String> rest = new ArrayList<>(cells);
+    if (answers >= 0) {
+      rest.subList(Math.min(answers, rest.size()), Math.min(answers + 2, rest.size())).clear();
+    }
+    return rest;
+  }
+
+  /** How the table was read. */
+  String inWords() {
+    return "Read %s %s%s.%s"
+        .formatted(
+            name,
+            requireNonNull(layout).inWords(),
+            requireNonNull(decimals).mark() == Decimals.Mark.COMMA ? ", and decimal commas" : "",
+            replaced >= 0 ? " Its value and error are an earlier sweep's, and are left out." : "");
   }
 
   /** Some spreadsheets need one to read UTF-8. */
@@ -105,17 +161,61 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   }
 
   List<String> titles() {
-    return requireNonNull(layout).titles();
+    return without(replaced, requireNonNull(layout).titles()).stream()
+        .map(it -> Boolean.TRUE.equals(dropsApostrophes) ? Apostrophes.unguard(it) : it)
+        .toList();
   }
 
-  /** From the first again. */
+  /** The rows as the job gets them, from the first again. */
   Iterator<Sweep.Row> rows() throws IOException {
+    return written()
+        .filter(row -> takesBlankRows || !row.cells().stream().allMatch(String::isEmpty))
+        .map(this::meant)
+        .iterator();
+  }
+
+  private Sweep.Row meant(Spreadsheet.Row row) {
+    List<String> titles = requireNonNull(layout).titles();
+    if (titles.size() > 1 && options.headerLine() == null && row.cells().equals(titles)) {
+      throw refusal(row, "it repeats the header. Delete it, or keep it as data with --header-line");
+    } else if (row.cells().size() > titles.size()) {
+      throw refusal(
+          row,
+          "it has more cells than the header. Give each column a title, and put a list in quotes. If line %d is not the header, or the separator is another, pass --header-line or --delimiter"
+              .formatted(layout.headerLine()));
+    }
+    List<String> cells = new ArrayList<>(row.cells());
+    for (int i = 0; i < cells.size(); i++) {
+      try {
+        cells.set(i, requireNonNull(decimals).plain(unguarded(row, i), columns.get(i)));
+      } catch (Decimals.Doubt doubt) {
+        throw refusal(row, String.valueOf(doubt.getMessage()));
+      }
+    }
+    return new Sweep.Row(row.line(), without(replaced, cells));
+  }
+
+  private String unguarded(Spreadsheet.Row row, int column) {
+    String cell = row.cell(column);
+    if (dropsApostrophes != null) {
+      return dropsApostrophes ? Apostrophes.unguard(cell) : cell;
+    } else if (columns.get(column) != Column.UNREAD && Apostrophes.isGuarded(cell)) {
+      throw refusal(
+          row,
+          "%s may be %s, as a sweep's output writes that. Say which with --apostrophes drop or --apostrophes keep"
+              .formatted(cell, Apostrophes.unguard(cell)));
+    }
+    return cell;
+  }
+
+  private Problem refusal(Spreadsheet.Row row, String why) {
+    return Problem.usage(name + ", row " + row.line() + ": " + why);
+  }
+
+  private Stream<Spreadsheet.Row> written() throws IOException {
     close();
     reading = requireNonNull(layout).rows(name, text());
-    return reading
-        .filter(row -> takesBlankRows || !row.cells().stream().allMatch(String::isEmpty))
-        .map(row -> new Sweep.Row(row.line(), row.cells()))
-        .iterator();
+    return reading;
   }
 
   private BufferedReader text() throws IOException {

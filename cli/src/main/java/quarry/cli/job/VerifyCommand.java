@@ -33,6 +33,7 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "The key of the cooperative that must have signed it (default: the profile's).")
   private @Nullable String rootKey;
 
+  @Mixin private ConvictedOption convicted;
   @Mixin private ProfileOption profile;
   @Mixin private Output output;
 
@@ -47,13 +48,19 @@ public final class VerifyCommand implements Callable<Integer> {
     String signedUnder = Hash.from(result.charter().getRootKey()).hex();
     String expected = expectedKey();
     if (expected == null) {
-      output.note("Anyone can found a cooperative: compare its key with one that you trust.");
+      throw invalid(
+          "anyone can found a cooperative, and there is no profile here to say which you trust. Ask its operator for its root key, and pass that with --root-key");
     } else if (!expected.equals(signedUnder)) {
       throw invalid(
           "it is from another cooperative; to trust that, pass --root-key " + signedUnder);
     }
     noteIfCertifiedByKeys(result.chain());
-    Results.warnOfConvicted(result.status(), output);
+    convicted.warn(result.status(), output);
+    if (convicted.withholds(result.status())) {
+      throw new Problem(Exit.CONVICTED, file + " is signed, but may rest on convicted members")
+          .with("valid", false)
+          .with("convicted", result.status().convictedNames());
+    }
     Map<String, @Nullable Object> object = JobJson.result(result.status());
     object.put("valid", true);
     object.put("root_key", signedUnder);

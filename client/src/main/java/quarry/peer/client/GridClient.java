@@ -234,10 +234,9 @@ public final class GridClient implements AutoCloseable {
   public void addResult(InputPacker inputs, String name, Hash id) throws IOException {
     JobStatus status = status(id);
     Chain chain = status.chain();
-    Resumption.require(
-        status.convicted().isEmpty(),
-        "the result of %s may rest on the word of %s alone, since convicted of a wrong answer; submit that job again"
-            .formatted(id, String.join(" and ", status.convictedNames())));
+    if (!status.convicted().isEmpty()) {
+      throw new GridException.Refused(JobJson.doubtAbout(status) + "; submit that job again");
+    }
     Resumption.require(
         chain.state() == JobListing.State.DONE,
         "only a job that is done has a result, and " + id + " is not");
@@ -290,9 +289,14 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.profile(id, done));
   }
 
-  /** Returns when the job ends, or after the wait with where it stands. A value comes whole. */
+  /**
+   * Returns when the job ends, or after the wait with where it stands. A value comes whole.
+   *
+   * @throws GridException.Convicted if it may rest on convicted members. {@link #withValue} gives
+   *     it even then
+   */
   public JobStatus result(Hash id, Duration wait) throws IOException {
-    return withValue(status(id, wait));
+    return withValue(GridException.Convicted.requireNone(status(id, wait)));
   }
 
   /**
@@ -306,12 +310,12 @@ public final class GridClient implements AutoCloseable {
       long leftMs = waitMs - (loop.nowMs() - startMs);
       JobStatus status = status(id, Duration.ofMillis(Math.clamp(leftMs, 0, FOLLOW_POLL_MS)));
       if (status.chain().hasEnded() || status.notFinal() != null || leftMs <= FOLLOW_POLL_MS) {
-        return withValue(status);
+        return withValue(GridException.Convicted.requireNone(status));
       }
     }
   }
 
-  /** As {@link #result}, but leaves a large value on the grid. */
+  /** As {@link #result}, but leaves a large value on the grid, and only names convicted members. */
   public JobStatus status(Hash id, Duration wait) throws IOException {
     long waitMs = TimeUnit.MILLISECONDS.convert(wait);
     return answer(done -> client.result(id, waitMs, done));
@@ -335,7 +339,7 @@ public final class GridClient implements AutoCloseable {
 
   /** The certified values of the finished parts of a job's top join, whatever the job's state. */
   public PartialResult partial(Hash id) throws IOException {
-    return partial(status(id), 0, Integer.MAX_VALUE);
+    return partial(GridException.Convicted.requireNone(status(id)), 0, Integer.MAX_VALUE);
   }
 
   /** The same, with only the parts from index {@code from} up to {@code to}. */

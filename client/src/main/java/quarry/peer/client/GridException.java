@@ -2,8 +2,10 @@ package quarry.peer.client;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import quarry.core.client.JobStatus;
 
-/** The three ways in which a request to the grid comes to nothing. */
+/** The ways in which a request to the grid comes to nothing. */
 public abstract sealed class GridException extends IOException {
   private GridException(String reason) {
     super(reason);
@@ -27,6 +29,28 @@ public abstract sealed class GridException extends IOException {
   public static final class Refused extends GridException {
     Refused(String reason) {
       super(reason);
+    }
+  }
+
+  /** The result may rest on members who were convicted of a lie. Submit the job again. */
+  public static final class Convicted extends GridException {
+    private final List<String> members;
+
+    private Convicted(JobStatus status) {
+      super(JobJson.doubtAbout(status) + "; submit that job again");
+      members = status.convictedNames();
+    }
+
+    /** Returns the status, unless its outcome is in that doubt. */
+    public static JobStatus requireNone(JobStatus status) throws Convicted {
+      if (!status.convicted().isEmpty()) {
+        throw new Convicted(status);
+      }
+      return status;
+    }
+
+    public List<String> members() {
+      return members;
     }
   }
 

@@ -82,6 +82,12 @@ public final class JobJson {
     return chain.job().collusion() == 0 ? "audited" : "certified";
   }
 
+  /** For a status that names convicted members. */
+  public static String doubtAbout(JobStatus status) {
+    return "a part of the result of %s may rest on the word of %s alone, since convicted of a wrong answer"
+        .formatted(status.chain().id(), String.join(" and ", status.convictedNames()));
+  }
+
   /** The result, and the members on whose word alone it may rest and who were convicted since. */
   public static Map<String, @Nullable Object> result(JobStatus status) {
     return withValueAtHand(status, decoder -> result(status, decoder));

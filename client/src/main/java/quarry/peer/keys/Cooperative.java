@@ -224,12 +224,14 @@ public final class Cooperative {
     List<InvitationFile.Builder> invitations = new ArrayList<>();
     change(() -> {
       MemberNames names = names();
+      CampusNames campuses = campuses();
       Map<String, MemberCertificate> earlier = membersByName();
       List<MemberCertificate> signed = new ArrayList<>();
       for (Terms terms : people) {
         names.add(terms.name());
         Ed25519Key key = currentKeyOf(terms.name());
-        MemberCertificate member = certify(terms, key, earlier.get(terms.name()), turns);
+        MemberCertificate member =
+            certify(terms.spelt(campuses), key, earlier.get(terms.name()), turns);
         signed.add(member);
         invitations.add(InvitationFile.newBuilder().setOwnerSeed(key.seed()).setMember(member));
       }
@@ -337,6 +339,11 @@ public final class Cooperative {
   /** A copy of the members' names, against which new ones can be tried. */
   public MemberNames names() {
     return new MemberNames(members().stream().map(MemberCertificate.Body::getName).toList());
+  }
+
+  /** A copy of the campuses' spellings. */
+  public CampusNames campuses() {
+    return new CampusNames(members().stream().map(MemberCertificate.Body::getCampus).toList());
   }
 
   /** The terms on which someone was last invited. */

@@ -49,7 +49,8 @@ public final class MemberNames {
     byFolded.putIfAbsent(folded(name), name);
   }
 
-  private static String folded(String name) {
+  /** The same for spellings that differ only in case, spaces or Unicode form. */
+  public static String folded(String name) {
     String plain = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     return UNSEEN.matcher(plain).replaceAll("");
   }

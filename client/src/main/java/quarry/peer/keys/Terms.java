@@ -34,6 +34,11 @@ public record Terms(
     return new Terms(name, campus, maySubmit, alwaysOn, other, machines);
   }
 
+  /** With the campus as its earlier members have it. */
+  public Terms spelt(CampusNames campuses) {
+    return new Terms(name, campuses.spell(campus), maySubmit, alwaysOn, expires, machines);
+  }
+
   Terms withinRightsOf(Terms other) {
     return new Terms(
         name,

@@ -47,11 +47,6 @@ public final class InputPacker {
    */
   public static final int MAX_SOURCE_JOBS = 62;
 
-  /**
-   * A gateway of release 0.4.0 looks near no further jobs. These stay in memory, and in the ticket.
-   */
-  private static final long MAX_FETCHED_BYTES = 32 << 20;
-
   /** Smaller files share chunks, since each chunk costs a keeper a file and a sync. */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -84,7 +79,6 @@ public final class InputPacker {
   private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
-  private long fetchedBytes;
   private long streamBytes;
   private long placedBytes;
 
@@ -167,20 +161,12 @@ public final class InputPacker {
     }
   }
 
-  /**
-   * Adds another job's value. Its payloads become chunks as they are, so none is read, unless a
-   * gateway would not look for them.
-   */
+  /** Adds another job's value. Its payloads become chunks as they are, so none is read. */
   public InputPacker addResult(String given, Hash job, Rope value) {
     String name = list(given, value.size(), true);
-    boolean isFetched =
-        sourceJobs.size() >= MAX_SOURCE_JOBS
-            && !sourceJobs.contains(job.bytes())
-            && fetchedBytes + value.size() <= MAX_FETCHED_BYTES;
-    fetchedBytes += isFetched ? value.size() : 0;
     List<Runnable> appends = new ArrayList<>();
     for (Piece piece : value.pieces()) {
-      if (piece.isLiteral() || isFetched) {
+      if (piece.isLiteral()) {
         Slice bytes = sliceOf(piece.bytes());
         appends.add(() -> append(bytes));
       } else {

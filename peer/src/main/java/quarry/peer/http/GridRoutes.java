@@ -27,6 +27,7 @@ import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.peer.Daemon;
 import quarry.peer.client.UsageJson;
+import quarry.peer.keys.CampusNames;
 import quarry.wire.GridUsage;
 
 /** The grid as this peer sees it. The peer's thread only copies; all else happens off it. */
@@ -116,7 +117,7 @@ record GridRoutes(
     LivePeers.Snapshot live = request.flag("offline", false) ? offline() : livePeers.look();
     List<Member> found =
         live.members().stream()
-            .filter(it -> campus.isEmpty() || it.identity().campus().equals(campus))
+            .filter(it -> campus.isEmpty() || CampusNames.areOne(it.identity().campus(), campus))
             .filter(it -> search.isEmpty() || matches(it, search))
             .sorted(Comparator.comparing(it -> it.identity().ownerName()))
             .toList();

@@ -26,6 +26,7 @@ import quarry.wire.Progress;
 /** What can be asked about jobs. */
 final class JobRoutes implements AutoCloseable {
   private static final long MAX_WAIT_S = 300;
+  private static final String ACCEPT_CONVICTED = "accept_convicted";
 
   /**
    * One poll of the client's. In a longer wait it would rest between polls, and see an end late.
@@ -65,7 +66,13 @@ final class JobRoutes implements AutoCloseable {
             Route.post("/v1/jobs", this::submit),
             Route.get("/v1/jobs", this::list, "offset", "limit"),
             Route.get("/v1/jobs/{job}", this::status),
-            Route.get("/v1/jobs/{job}/result", this::result, "wait", JobJson.NOT_FINAL, "numbers"),
+            Route.get(
+                "/v1/jobs/{job}/result",
+                this::result,
+                "wait",
+                JobJson.NOT_FINAL,
+                ACCEPT_CONVICTED,
+                "numbers"),
             Route.get(
                 "/v1/jobs/{job}/partial",
                 this::partial,
@@ -73,8 +80,9 @@ final class JobRoutes implements AutoCloseable {
                 "limit",
                 "wait",
                 JobJson.NOT_FINAL,
+                ACCEPT_CONVICTED,
                 "numbers"),
-            Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL),
+            Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL, ACCEPT_CONVICTED),
             Route.get("/v1/jobs/{job}/profile", this::profile),
             Route.post("/v1/jobs/{job}/trace", this::trace),
             Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
@@ -155,7 +163,11 @@ final class JobRoutes implements AutoCloseable {
   private JobStatus findOutcome(Request request, Duration wait, boolean notFinalByDefault)
       throws IOException {
     boolean takesNotFinal = request.flag(JobJson.NOT_FINAL, notFinalByDefault);
+    boolean acceptsConvicted = request.flag(ACCEPT_CONVICTED, false);
     JobStatus status = find(request, wait);
+    if (!acceptsConvicted && (takesNotFinal || status.chain().hasEnded())) {
+      GridException.Convicted.requireNone(status);
+    }
     return takesNotFinal ? status : status.withNotFinal(null);
   }
 

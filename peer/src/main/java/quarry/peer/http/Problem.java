@@ -15,6 +15,7 @@ final class Problem extends RuntimeException {
     NOT_FOUND(404),
     WRONG_METHOD(405),
     KEY_REUSED(409),
+    CONVICTED(409),
     UPLOAD_LOST(410),
     LENGTH_REQUIRED(411),
     TOO_LARGE(413),

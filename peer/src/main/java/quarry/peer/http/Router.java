@@ -73,6 +73,8 @@ record Router(Guard guard, List<Route> routes, Monitor monitor, Duration stallLi
     return switch (failure) {
       case GridException.Busy busy ->
           Problem.busy(String.valueOf(busy.getMessage()), busy.retryAfter().toSeconds());
+      case GridException.Convicted doubt ->
+          Problem.of(Kind.CONVICTED, doubt).with("convicted", doubt.members());
       case GridException.Refused refused -> Problem.of(Kind.REFUSED, refused);
       case GridException.NoAnswer silence -> Problem.of(Kind.NO_ANSWER, silence);
     };

@@ -51,7 +51,7 @@ export function drawValue(status, redraw) {
     Object.assign(state, { busy: "Fetching the value…", trouble: "" });
     redraw();
     try {
-      await use(state, await request(`jobs/${state.id}/value?not_final=${!state.isFinal}`, "GET", AbortSignal.timeout(PATIENCE_MS)));
+      await use(state, await request(`jobs/${state.id}/value?not_final=${!state.isFinal}&accept_convicted=true`, "GET", AbortSignal.timeout(PATIENCE_MS)));
     } catch (error) {
       state.trouble = `The value did not arrive: ${error.message}`;
     }

@@ -20,6 +20,7 @@ import quarry.peer.Daemon;
 import quarry.peer.client.Draft;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException.Convicted;
 import quarry.peer.client.RememberingClients;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
@@ -61,6 +62,16 @@ class SuspectResultTest {
         assertThat(cutOff.status(id).convictedNames()).isEqualTo(status.convictedNames());
         assertThatThrownBy(() -> client.addResult(new InputPacker(), "r", id))
             .hasMessageContaining("convicted");
+        assertThatThrownBy(() -> client.result(id, Duration.ZERO)).isInstanceOf(Convicted.class);
+        assertThatThrownBy(() -> client.follow(id, Duration.ZERO)).isInstanceOf(Convicted.class);
+        assertThatThrownBy(() -> client.partial(id)).isInstanceOf(Convicted.class);
+        try (WebServer server = grid.serve(0)) {
+          for (String route : List.of("/result", "/value", "/partial")) {
+            String path = "/v1/jobs/" + id.hex() + route;
+            assertThat(new Caller(server).get(409, path).get("convicted")).isNotEmpty();
+            new Caller(server).get(200, path + "?accept_convicted=true");
+          }
+        }
         Path file = folder.resolve("export.json");
         ExportedResult.write(status.chain(), status.convicted(), reader.charter(), file);
         assertThat(ExportedResult.verify(file).status().convictedNames())

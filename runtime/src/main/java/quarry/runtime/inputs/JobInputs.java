@@ -37,6 +37,7 @@ public final class JobInputs implements Inputs.Source {
   private static final int FUEL_PER_CALL = 500;
   private static final int FUEL_PER_NAME = 50;
   private static final int FIRST_LINE_END_BYTES = 1 << 10;
+  private static final int FUEL_PER_HEADER = 2000;
   private static final int FUEL_PER_INDEX = 10;
   private static final int NAMES_SHOWN = 20;
 
@@ -50,6 +51,10 @@ public final class JobInputs implements Inputs.Source {
   private final TreeReader reader;
   private final @Nullable Codec codec;
   private final boolean metered;
+
+  // Reading a header again between two ranges would stop the reader from fetching ahead.
+  private @Nullable InputFile lastLookedInto;
+  private @Nullable StoredArray lastArray;
 
   public JobInputs(InputTree tree, ChunkSource source, InputCache cache) {
     this(tree, source, cache, null, true);
@@ -234,12 +239,12 @@ public final class JobInputs implements Inputs.Source {
   }
 
   private @Nullable StoredArray arrayIn(InputFile file) {
-    return StoredArray.of(
-        file,
-        length -> {
-          charge(FUEL_PER_CALL + (long) FUEL_PER_INDEX * length);
-          return read(file, 0, length);
-        });
+    charge(FUEL_PER_HEADER);
+    if (!file.equals(lastLookedInto)) {
+      lastArray = StoredArray.of(file, length -> read(file, 0, length));
+      lastLookedInto = file;
+    }
+    return lastArray;
   }
 
   private static <T> T asArray(InputFile file, Supplier<T> reading) {

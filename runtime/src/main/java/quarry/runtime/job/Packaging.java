@@ -184,8 +184,7 @@ public final class Packaging {
             .mapToObj(number -> nextRow(in, number))
             .takeWhile(Optional::isPresent)
             .map(Optional::orElseThrow);
-    return new Sweep.Table(
-        request.getColumnsList(), rows.iterator(), false, request.getHasTuples());
+    return new Sweep.Table(request.getColumnsList(), rows.iterator(), request.getHasTuples());
   }
 
   private static Optional<Sweep.Row> nextRow(InputStream in, long number) {

@@ -4,7 +4,6 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,14 +14,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
+import quarry.model.inputs.InputNames;
 import quarry.model.inputs.InputPacker;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.RowTasks;
@@ -45,19 +43,13 @@ public final class Sweep {
    * Rows, which are read once.
    *
    * @param columns their titles. If there are none, the cells are the first arguments in order
-   * @param hasDecimalCommas whether 2,5 is a number
    * @param hasTuples whether the cells go in order if the titles are not the components' names
    */
-  public record Table(
-      List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas, boolean hasTuples) {
-    public Table(List<String> columns, Iterator<Row> rows, boolean hasDecimalCommas) {
-      this(columns, rows, hasDecimalCommas, false);
-    }
-  }
+  public record Table(List<String> columns, Iterator<Row> rows, boolean hasTuples) {}
 
   /**
    * Finds a table for a root task that has these components. With none, cells are arguments in
-   * order.
+   * order. A list's type is given as that of an array.
    */
   public interface Source {
     Table open(SequencedMap<String, Class<?>> components) throws IOException;
@@ -65,15 +57,6 @@ public final class Sweep {
 
   private static final int MAX_ROWS = 10_000_000;
   private static final Pattern GAPS = Pattern.compile("[\\h\\v_-]+");
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?\\d+,\\d+([eE][-+]?\\d+)?");
-  private static final Pattern POINT_BEFORE_THREE_DIGITS =
-      Pattern.compile("[-+]?[1-9]\\d{0,2}\\.\\d{3}");
-  private static final Pattern THOUSANDS_POINT =
-      Pattern.compile("(?<=\\d)(?<!\\b0)\\.(?=(\\d{3}\\.){0,9}\\d{3},\\d++(?!\\.))");
-
-  /** The types that take a decimal comma. */
-  public static final Set<Class<?>> FRACTIONS =
-      Set.of(double.class, Double.class, float.class, Float.class, BigDecimal.class);
 
   private final Program program;
 
@@ -98,7 +81,9 @@ public final class Sweep {
     components = arguments == null ? List.of() : arguments.components();
     SequencedMap<String, Class<?>> types = new LinkedHashMap<>();
     for (String component : components) {
-      types.put(component, Objects.requireNonNull(arguments).typeOf(types.size()));
+      Class<?> type = Objects.requireNonNull(arguments).typeOf(types.size());
+      types.put(
+          component, type == List.class ? arguments.elementTypeOf(types.size()).arrayType() : type);
     }
     table = source.open(types);
     if (!table.columns().isEmpty() && !components.isEmpty()) {
@@ -118,7 +103,7 @@ public final class Sweep {
   }
 
   private static String loosely(String name) {
-    return GAPS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+    return GAPS.matcher(InputNames.composed(name).toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
   /** The code that a job of one row would have. */
@@ -274,7 +259,7 @@ public final class Sweep {
     }
     if (columnOf.isEmpty()) {
       for (int i = 0; i < width; i++) {
-        words.add(withDecimalPoint(unambiguous(i < cells.size() ? cells.get(i) : "")));
+        words.add(i < cells.size() ? cells.get(i) : "");
       }
       words.addAll(shared);
     }
@@ -286,44 +271,12 @@ public final class Sweep {
     return words;
   }
 
-  private String word(String cell, int component) throws RefusedJob {
+  private String word(String cell, int component) {
     Class<?> type = Objects.requireNonNull(arguments).typeOf(component);
     if (type == String.class || type == char.class || type == Character.class) {
       return cell;
     }
-    String word = unambiguous(cell.replace('\u00a0', ' ').strip());
-    if (table.hasDecimalCommas()
-        && !FRACTIONS.contains(type)
-        && FRACTIONS.contains(arguments.elementTypeOf(component))) {
-      requireOneList(word);
-    }
-    return FRACTIONS.contains(type) ? withDecimalPoint(word) : word;
-  }
-
-  private static void requireOneList(String word) throws RefusedJob {
-    String bare = THOUSANDS_POINT.matcher(word).replaceAll("");
-    if (DECIMAL_COMMA.matcher(bare).find()
-        && Stream.of(bare.split(",\\s+", -1))
-            .allMatch(it -> !it.contains(",") || DECIMAL_COMMA.matcher(it).matches())) {
-      throw new RefusedJob(
-          "%s may be the list %s or %s in a table with semicolons: write one of those"
-              .formatted(word, bare.replaceAll(",(?=\\d)", "."), word.replaceAll(",\\s*", ", ")));
-    }
-  }
-
-  private String unambiguous(String word) throws RefusedJob {
-    if (table.hasDecimalCommas() && POINT_BEFORE_THREE_DIGITS.matcher(word).matches()) {
-      throw new RefusedJob(
-          "%s may be %s or %s in a table with semicolons: write one of those, or save it with commas"
-              .formatted(word, word.replace(".", ""), word.replace('.', ',')));
-    }
-    return word;
-  }
-
-  private String withDecimalPoint(String word) {
-    return table.hasDecimalCommas() && DECIMAL_COMMA.matcher(word).matches()
-        ? word.replace(',', '.')
-        : word;
+    return cell.replace('\u00a0', ' ').strip();
   }
 
   private String jobName() {

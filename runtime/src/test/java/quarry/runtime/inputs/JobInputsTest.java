@@ -269,21 +269,22 @@ class JobInputsTest {
   }
 
   @Test
-  void resultsThatAGatewayWouldNotLookForComeFromTheClient() throws Exception {
-    InputPacker packer = new InputPacker();
+  void manyLargeResultsGiveOneTreeInAnyOrder() throws Exception {
+    List<InputPacker> packers = List.of(new InputPacker(), new InputPacker());
     for (int i = 0; i < 70; i++) {
-      ByteString bytes = ByteString.copyFromUtf8((i + ";").repeat(5000));
-      Piece piece = new Piece(Rope.role(1), bytes.size(), () -> bytes, null);
-      packer.addResult("small" + i, new Hash(0, 0, 0, i), Rope.of(bytes.substring(0, 9)));
-      packer.addResult("large" + i, new Hash(1, 0, 0, i), new Rope.Builder().add(piece).build());
+      addResults(packers.getFirst(), i);
+      addResults(packers.getLast(), 69 - i);
     }
-    InputData data = pack(packer);
-    assertThat(data.local().getSourceJobsList()).hasSize(62).allMatch(it -> Hash.from(it).a() == 1);
-    assertThat(
-            data.local().getRecipesList().stream()
-                .flatMap(it -> it.getSlicesList().stream())
-                .map(it -> it.getData().toStringUtf8()))
-        .contains("62;".repeat(5000), "69;".repeat(5000));
+    InputData data = pack(packers.getFirst());
+    assertThat(data.tree()).isEqualTo(pack(packers.getLast()).tree());
+    assertThat(data.local().getSourceJobsList()).hasSize(70).allMatch(it -> Hash.from(it).a() == 1);
+  }
+
+  private static void addResults(InputPacker packer, int i) {
+    ByteString bytes = ByteString.copyFromUtf8((i + ";").repeat(5000));
+    Piece piece = new Piece(Rope.role(1), bytes.size(), () -> bytes, null);
+    packer.addResult("small" + i, new Hash(0, 0, 0, i), Rope.of(bytes.substring(0, 9)));
+    packer.addResult("large" + i, new Hash(1, 0, 0, i), new Rope.Builder().add(piece).build());
   }
 
   @Test

@@ -1,0 +1,249 @@
+package quarry.cli;
+
+import de.siegmar.fastcsv.reader.CsvParseException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.cli.Spreadsheet.Layout;
+
+/**
+ * Finds the one row that names a table's columns, and the separator under which it does. If none or
+ * two fit, the table is refused. See journal/reading-tables.md.
+ */
+public final class HeaderSearch {
+  private static final int MAX_TITLE_ROWS = 20;
+  private static final Pattern ONLY_SEPARATORS = Pattern.compile("[,;\\h\\v]*+");
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?\\d[\\d.]*+(,\\d++)?([eE][-+]?\\d++)?");
+
+  /** What a reader looks for in a table. */
+  public interface Columns {
+    /** How many of the wanted columns these titles name. */
+    long namedBy(List<String> titles);
+
+    /** False if the cell cannot be data under that title, as a word cannot be a number. */
+    default boolean mayHold(String title, String cell) {
+      return true;
+    }
+
+    /** Whether a header of two titles could be meant as the first alone, over fractions. */
+    default boolean mayBeOneColumn(List<String> titles) {
+      return true;
+    }
+  }
+
+  private final Path file;
+  private final Spreadsheet.Text text;
+  private final TableOptions options;
+
+  /** Each of the first rows under each separator, by line and then by separator. */
+  private final List<Layout> candidates = new ArrayList<>();
+
+  private @Nullable CsvParseException badQuotes;
+
+  public HeaderSearch(Path file, Spreadsheet.Text text, TableOptions options) throws IOException {
+    this.file = file;
+    this.text = text;
+    this.options = options;
+    String separators = options.separators();
+    for (int i = 0; i < separators.length(); i++) {
+      addCandidates(separators.charAt(i));
+    }
+    candidates.sort(Comparator.comparingLong(Layout::headerLine));
+  }
+
+  private void addCandidates(char separator) throws IOException {
+    Integer given = options.headerLine;
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), separator)) {
+      lines
+          .filter(line -> !ONLY_SEPARATORS.matcher(String.join("", line.cells())).matches())
+          .filter(line -> given == null || line.number() == given)
+          .limit(given == null ? MAX_TITLE_ROWS + 1 : 1)
+          .map(line -> Spreadsheet.decoded(file, line))
+          .forEach(line ->
+              candidates.add(
+                  new Layout(separator, line.number(), line.cells().subList(0, line.width()))));
+    } catch (CsvParseException e) {
+      // Quotes that are out of place for one separator may be right for the next.
+      badQuotes = badQuotes == null ? e : badQuotes;
+    }
+  }
+
+  /** The header is the row that names the most columns. {@code wanted} has their names. */
+  public Layout naming(List<String> wanted, Columns columns) throws IOException {
+    long most = candidates.stream().mapToLong(it -> columns.namedBy(it.titles())).max().orElse(0);
+    if (most == 0) {
+      throw noHeader("a header with a column \"" + String.join("\" or \"", wanted) + "\"");
+    }
+    List<Layout> named =
+        candidates.stream().filter(it -> columns.namedBy(it.titles()) == most).toList();
+    Layout chosen = named.getFirst();
+    for (Layout other : named) {
+      boolean isAnother = other.headerLine() > chosen.headerLine() || splitsATitle(other, chosen);
+      if (isAnother && fits(other) && hasRow(other, row -> isData(row, other, columns))) {
+        if (fits(chosen) || !isTitleOf(chosen, other)) {
+          throw twoReadings(chosen, other);
+        }
+        chosen = other;
+      }
+    }
+    return checked(chosen, columns);
+  }
+
+  /** For a table whose columns may have any names. Its header is its first row. */
+  public Layout firstRow() throws IOException {
+    if (candidates.isEmpty()) {
+      throw noHeader("a header");
+    }
+    Layout chosen = candidates.getFirst();
+    for (Layout other : onLineOf(chosen)) {
+      int more = other.titles().size() - chosen.titles().size();
+      boolean isBetter = more > 0 || (more == 0 && (chosen.titles().size() == 1 || !fits(chosen)));
+      if (isBetter && splitsATitle(other, chosen)) {
+        chosen = other;
+      }
+    }
+    if (options.headerLine == null && chosen.titles().stream().allMatch(HeaderSearch::isNumber)) {
+      throw Problem.usage(
+          "%s begins with numbers, where its header should be. Add one, or if those are its titles, pass --header-line %d"
+              .formatted(file, chosen.headerLine()));
+    }
+    return checked(chosen, List::size);
+  }
+
+  /** Holds the chosen line against the other separators, under which it may name nothing. */
+  private Layout checked(Layout chosen, Columns columns) throws IOException {
+    for (Layout other : onLineOf(chosen)) {
+      // "Dose, mg;Patient" names a dose only if it is cut in the wrong place.
+      if (rarity(other) > rarity(chosen) && splitsATitle(other, chosen) && fits(other)) {
+        throw twoReadings(chosen, other);
+      }
+    }
+    List<String> titles = chosen.titles();
+    // A spreadsheet with decimal commas has no semicolon to write if there is one column. Its
+    // title may be "Dose, mg", with a space that no row has.
+    Layout whole = new Layout(';', chosen.headerLine(), List.of(String.join(",", titles)));
+    boolean mayBeOneTitle =
+        titles.size() == 1
+            || (titles.size() == 2
+                && titles.get(1).startsWith(" ")
+                && columns.mayBeOneColumn(titles));
+    if (options.delimiter == null
+        && chosen.separator() == ','
+        && mayBeOneTitle
+        && hasRow(chosen, row -> row.width() > 1)
+        && !hasRow(chosen, row -> row.hasQuotes() || !isOneNumber(row))) {
+      if (titles.size() > 1) {
+        throw twoReadings(chosen, whole);
+      }
+      return whole;
+    }
+    return chosen;
+  }
+
+  private static boolean isOneNumber(CsvLine row) {
+    String joined = String.join(",", row.cells());
+    return isNumber(joined) && (row.width() == 1 || !joined.matches(".*\\.(?!\\d{3}[.,]).*"));
+  }
+
+  private static boolean isNumber(String cell) {
+    return NUMBER.matcher(CsvLine.trimmed(cell)).matches();
+  }
+
+  private static int rarity(Layout layout) {
+    return TableOptions.USUAL_SEPARATORS.indexOf(layout.separator());
+  }
+
+  private List<Layout> onLineOf(Layout layout) {
+    return candidates.stream().filter(it -> it.headerLine() == layout.headerLine()).toList();
+  }
+
+  /** A tab beside a comma only lines the columns up. */
+  private static boolean splitsATitle(Layout one, Layout other) {
+    return !one.titles().equals(other.titles())
+        && other.titles().stream()
+            .anyMatch(title -> CsvLine.trimmed(title).indexOf(one.separator()) >= 0);
+  }
+
+  private static boolean isData(CsvLine row, Layout layout, Columns columns) {
+    for (int i = 0; i < layout.titles().size(); i++) {
+      if (!columns.mayHold(layout.titles().get(i), i < row.width() ? row.cells().get(i) : "")) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it has rows, none wider than its header, and at least half with its separator. */
+  private boolean fits(Layout layout) throws IOException {
+    int width = layout.titles().size();
+    long rows = 0;
+    long split = 0;
+    try (Stream<CsvLine> lines = rowsOf(layout)) {
+      for (Iterator<CsvLine> below = lines.iterator(); below.hasNext(); rows++) {
+        CsvLine line = below.next();
+        if (line.width() > width) {
+          return false;
+        }
+        split += width == 1 || line.cells().size() > 1 ? 1 : 0;
+      }
+    } catch (CsvParseException e) {
+      return false;
+    }
+    return rows > 0 && 2 * split >= rows;
+  }
+
+  /** No row of data may lie between the two, and a few bad rows must not be enough. */
+  private boolean isTitleOf(Layout first, Layout later) throws IOException {
+    List<Layout> above =
+        candidates.stream()
+            .filter(it -> it.separator() == later.separator())
+            .filter(it -> it.headerLine() < later.headerLine())
+            .toList();
+    int width = above.stream().mapToInt(it -> it.titles().size()).max().orElse(0);
+    return above.stream().allMatch(it -> it.headerLine() <= first.headerLine())
+        && !hasRow(later, row -> row.width() <= width);
+  }
+
+  private boolean hasRow(Layout layout, Predicate<CsvLine> test) throws IOException {
+    try (Stream<CsvLine> lines = rowsOf(layout)) {
+      return lines.anyMatch(test);
+    }
+  }
+
+  private Stream<CsvLine> rowsOf(Layout layout) throws IOException {
+    return CsvLine.read(text.open(), layout.separator())
+        .filter(line -> line.number() > layout.headerLine());
+  }
+
+  private Problem noHeader(String wanted) {
+    if (badQuotes != null) {
+      return Spreadsheet.badQuotes(file, badQuotes);
+    }
+    return Problem.usage(
+        "%s needs %s, and %s. --delimiter and --header-line say where to look"
+            .formatted(
+                file,
+                wanted,
+                candidates.isEmpty()
+                    ? "has no row there"
+                    : "has none. It begins " + candidates.getFirst().inWords()));
+  }
+
+  private Problem twoReadings(Layout one, Layout other) {
+    return Problem.usage(
+        "%s can be read in two ways: %s, or %s. Say which with %s"
+            .formatted(
+                file,
+                one.inWords(),
+                other.inWords(),
+                one.headerLine() == other.headerLine() ? "--delimiter" : "--header-line"));
+  }
+}
