@@ -6,8 +6,8 @@
 
 **Cause.** All records of a class had their class's code, since a code must survive travel.
 
-**Fix.** Records and lambdas hash by what cannot change in them. An `IdentityHashMap` uses real addresses, which it never shows. Equal records, arrays and objects from different tasks still have one lasting code. `HashUses` follows each code through arithmetic, arguments, results and fields. Where it only tells objects apart, `DistinctCodes` gives each its own for the rest of the task. See [the design](../identity-codes.md).
+**Fix.** Records and lambdas hash by what cannot change in them. An `IdentityHashMap` uses real addresses, which it never shows. Equal records, arrays and objects from different tasks still have one lasting code. So the author may read such a code only to make a `hashCode`, and a tie-break fails at the line. See [the design](../identity-codes.md).
 
 **Test.** The cases of `language.java.txt` that begin with `Identity`, `ManyLambdasInASet`, and `KnownDifferencesTest`.
 
-**Cost.** A task fails if it hands on such a code, or two objects that tied, even where that would do no harm. Codes that travel within default texts, sums or products can still collide. A task remembers 131,072 objects that have not tied.
+**Cost.** Harmless tie-breaks fail too, as do hand-written tables of such keys. Codes within default texts or `Objects.hash` can still collide, as Java allows.

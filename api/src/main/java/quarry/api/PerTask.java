@@ -21,6 +21,9 @@ import java.lang.annotation.Target;
  * <p>The initialiser must give the same whenever it runs. So it may not use another class's marked
  * state, and an unmarked field that it reads is read-only from then on.
  *
+ * <p>No object that the initialiser made may leave the task: hand on a copy. A generator that it
+ * made may be used only once the task has seeded it.
+ *
  * <p>On a class, it covers all the static fields and blocks of that class, but not those of its
  * nested classes. An enum cannot be marked as a whole.
  */

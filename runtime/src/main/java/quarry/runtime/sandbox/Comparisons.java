@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Conversions;
-import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.Reach;
@@ -39,13 +38,11 @@ final class Comparisons {
 
   /** A lambda's own {@code equals} does not count: lambdas keep their identity in any job. */
   static boolean anyOfObjects(Reach reach) {
-    var hashUses = new HashUses(reach);
     return reach.present().stream()
         .filter(type -> !type.name.contains(AddedNames.LAMBDA))
         .flatMap(type -> type.methods.values().stream())
         .filter(reach::isReached)
-        .anyMatch(
-            method -> isOwnEquals(method) || comparesObjects(method, reach.classes, hashUses));
+        .anyMatch(method -> isOwnEquals(method) || comparesObjects(method, reach.classes));
   }
 
   /**
@@ -107,8 +104,7 @@ final class Comparisons {
         && call.name().stringValue().startsWith(AddedNames.HELPER)); // As javac writes it.
   }
 
-  private static boolean comparesObjects(
-      JobClass.Method method, JobClasses classes, HashUses hashUses) {
+  private static boolean comparesObjects(JobClass.Method method, JobClasses classes) {
     for (int at = 0; at < method.code().size(); at++) {
       if (isSameTest(method, at)) {
         if (method.values().operandsOf(at).stream()
@@ -119,8 +115,6 @@ final class Comparisons {
       } else if (method.code().get(at) instanceof InvokeInstruction call
           && COMPARING.matcher(call.owner().asInternalName() + "." + call.name()).matches()
           && call.type().stringValue().contains("Ljava/")) {
-        return true;
-      } else if (hashUses.of(method, at).isPresent()) {
         return true;
       }
     }

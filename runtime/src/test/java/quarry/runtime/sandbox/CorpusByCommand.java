@@ -24,7 +24,7 @@ import quarry.runtime.oracle.Runs;
 final class CorpusByCommand {
   private static final List<String> FILES =
       List.of("arrivals", "language", "libraries", "memos", "plain-classes", "statics");
-  private static final int JOBS_FROM_EACH = 3;
+  private static final int JOBS_FROM_EACH = 2;
 
   private CorpusByCommand() {}
 

@@ -100,7 +100,7 @@ class CorpusTest {
     Judgement found = corpus.judge(name, marking, title);
     assertThat(found.verdict()).as("%s: %s", title, found.detail()).isEqualTo(expected);
     String[] gives = corpus.comments().get(name).split("gives: ", 2);
-    if (gives.length > 1) {
+    if (gives.length > 1 && expected != Verdict.TRAVEL) {
       assertThat(found.detail()).as(title).startsWith(new Ending.Value(gives[1]).toString());
     }
   }

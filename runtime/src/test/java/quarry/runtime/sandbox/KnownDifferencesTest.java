@@ -9,10 +9,11 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.oracle.Ending;
 
 /** Programs that are prone to differ from plain Java in silence, to fail, or to take no fuel. */
 class KnownDifferencesTest {
@@ -98,32 +99,19 @@ class KnownDifferencesTest {
         "new java.util.concurrent.locks.ReentrantLock().unlock(); return Step.done(\"\");");
   }
 
-  @Test
-  void aMarkedTallyIsReturned() throws IOException {
-    assertThat(
-            complaintAbout(
-                """
-                class Marked { @PerTask static final Tally OWN = new Tally(); }
-                return Step.forward((Task<Tally>) () -> { Marked.OWN.sum++; return Step.done(Marked.OWN); })
-                    .then(tally -> Step.done("" + new Tally().is(tally)));
-                """))
-        .isEmpty();
-  }
-
-  @Test
-  void soIsAMarkedArrayInWhichNothingWasCounted() throws IOException {
-    assertThat(
-            complaintAbout(
-                """
-                class Marked { @PerTask static final int[] LEAST = {99}; @PerTask static final int[] SUM = {0}; @PerTask static int[] best = {-1}; }
-                Task<int[][]> count = () -> {
-                  int[] least = Marked.LEAST;
-                  List.<Integer>of().stream().distinct().forEach(it -> { least[0] = it; Marked.best = new int[] {it}; });
-                  return Step.done(new int[][] {least, Marked.SUM, Marked.best});
-                };
-                return Step.forward(count).then(all -> Step.done(Arrays.deepToString(all)));
-                """))
-        .isEmpty();
+  @ParameterizedTest
+  @CsvSource({"Marked.SUM, true", "Marked.SUM.clone(), false"})
+  void aMarkedTallyIsReturnedOnlyAsACopy(String value, boolean fails) throws IOException {
+    Optional<String> complaint =
+        complaintAbout(
+            """
+            class Marked { @PerTask static final int[] SUM = {0}; }
+            return Step.forward((Task<int[]>) () -> { Marked.SUM[0]++; return Step.done(%s); })
+                .then(sum -> Step.done("" + sum[0]));
+            """
+                .formatted(value));
+    assertThat(complaint.filter(it -> it.contains("hand on a copy"))).isEqualTo(complaint);
+    assertThat(complaint.isPresent()).isEqualTo(fails);
   }
 
   @Test
@@ -136,18 +124,6 @@ class KnownDifferencesTest {
                 return Step.forward(() -> Step.done("" + free.removeAll(List.of(Marked.UP))));
                 """))
         .isPresent();
-  }
-
-  @Test
-  void aQueueBreaksTiesThatDoNotMatter() throws IOException {
-    assertThat(
-            complaintAbout(
-                """
-                Queue<int[]> queue = new PriorityQueue<>(Comparator.comparingInt(System::identityHashCode));
-                queue.addAll(List.of(new int[1], new int[1]));
-                return Step.done("" + queue.size());
-                """))
-        .isEmpty();
   }
 
   @Test
@@ -210,29 +186,21 @@ class KnownDifferencesTest {
         .isPresent();
   }
 
+  /** Java lets hash codes collide, and equal tasks draw equal ones. */
   @Test
-  @ExpectedToFail(value = "equal tasks draw equal codes", withExceptions = AssertionError.class)
-  void objectsOfTwoTasksAreToldApartByTheirDefaultTexts() throws IOException {
-    assertPlainOrStopped(
+  void defaultTextsOfEqualTasksObjectsAreEqualOnEveryPeer() throws Exception {
+    String job =
         """
-        return Step.<String>all(2, _ -> () -> Step.done(new Kind().toString()))
-            .then(texts -> Step.done("" + new HashSet<>(texts).size()));
-        """);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "their order may rest on the codes",
-      withExceptions = AssertionError.class)
-  void arraysThatTiedHarmlesslyAreHandedOn() throws IOException {
-    assertThat(
-            complaintAbout(
-                """
-                List<int[]> rows = new ArrayList<>(List.of(new int[1], new int[1]));
-                rows.sort(Comparator.comparingInt(System::identityHashCode));
-                return Step.done(0).then(_ -> Step.done("" + rows.size()));
-                """))
-        .isEmpty();
+        public record Job() implements Task<Integer> {
+          static class Kind {}
+          public Step<Integer> run() {
+            return Step.<String>all(2, _ -> () -> Step.done(new Kind().toString()))
+                .then(texts -> Step.done(new HashSet<>(texts).size()));
+          }
+        }
+        """;
+    assertThat(PlainJava.runs(TestJobs.source(job).jar(), "texts").underRun())
+        .isEqualTo(new Ending.Value(1));
   }
 
   @ParameterizedTest
@@ -257,48 +225,40 @@ class KnownDifferencesTest {
         .isPresent();
   }
 
+  @Test
+  void defaultTextsOfUnlikeTasksObjectsDiffer() throws IOException {
+    assertThat(
+            complaintAbout(
+                "return Step.<String>all(50, i -> () -> Step.done(i < 0 ? null : new Kind().toString())).then(all -> Step.done(\"\" + Set.copyOf(all).size()));"))
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "return Step.<String>all(50, i -> () -> Step.done(i < 0 ? null : new Kind().toString())).then(all -> Step.done(\"\" + Set.copyOf(all).size()));",
-        "return Step.<Long>all(50, i -> () -> Step.done(31L * new Kind().hashCode() + i / 99)).then(all -> Step.done(\"\" + Set.copyOf(all).size()));",
-        "int a = new Kind().hashCode(), b = new Kind().hashCode(); return Step.done(0).then(_ -> Step.done(\"\" + (a == b)));",
-        """
-        record State(Kind at, int cost) {}
-        return Step.<Kind>all(5, _ -> () -> Step.done(new Kind())).then(all -> {
-          Queue<State> open = new PriorityQueue<>((a, b) -> Integer.compare(a.hashCode(), b.hashCode()));
-          for (Kind it : all) open.add(new State(it, 1));
-          Set<Kind> seen = new HashSet<>();
-          while (!open.isEmpty()) seen.add(open.poll().at);
-          return Step.done("" + seen.containsAll(all));
-        });
-        """
+        "new Kind().hashCode()",
+        "new Object().hashCode()",
+        "new int[1].hashCode()",
+        "new StringBuilder().hashCode()",
+        "List.of(new Kind()).hashCode()",
+        "Objects.hashCode(new Kind())",
+        "System.identityHashCode(\"text\")",
+        "Comparator.comparingInt(System::identityHashCode).compare(new int[1], new int[1])"
       })
-  void identityCodesThatCannotMisleadFailNoJob(String statements) throws IOException {
-    assertThat(complaintAbout(statements)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a code that holds only in its task may be cached",
-      withExceptions = AssertionError.class)
-  void aCachedHashBreaksTiesBetweenAlikeObjects() throws IOException {
+  void anIdentityHashCodeIsReadOnlyToMakeAHashCode(String code) throws IOException {
+    assertThat(complaintAbout("return Step.done(\"\" + %s);".formatted(code)).orElseThrow())
+        .contains("Job.java:2", "reads an identity hash code");
     assertThat(
             complaintAbout(
                 """
-                class State { Kind at; int hash; State(Kind it) { at = it; } public int hashCode() { return hash == 0 ? hash = at.hashCode() : hash; } }
-                return Step.<Kind>all(2, _ -> () -> Step.done(new Kind())).then(all -> {
-                  var states = all.stream().map(State::new).sorted((a, b) -> Integer.compare(a.hashCode(), b.hashCode())).toList();
-                  return Step.done(states.size() + " " + new HashSet<>(all).size());
-                });
-                """))
+                class Key { public int hashCode() { return %s; } }
+                return Step.done("" + new HashSet<>(List.of(new Key(), new Key())).size());
+                """
+                    .formatted(code)))
         .isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only values are searched for such arrays",
-      withExceptions = AssertionError.class)
   void aMarkedArrayIsPassedDownAndMeetsItsTwinInAStream() throws IOException {
     assertThat(
             complaintAbout(
@@ -310,22 +270,75 @@ class KnownDifferencesTest {
         .isPresent();
   }
 
-  @Test
-  @ExpectedToFail(value = "a job's HashSet is a linked one", withExceptions = AssertionError.class)
-  void theJdkStoresAHashSetInAnArrayOfLinkedOnes() throws IOException {
-    assertThat(
-            complaintAbout(
-                "System.arraycopy(new Object[] {new HashSet<>()}, 0, new LinkedHashSet<?>[1], 0, 1); return Step.done(\"\");"))
-        .isPresent();
+  /** The oracle cannot tell, since it lets a job's sets be linked ones. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a = new LinkedHashSet<?>[2]; System.arraycopy(new Object[] {set}, 0, a, 0, 1)",
+        "a = new Record[2]; System.arraycopy(new Object[] {(Runnable) () -> {}}, 0, a, 0, 1)",
+        "a = new LinkedHashSet<?>[2]; Arrays.fill(a, set)",
+        "a = new LinkedHashSet<?>[2]; Arrays.asList(a).set(0, set)",
+        "a = new LinkedHashSet<?>[2]; Arrays.asList(a).subList(0, 1).replaceAll(_ -> set)",
+        "a = new LinkedHashSet<?>[2]; var it = Arrays.asList(a).listIterator(); it.next(); it.set(set)",
+        "a = new LinkedHashSet<?>[2]; Collections.fill(Arrays.asList(a), set)",
+        "a = (new LinkedHashSet<?>[1][2])[0]; a[0] = set",
+        "a = (Object[]) java.lang.reflect.Array.newInstance(new LinkedHashSet<>().getClass(), 2); a[0] = set",
+        "a = Arrays.copyOf(new Object[2], 2, LinkedHashSet[].class); a[0] = set"
+      })
+  void noArrayTakesWhatOnlyTheSandboxMakesFit(String store) throws Exception {
+    String job =
+        """
+        public record Job() implements Task<String> {
+          public Step<String> run() {
+            Object set = new HashSet<>();
+            Object[] a = {};
+            try { %s; } catch (ArrayStoreException e) { return Step.done(Arrays.toString(a)); }
+            return Step.done("stored");
+          }
+        }
+        """;
+    assertThat(TestJobs.answerOf(TestJobs.source(job.formatted(store)))).isEqualTo("[null, null]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.contains(part)",
+        "text.indexOf(part)",
+        "text.indexOf(part, 1)",
+        "text.indexOf(part, 1, 19_000)",
+        "text.lastIndexOf(part)",
+        "text.replace(part, \"\").length()",
+        "new StringBuilder(text).indexOf(part)",
+        "new StringBuffer(text).lastIndexOf(part, 15_000)"
+      })
+  void aSearchOfATextPaysForItsNearMatches(String search) throws Exception {
+    String statements =
+        "String text = \"a\".repeat(20_000), part = \"a\".repeat(10_000) + 'b'; return %s;";
+    assertThat(Jobs.run(Jobs.load(statements.formatted(search), ""), "").fuel())
+        .isGreaterThan(1 << 20);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a search pays for one text's length",
-      withExceptions = AssertionError.class)
-  void aSearchOfATextPaysForItsNearMatches() throws Exception {
-    String statements = "return \"a\".repeat(20_000).contains(\"a\".repeat(10_000) + 'b');";
-    assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
+  void aSearchForALongTextFindsWhatTheJdkFinds() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                Random random = new Random(1);
+                List<Object> found = new ArrayList<>();
+                for (int i = 0; i < 3000; i++) {
+                  StringBuilder built = new StringBuilder();
+                  random.ints(random.nextInt(300), 0, 40).forEach(it -> built.append(it == 0 ? '\\u20ac' : 'a'));
+                  String text = built.toString();
+                  int start = random.nextInt(text.length() + 1), from = random.nextInt(-5, 305);
+                  String part = text.substring(start, Math.min(text.length(), start + random.nextInt(70))) + (i % 4 == 0 ? "a" : "");
+                  int to = random.nextInt(text.length() + 1);
+                  Collections.addAll(found, text.contains(part), text.indexOf(part, from), text.lastIndexOf(part, from), text.lastIndexOf(part),
+                      built.indexOf(part), built.lastIndexOf(part, from), text.indexOf(part, random.nextInt(to + 1), to), text.replace(part, "-").length());
+                }
+                return Step.done("" + found);
+                """))
+        .isEmpty();
   }
 
   private void assertPlainOrStopped(String statements) throws IOException {

@@ -236,10 +236,12 @@ final class StaticPrograms implements Programs {
         members += "\n" + pick(random, MEMOS).replace("?", use(thing.reads()));
       }
       members = members.replace("#", thing.type()).replace("~", thing.maker());
+      String job = JOB.formatted(members, body(), body(), body(), body());
+      boolean draws = thing.type().equals("Random") && job.matches("(?s).*(\\.next|shuffle).*");
       return new Sample(
-          JOB.formatted(members, body(), body(), body(), body()),
+          job,
           onlyReads && home.isEager() && !hasMemo,
-          (onlyReads && home.isEager()) || !home.members().startsWith("enum"));
+          (onlyReads && home.isEager()) || !(draws || home.members().startsWith("enum")));
     }
 
     private String body() {

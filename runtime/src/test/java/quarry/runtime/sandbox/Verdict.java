@@ -22,8 +22,10 @@ enum Verdict {
   LINKED("extend LinkedHashMap"),
   /** It asks for the bits of a NaN that has a payload. */
   NAN("bits of a NaN"),
-  /** It tells objects apart by identity hash codes, and two have the same. */
-  TIE("two objects that have the same identity hash code"),
+  /** It reads an identity hash code, other than to make a hash code. */
+  IDENTITY("reads an identity hash code"),
+  /** It draws from a marked generator that its task has not seeded. */
+  SAME_NUMBERS("which gives every task the same numbers"),
   /** An initialiser throws, which no job may catch. */
   UNCATCHABLE("the static initialiser of \\S+ failed: java\\.lang"),
   /** An initialiser changes another class, or forms a cycle with one. */

@@ -38,7 +38,7 @@ public final class JobClasses {
     return jar.mainClass();
   }
 
-  boolean hasStillClock() {
+  public boolean hasStillClock() {
     return jar.hasStillClock();
   }
 

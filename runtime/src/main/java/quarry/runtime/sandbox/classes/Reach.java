@@ -17,8 +17,11 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LineNumber;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -296,15 +299,23 @@ public final class Reach {
     }
   }
 
+  private static boolean holdsAnAddedType(ClassDesc type) {
+    return type.isArray()
+        ? holdsAnAddedType(type.componentType())
+        : !type.isPrimitive() && HashTables.mayBeAdded(Platform.find(Platform.internalName(type)));
+  }
+
   private void visit(JobClass.Method method, int line, int at, Instruction instruction) {
     Checker.Use use = checker.check(instruction);
     if (use instanceof Checker.Forbidden(String why)) {
       complain(method, line, why);
     } else if (use instanceof Checker.Harmless(ClassDesc type) && type != null) {
       mention(type);
+      // A class's literal may go to Array.newInstance.
       makesArraysOfAddedTypes |=
-          instruction.opcode() == Opcode.ANEWARRAY
-              && HashTables.mayBeAdded(Platform.find(Platform.internalName(type)));
+          !(instruction instanceof NewObjectInstruction
+                  || instruction instanceof TypeCheckInstruction)
+              && holdsAnAddedType(type);
       if (instruction instanceof ConstantInstruction && type.isClassOrInterface()) {
         literals.add(Platform.internalName(type));
       }
@@ -313,6 +324,10 @@ public final class Reach {
       if (use instanceof Checker.Call jdk && jdk.rule().has("seeded")) {
         complain(method, line, "makes a " + jdk.owner().getName() + ": " + Checker.GIVE_A_SEED);
       }
+      makesArraysOfAddedTypes |=
+          use instanceof Checker.Call jdk
+              && jdk.owner() == Array.class
+              && classes.isAuthors(method.owner.name);
       readsResults |=
           call.name().equalsString("result")
               && call.owner().name().equalsString("quarry/api/Inputs");

@@ -52,7 +52,7 @@ public final class Readers {
   }
 
   /** Whether it is a record's own {@code equals}, {@code hashCode} or {@code toString}. */
-  static boolean isGenerated(JobClass.Method method) {
+  public static boolean isGenerated(JobClass.Method method) {
     return method.name.startsWith(AddedNames.HELPER)
         && method.code().stream().anyMatch(FieldInstruction.class::isInstance);
   }

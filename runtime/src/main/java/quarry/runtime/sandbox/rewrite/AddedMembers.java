@@ -35,15 +35,15 @@ import quarry.runtime.sandbox.classes.Lambdas;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.RecordMethods.Component;
 import quarry.runtime.sandbox.support.AddedNames;
-import quarry.runtime.sandbox.support.DistinctCodes;
 import quarry.runtime.sandbox.support.Frozen;
+import quarry.runtime.sandbox.support.Generators;
 import quarry.runtime.sandbox.support.Hashes;
 import quarry.runtime.sandbox.support.Identity;
+import quarry.runtime.sandbox.support.IdentityHashes;
 import quarry.runtime.sandbox.support.JobInstance;
 import quarry.runtime.sandbox.support.JobObject;
 import quarry.runtime.sandbox.support.JobRecord;
 import quarry.runtime.sandbox.support.Platform;
-import quarry.runtime.sandbox.support.RemadeConstants;
 import quarry.runtime.sandbox.support.Shape;
 import quarry.runtime.sandbox.support.Texts;
 
@@ -75,17 +75,13 @@ final class AddedMembers {
 
   private final JobClass type;
   private final ClassDesc self;
-  private final Reach reach;
-  private final boolean hasMarks;
   private final JobClasses classes;
   private final Class<?> platformSuperclass;
 
   /** Whether this is a class that directly extends one of the JDK's. */
   private final boolean isRoot;
 
-  AddedMembers(JobClass type, Reach reach, boolean hasMarks) {
-    this.hasMarks = hasMarks;
-    this.reach = reach;
+  AddedMembers(JobClass type, Reach reach) {
     this.type = type;
     this.self = type.type();
     classes = reach.classes;
@@ -104,10 +100,8 @@ final class AddedMembers {
     if (inheritsNoState()) {
       added.add(JobObject.class);
     }
-    if (hasMarks
-        && type.instanceFields().stream()
-            .anyMatch(it -> reach.isWrittenAfterConstruction(it.id()))) {
-      added.add(RemadeConstants.Tally.class);
+    if (!type.is(AccessFlag.INTERFACE) && GeneratorMethods.areIn(type, classes)) {
+      added.add(Generators.Own.class);
     }
     return added.stream().map(Platform::describe).toList();
   }
@@ -218,19 +212,6 @@ final class AddedMembers {
     out.withMethodBody(HASH_METHOD, TO_INT, ACCESS, this::writeInheritedHash);
     overrideUnlessDeclared(out, "hashCode", CD_int);
     overrideUnlessDeclared(out, "toString", CD_String);
-    MethodTypeDesc equals = MethodTypeDesc.of(ConstantDescs.CD_boolean, CD_Object);
-    if (hasMarks
-        && platformSuperclass == Object.class
-        && !type.methods.containsKey("equals" + equals.descriptorString())) {
-      out.withMethodBody(
-          "equals",
-          equals,
-          ACCESS,
-          code ->
-              SupportCalls.call(
-                      code.aload(0).aload(1), RemadeConstants.class, "same", CD_Object, CD_Object)
-                  .ireturn());
-    }
   }
 
   private void writeInheritedHash(CodeBuilder code) {
@@ -245,8 +226,8 @@ final class AddedMembers {
               unset ->
                   SupportCalls.call(unset.aload(0), Hashes.class, "nextHash")
                       .putfield(self, WORD, CD_int));
-      loadWord(code.aload(0)).loadConstant(Integer.MAX_VALUE).iand();
-      SupportCalls.call(code, DistinctCodes.class, "of");
+      loadWord(code).loadConstant(Integer.MAX_VALUE).iand();
+      SupportCalls.call(code, IdentityHashes.class, "given");
     }
     code.ireturn();
   }

@@ -29,7 +29,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Callees;
 import quarry.runtime.sandbox.classes.Checker;
-import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.LinkedMethods;
 import quarry.runtime.sandbox.classes.PerTaskFields;
@@ -49,14 +48,12 @@ public final class ClassRewriter {
   private final FuelPlan.Planner planner;
   public final StaticTypes statics;
   private final StaticLayout layout;
-  private final HashUses hashUses;
   private final ClassFile files;
 
   public ClassRewriter(Reach reach, Callees callees) {
     this.reach = reach;
     planner = new FuelPlan.Planner(reach, callees);
     layout = new StaticLayout(reach);
-    hashUses = new HashUses(reach);
     statics = new StaticTypes(reach);
     files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(this::hierarchyOf));
   }
@@ -64,14 +61,13 @@ public final class ClassRewriter {
   /** The class files of the job and of its holders, by {@link Class#getName() name}. */
   public Map<String, byte[]> rewriteAll() {
     Map<String, byte[]> classFiles = new TreeMap<>();
-    var sentinels = new Sentinels(reach);
     for (JobClass type : reach.present()) {
       classFiles.put(type.displayName(), rewrite(type));
       Holder holder = layout.holderOf(type);
       if (holder != null) {
         classFiles.put(
             type.displayName() + PerTaskFields.HOLDER_SUFFIX,
-            files.build(holder.type, out -> holder.write(sentinels, out)));
+            files.build(holder.type, holder::write));
       }
     }
     return classFiles;
@@ -107,7 +103,7 @@ public final class ClassRewriter {
 
   private void write(JobClass type, Set<JobClass.Method> tooLong, ClassBuilder out) {
     var outlines = new Outlines(type);
-    var added = new AddedMembers(type, reach, statics.hasMarks);
+    var added = new AddedMembers(type, reach);
     List<ClassDesc> interfaces = new ArrayList<>(added.interfaces());
     type.interfaceNames.forEach(name -> interfaces.add(ClassDesc.ofInternalName(name)));
     int flags = type.model.flags().flagsMask();
@@ -219,9 +215,7 @@ public final class ClassRewriter {
           method.name + AddedNames.RESERVED,
           method.type,
           (flags & ClassFile.ACC_STATIC) | ClassFile.ACC_PRIVATE | ClassFile.ACC_SYNTHETIC,
-          code ->
-              new MethodRewriter(method, reach, twin, statics, layout, hashUses, outlines, code)
-                  .write());
+          code -> new MethodRewriter(method, reach, twin, statics, layout, outlines, code).write());
     }
   }
 
@@ -230,8 +224,7 @@ public final class ClassRewriter {
       code.ldc(method.owner.place(method, 0) + " is native: write it in Java");
       SupportCalls.call(code, Guards.class, "forbidden").athrow();
     } else {
-      new MethodRewriter(
-              method, reach, planner.of(method), statics, layout, hashUses, outlines, code)
+      new MethodRewriter(method, reach, planner.of(method), statics, layout, outlines, code)
           .write();
     }
   }

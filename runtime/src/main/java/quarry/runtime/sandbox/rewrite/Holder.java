@@ -15,14 +15,13 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.PerTaskFields;
 import quarry.runtime.sandbox.support.AddedNames;
 import quarry.runtime.sandbox.support.Initialisers;
+import quarry.runtime.sandbox.support.PerTaskObjects;
 import quarry.runtime.sandbox.support.PerTaskState;
-import quarry.runtime.sandbox.support.RemadeConstants;
 
 /**
  * The generated class that has one class's {@code PerTask} static fields as instance fields. A task
@@ -36,9 +35,15 @@ final class Holder {
   private final JobClass owner;
   private final List<JobClass.Field> fields;
 
+  /**
+   * A library may seed itself from the still clock, which is asked for as the same in each task.
+   */
+  private final boolean mayRepeat;
+
   Holder(JobClass owner, int index, JobClasses classes) {
     this.owner = owner;
     this.index = index;
+    mayRepeat = classes.hasStillClock() && !classes.isAuthors(owner.name);
     type = ClassDesc.ofInternalName(owner.name + PerTaskFields.HOLDER_SUFFIX);
     fields =
         owner.perTask.statics().stream()
@@ -61,13 +66,13 @@ final class Holder {
     return code.new_(type).dup().invokespecial(type, INIT_NAME, MTD_void);
   }
 
-  void write(Sentinels sentinels, ClassBuilder out) {
+  void write(ClassBuilder out) {
     out.withVersion(ClassFile.JAVA_25_VERSION, 0)
         .withFlags(ClassFile.ACC_PUBLIC | ClassFile.ACC_FINAL | ClassFile.ACC_SYNTHETIC);
     fields.forEach(field -> out.withField(nameOf(field), field.type(), ClassFile.ACC_PUBLIC));
     out.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, this::writeConstructor);
     out.withMethodBody("current", MethodTypeDesc.of(type, CD_boolean), STATIC, this::writeCurrent);
-    out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, code -> writeMake(sentinels, code));
+    out.withMethodBody("make", MethodTypeDesc.of(type), STATIC, this::writeMake);
   }
 
   private void writeConstructor(CodeBuilder code) {
@@ -92,7 +97,7 @@ final class Holder {
     code.labelBinding(absent).invokestatic(type, "make", MethodTypeDesc.of(type)).areturn();
   }
 
-  private void writeMake(Sentinels sentinels, CodeBuilder code) {
+  private void writeMake(CodeBuilder code) {
     loadBlank(code).dup().loadConstant(index).ldc(owner.displayName()).loadConstant(fields.size());
     SupportCalls.call(code, PerTaskState.class, "begins").astore(0);
     if (owner.perTaskInitialiser() != null) {
@@ -100,28 +105,18 @@ final class Holder {
           owner.type(), AddedNames.PER_TASK_INITIALISER, MTD_void, owner.is(AccessFlag.INTERFACE));
     }
     if (owner.isMarkedByTheJob()) {
-      noteConstants(sentinels, code);
+      noteObjects(code);
     }
     SupportCalls.call(code, Initialisers.class, "holderEnds").aload(0).areturn();
   }
 
-  private void noteConstants(Sentinels sentinels, CodeBuilder code) {
-    String classes =
-        sentinels.classesFor(owner).stream()
-            .map(it -> ";" + it + ";")
-            .collect(Collectors.joining());
+  private void noteObjects(CodeBuilder code) {
     JobClass.Method initialiser = Objects.requireNonNull(owner.perTaskInitialiser());
     for (JobClass.Field field : fields) {
       if (!field.type().isPrimitive()) {
-        code.aload(0).getfield(type, nameOf(field), field.type());
-        code.loadConstant(sentinels.include(field) ? 1 : 0)
-            .loadConstant(sentinels.isFilled(field) ? 1 : 0)
-            .ldc(classes)
-            .ldc(field.id());
-        SupportCalls.call(
-            code.ldc(owner.place(initialiser, initialiser.firstLine())),
-            RemadeConstants.class,
-            "note");
+        code.aload(0).getfield(type, nameOf(field), field.type()).ldc(field.id());
+        code.ldc(owner.place(initialiser, initialiser.firstLine())).loadConstant(mayRepeat ? 1 : 0);
+        SupportCalls.call(code, PerTaskObjects.class, "note");
       }
     }
   }

@@ -28,22 +28,22 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
-import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
+import quarry.runtime.sandbox.classes.Readers;
 import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.CollectionClasses;
-import quarry.runtime.sandbox.support.DistinctCodes;
 import quarry.runtime.sandbox.support.EnumHashes;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Identity;
 import quarry.runtime.sandbox.support.IdentityHashes;
+import quarry.runtime.sandbox.support.PerTaskObjects;
 import quarry.runtime.sandbox.support.Platform;
-import quarry.runtime.sandbox.support.RemadeConstants;
 
 /** Writes each instruction of one method in its safe and repeatable form. */
 final class InstructionRewriter {
@@ -51,6 +51,11 @@ final class InstructionRewriter {
   private static final String IN_LIBRARY =
       ". This is a library's code: do without this part of it, or use another library";
   private static final String IDENTITY_KEY = Platform.STAND_INS + "IdentityHashMap$Key";
+  private static final String THREAD_LOCAL = Platform.STAND_INS + "ThreadLocal";
+  private static final Pattern HASHES_ITSELF =
+      Pattern.compile("(?!java/lang/String\\.).*\\.hashCode\\(\\)I");
+  private static final Pattern HASHES_ITS_ARGUMENT =
+      Pattern.compile("java/(lang/System.identityH|util/Objects.h)ashCode\\(.*");
   private static final ClassDesc PLAIN = Platform.describe(Identity.Plain.class);
 
   private final JobClass.Method method;
@@ -83,17 +88,30 @@ final class InstructionRewriter {
     this.firstFreeSlot = firstFreeSlot;
   }
 
-  void write(Instruction instruction, int at, int line, HashUses.@Nullable Need need) {
-    if (need == null) {
+  void write(Instruction instruction, int at, int line) {
+    if (instruction instanceof InvokeInstruction call && readsAHashCode(call)) {
+      SupportCalls.call(code, IdentityHashes.class, "reading").swap();
       writeChecked(instruction, at, line);
-      return;
+      SupportCalls.call(code, IdentityHashes.class, "read");
+    } else if (instruction instanceof InvokeInstruction call
+        && method.owner.name.equals(THREAD_LOCAL)
+        && call.name().equalsString("initialValue")) {
+      SupportCalls.call(code.dup().with(call).dup_x1(), PerTaskObjects.class, "noteInitial");
+    } else {
+      writeChecked(instruction, at, line);
     }
-    code.dup();
-    List.of(need.mustLast(), need.orders(), need.isStored(), need.mayBeCached())
-        .forEach(is -> code.loadConstant(is ? 1 : 0));
-    SupportCalls.call(code, DistinctCodes.class, "begin");
-    writeChecked(instruction, at, line);
-    SupportCalls.call(code.dup(), DistinctCodes.class, "end");
+  }
+
+  /** Libraries allow for collisions, but an order by hash codes does not. */
+  private boolean readsAHashCode(InvokeInstruction call) {
+    boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
+    return call.name().stringValue().endsWith("ashCode")
+        && (isStatic ? HASHES_ITS_ARGUMENT : HASHES_ITSELF)
+            .matcher(call.owner().asInternalName() + "." + call.name() + call.type())
+            .matches()
+        && (reach.classes.isAuthors(method.owner.name) || method.name.equals("compareTo"))
+        && !method.name.equals("hashCode")
+        && !Readers.isGenerated(method);
   }
 
   private void writeChecked(Instruction instruction, int at, int line) {
@@ -135,7 +153,7 @@ final class InstructionRewriter {
       code.invokespecial(PLAIN, INIT_NAME, MTD_void);
     } else if (call.opcode() == Opcode.INVOKESPECIAL
         && Checker.isHashOrText(name, call.typeSymbol())) {
-      new AddedMembers(method.owner, reach, statics.hasMarks).callInherited(code, name);
+      new AddedMembers(method.owner, reach).callInherited(code, name);
     } else if (name.equals(INIT_NAME) && use.owner() == Enum.class) {
       code.istore(firstFreeSlot).swap().dup_x1().swap().iload(firstFreeSlot).with(call);
       SupportCalls.call(code, EnumHashes.class, "settle");
@@ -160,13 +178,14 @@ final class InstructionRewriter {
   }
 
   private void writePlatformCall(InvokeInstruction call, Checker.Call use, ClassDesc owner) {
+    var checks = new PlatformCall.Checks(statics.hasMarks, reach.makesArraysOfAddedTypes());
     boolean constructs =
         call.name().equalsString(INIT_NAME)
             && !call.owner().name().equalsString(method.owner.superName);
     if (outlines == null
         || use.rule().hasFixedPrice()
         || (call.opcode() == Opcode.INVOKESPECIAL && !constructs)) {
-      new PlatformCall(code, call, use, firstFreeSlot).write(owner);
+      new PlatformCall(code, call, use, firstFreeSlot, checks).write(owner);
       return;
     }
     MethodTypeDesc given = call.typeSymbol();
@@ -180,7 +199,7 @@ final class InstructionRewriter {
         type,
         body -> {
           CollectionClasses.loadArguments(constructs ? body.new_(owner).dup() : body, type);
-          new PlatformCall(body, call, use, 0).write(owner);
+          new PlatformCall(body, call, use, 0, checks).write(owner);
         });
     if (constructs) {
       // No method can be given the object that was begun here, so it is dropped.
@@ -241,19 +260,11 @@ final class InstructionRewriter {
       case MonitorInstruction _ ->
           SupportCalls.call(code, Objects.class, "requireNonNull", CD_Object).pop();
       case BranchInstruction branch when comparesValues(branch, at) ->
-          compare(at)
+          SupportCalls.call(code, Identity.class, "same")
               .branch(
                   branch.opcode() == Opcode.IF_ACMPEQ ? Opcode.IFNE : Opcode.IFEQ, branch.target());
       default -> code.with(instruction);
     }
-  }
-
-  private CodeBuilder compare(int at) {
-    if (!statics.hasMarks) {
-      return SupportCalls.call(code, Identity.class, "same");
-    }
-    String name = Sentinels.guardsAWrite(method, at) ? "sameAsThis" : "same";
-    return SupportCalls.call(code, RemadeConstants.class, name, CD_Object, CD_Object);
   }
 
   private void testType(TypeCheckInstruction test) {

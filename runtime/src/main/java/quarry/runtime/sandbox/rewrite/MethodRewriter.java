@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quarry.runtime.sandbox.classes.HashUses;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.AddedNames;
@@ -36,7 +35,7 @@ final class MethodRewriter {
   private final JobClass.Method method;
   private final Reach reach;
   private final FuelPlan plan;
-  private final HashUses hashUses;
+  private final boolean hasMarks;
   private final CodeBuilder code;
   private final InstructionRewriter instructions;
   private final Tab tab;
@@ -56,13 +55,12 @@ final class MethodRewriter {
       FuelPlan plan,
       StaticTypes statics,
       StaticLayout layout,
-      HashUses hashUses,
       @Nullable Outlines outlines,
       CodeBuilder code) {
     this.method = method;
     this.reach = reach;
     this.plan = plan;
-    this.hashUses = hashUses;
+    hasMarks = statics.hasMarks;
     this.code = code;
     isEquals =
         method.signature().equals("equals(Ljava/lang/Object;)Z")
@@ -132,8 +130,7 @@ final class MethodRewriter {
           call.isInterface());
     } else {
       overflows.before(at);
-      instructions.write(
-          tab.redirect(instruction, at), at, line, hashUses.of(method, at).orElse(null));
+      instructions.write(tab.redirect(instruction, at), at, line);
       overflows.after(at);
     }
     barriers.writeAfter(at);
@@ -141,6 +138,9 @@ final class MethodRewriter {
 
   private void writeEntry() {
     barriers.writeEntry();
+    if (hasMarks) {
+      GeneratorMethods.writeEntry(method, reach.classes, code);
+    }
     if (hashesCollection) {
       SupportCalls.call(code, Hashes.class, "collectionBegins").istore(usedSlot);
     }

@@ -24,13 +24,18 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
@@ -39,6 +44,7 @@ import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.Costs;
+import quarry.runtime.sandbox.support.Generators;
 import quarry.runtime.sandbox.support.Guards;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Hashes;
@@ -82,6 +88,20 @@ final class PlatformCall {
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
 
+  private static final Set<ClassDesc> GENERATORS =
+      Set.of(
+          Platform.describe(Random.class),
+          Platform.describe(SplittableRandom.class),
+          Platform.describe(RandomGenerator.class));
+
+  /**
+   * What only some jobs need.
+   *
+   * @param ofDraws see {@link Generators}
+   * @param ofStores see {@link HashTables#mayBeAdded}
+   */
+  record Checks(boolean ofDraws, boolean ofStores) {}
+
   private final CodeBuilder code;
   private final InvokeInstruction call;
   private final Checker.Call use;
@@ -95,7 +115,17 @@ final class PlatformCall {
   private final int[] slots;
   private MethodTypeDesc type;
 
-  PlatformCall(CodeBuilder code, InvokeInstruction call, Checker.Call use, int firstFreeSlot) {
+  /** The operand that is a generator to be checked, or -1. */
+  private final int generator;
+
+  private final boolean checksStores;
+
+  PlatformCall(
+      CodeBuilder code,
+      InvokeInstruction call,
+      Checker.Call use,
+      int firstFreeSlot,
+      Checks checks) {
     this.code = code;
     this.call = call;
     this.use = use;
@@ -106,6 +136,24 @@ final class PlatformCall {
     firstArgument = operands.size() - type.parameterCount();
     slots = new int[operands.size()];
     Arrays.setAll(slots, i -> firstFreeSlot + 2 * i);
+    generator =
+        IntStream.range(0, checks.ofDraws && !isOfEveryObject() ? operands.size() : 0)
+            .filter(i -> GENERATORS.contains(operands.get(i)))
+            .findFirst()
+            .orElse(-1);
+    checksStores = checks.ofStores && (rule.has("writes") || setsAnElement());
+  }
+
+  /** Its first operand may show an array. */
+  private boolean setsAnElement() {
+    return call.name().stringValue().matches("set|replaceAll|fill|copy")
+        && (List.class.isAssignableFrom(use.owner())
+            || use.owner() == ListIterator.class
+            || use.owner() == Collections.class);
+  }
+
+  private boolean isOfEveryObject() {
+    return !Platform.methods(Object.class, call.name().stringValue()).isEmpty();
   }
 
   /** The class that a job really gets when it makes this one. */
@@ -122,7 +170,7 @@ final class PlatformCall {
     Method substitute = use.substitute();
     boolean packs = substitute != null && !AllowList.accepts(substitute, operands);
     boolean makesException = constructs && Throwable.class.isAssignableFrom(use.owner());
-    if (packs || makesException || needsOperands()) {
+    if (packs || makesException || generator >= 0 || checksStores || needsOperands()) {
       for (int i = operands.size() - 1; i >= 0; i--) {
         code.storeLocal(TypeKind.from(operands.get(i)), slots[i]);
       }
@@ -155,6 +203,9 @@ final class PlatformCall {
     }
     if (rule.has("rooted")) {
       SupportCalls.call(code, Surroundings.class, "useRootLocale");
+    }
+    if (checksStores) {
+      SupportCalls.call(loadWritten().aload(spareSlot()), HashTables.class, "afterFilling");
     }
     chargeAfterwards();
     handleResult();
@@ -237,9 +288,15 @@ final class PlatformCall {
   }
 
   private void chargeAndGuard() {
+    if (generator >= 0) {
+      String deed = call.name().equalsString("setSeed") ? "seeding" : "drawing";
+      SupportCalls.call(load(generator), Generators.class, deed);
+    }
+    if (checksStores) {
+      SupportCalls.call(loadWritten(), HashTables.class, "beforeFilling").astore(spareSlot());
+    }
     if (rule.has("writes")) {
-      SupportCalls.call(
-          load(firstArgument + rule.number("writes")), Guards.class, "writingArgument");
+      SupportCalls.call(loadWritten(), Guards.class, "writingArgument");
     }
     if (rule.has("hint") && operands.getLast().equals(CD_float)) {
       load(0);
@@ -394,6 +451,14 @@ final class PlatformCall {
         load(i).aastore();
       }
     }
+  }
+
+  private CodeBuilder loadWritten() {
+    return load(rule.has("writes") ? firstArgument + rule.number("writes") : 0);
+  }
+
+  private int spareSlot() {
+    return slots[slots.length - 1] + 2;
   }
 
   private CodeBuilder load(int operand) {

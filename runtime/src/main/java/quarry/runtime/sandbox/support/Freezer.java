@@ -73,8 +73,12 @@ final class Freezer {
         return HashTables.getClass(found.get(i));
       }
     }
+    Frozen.Home advised = home;
     for (Object object : found) {
-      frozen.add(object, home);
+      advised = frozen.homeOf(object.getClass(), advised);
+    }
+    for (Object object : found) {
+      frozen.add(object, advised);
       eachFrozen.accept(object);
       if (object instanceof Map<?, ?> map) {
         unsettled.add(Map.entry(map, home));

@@ -14,9 +14,14 @@ import java.util.function.Predicate;
 public final class Frozen {
   private static final String PER_TASK =
       ": each task then runs the initialiser again and sees nothing that another wrote, so a tally"
-          + " would restart in each task, and a generator would give each the same numbers. Return"
-          + " tallies as values, and pass seeds and settings as arguments. To share a table, use"
+          + " would restart in each task. Return"
+          + " tallies as values, and pass settings as arguments. To share a table, use"
           + " SharedTask or Minimax";
+
+  private static final String FOR_GENERATORS =
+      ". With @PerTask it would give every task the same numbers, so "
+          + Generators.ADVICE
+          + ". One that only fills a table can be a local variable of the static block";
 
   /**
    * The static field by which an object was first reached.
@@ -85,6 +90,14 @@ public final class Frozen {
             ? "write @PerTask on that field or its class"
             : "add --per-task " + className.replace('$', '.');
     return new Home(field, ". For a memo or scratch space, " + how + PER_TASK);
+  }
+
+  /** The home of an object of that class. No mark helps a generator of the author's. */
+  Home homeOf(Class<?> type, Home home) {
+    return Generators.include(type)
+            && isAuthors.test(home.field.substring(0, Math.max(0, home.field.lastIndexOf('.'))))
+        ? new Home(home.field, FOR_GENERATORS)
+        : home;
   }
 
   /** Whether the running job has frozen this object. */

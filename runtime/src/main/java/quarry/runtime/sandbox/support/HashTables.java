@@ -137,6 +137,38 @@ public final class HashTables {
     }
   }
 
+  /**
+   * For rewritten code: the JDK will write to this array, or to the one that this list may show.
+   * Returns what to give {@link #afterFilling}.
+   */
+  public static Object @Nullable [] beforeFilling(@Nullable Object target) {
+    Object[] array = arrayIn(target);
+    if (array == null || !mayBeAdded(array.getClass().getComponentType())) {
+      return null;
+    }
+    Costs.ofSize(array);
+    return array.clone();
+  }
+
+  /** For rewritten code: takes back the first store that plain Java refuses, and all later ones. */
+  public static void afterFilling(Object target, Object @Nullable [] before) {
+    Object[] array = before == null ? null : arrayIn(target);
+    for (int i = 0; array != null && before != null && i < array.length; i++) {
+      try {
+        storing(array, array[i]);
+      } catch (ArrayStoreException refused) {
+        System.arraycopy(before, i, array, i, array.length - i);
+        throw refused;
+      }
+    }
+  }
+
+  private static Object @Nullable [] arrayIn(@Nullable Object target) {
+    return target == null || target instanceof Object[]
+        ? (Object[]) target
+        : arrayIn(JdkViews.inside(GuardedViews.unwrap(target)));
+  }
+
   /** False for the supertypes that only the sandbox has given a class. */
   public static boolean isAssignableFrom(Class<?> type, Class<?> sub) {
     boolean isUnordered =

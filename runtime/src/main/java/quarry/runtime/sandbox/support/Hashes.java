@@ -89,7 +89,7 @@ public final class Hashes {
           default ->
               object.getClass().isArray()
                   ? IdentityHashes.identityHashCode(object)
-                  : DistinctCodes.of(object, 0);
+                  : IdentityHashes.given(0);
         };
       }
     };

@@ -17,7 +17,7 @@ public final class Identity {
     @Override
     @SuppressWarnings("EqualsHashCode") // Equal only to itself.
     public int hashCode() {
-      return DistinctCodes.of(this, number);
+      return IdentityHashes.given(number);
     }
   }
 

@@ -1,5 +1,7 @@
 package quarry.runtime.sandbox.support;
 
+import static java.lang.StackWalker.Option.RETAIN_CLASS_REFERENCE;
+
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -8,16 +10,52 @@ import org.jspecify.annotations.Nullable;
 /**
  * What jobs get for {@code System.identityHashCode}. All copies of an object must have one code,
  * and tasks know nothing of each other, so some objects collide that would not in plain Java.
+ * Tables allow for that, so the author may use such a code only to make a {@code hashCode}.
  */
 public final class IdentityHashes {
   private static final int MAX_NESTED_RECORDS = 8;
   private static final int PART_FUEL = 20;
+  private static final int WALK_FUEL = 10_000;
+  private static final int MAX_HELPERS = 8;
   private static final long MIX = 0x9E3779B97F4A7C15L;
 
   private IdentityHashes() {}
 
   public static int identityHashCode(@Nullable Object object) {
-    return object == null ? 0 : DistinctCodes.of(object, lastingCodeOf(object));
+    int code = lastingCodeOf(object);
+    return object == null || object instanceof Enum || isSameByValue(object) ? code : given(code);
+  }
+
+  /** For rewritten code too: this code stands for an object's identity. */
+  public static int given(int code) {
+    Meter.current().identityCodes++;
+    return code;
+  }
+
+  /** For rewritten code: the author asks for a hash code. Returns what to give {@link #read}. */
+  public static int reading() {
+    return Meter.current().identityCodes;
+  }
+
+  /** For rewritten code: stops the task if identity has a part in that code. */
+  public static int read(int before, int code) {
+    if (reading() != before && !isForAHashCode()) {
+      throw Guards.forbiddenHere(
+          "reads an identity hash code outside a hashCode method. In a job, arrays, equal records"
+              + " and objects from different tasks can have the same one: give each object a"
+              + " number of its own, or use a HashMap");
+    }
+    return code;
+  }
+
+  private static boolean isForAHashCode() {
+    Meter.current().charge(WALK_FUEL);
+    return StackWalker.getInstance(RETAIN_CLASS_REFERENCE)
+        .walk(frames ->
+            frames
+                .filter(it -> JobClassLoader.defined(it.getDeclaringClass()))
+                .limit(MAX_HELPERS)
+                .anyMatch(it -> it.getMethodName().equals("hashCode")));
   }
 
   /** Objects that have no word for it hash by their class, or by what cannot change in them. */
@@ -43,7 +81,7 @@ public final class IdentityHashes {
     return (int) (digest >>> 33);
   }
 
-  static long digestOf(JobRecord outermost) {
+  private static long digestOf(JobRecord outermost) {
     Queue<JobRecord> records = new ArrayDeque<>(List.of(outermost));
     long digest = 0;
     for (int i = 0; i < MAX_NESTED_RECORDS && !records.isEmpty(); i++) {
@@ -79,14 +117,12 @@ public final class IdentityHashes {
 
   /** Only for the table inside a job's {@code IdentityHashMap}, which never shows it. */
   public static int address(@Nullable Object object) {
-    return object == null
-            || isSameByValue(object)
-            || (object instanceof JobInstance own && RemadeConstants.isRemade(own))
+    return object == null || isSameByValue(object)
         ? lastingCodeOf(object)
         : System.identityHashCode(object);
   }
 
-  static boolean isSameByValue(Object object) {
+  private static boolean isSameByValue(Object object) {
     return object instanceof Identity.Single
         || object instanceof GuardedView
         || Identity.isBox(object);

@@ -124,9 +124,12 @@ public final class Initialisers {
     unreadable.put(home.field(), "uses " + home.field() + ". That " + why);
   }
 
-  private static String whyNotFrozen(Class<?> obstacle, Frozen.Home home) {
+  private String whyNotFrozen(Class<?> obstacle, Frozen.Home home) {
     String name = Texts.getName(obstacle);
-    return "holds an object of " + name + ", which cannot be made read-only" + home.advice();
+    return "holds an object of "
+        + name
+        + ", which cannot be made read-only"
+        + frozen.homeOf(obstacle, home).advice();
   }
 
   private static Class<?> innermostElementOf(Class<?> type) {

@@ -77,8 +77,8 @@ public final class Meter {
   /** The numbers in the texts of the arrays that this task has shown. */
   @Nullable IdentityHashMap<Object, Integer> shownArrays;
 
-  /** The objects that this task has told apart by their identity hash codes. */
-  @Nullable DistinctCodes compared;
+  /** How often an identity hash code has been given out. Only differences mean anything. */
+  int identityCodes;
 
   /** What open streams owe. One that is dropped never pays. */
   @Nullable StreamDebts debts;
@@ -142,7 +142,6 @@ public final class Meter {
     inEquals = false;
     perTask = null;
     shownArrays = null;
-    compared = null;
     madeOddNan = false;
     stopped = null;
   }
@@ -159,7 +158,6 @@ public final class Meter {
 
   /** What runs next counts as another task, and runs the initialisers of {@code PerTask} fields. */
   public void forgetPerTask() {
-    compared = null;
     perTask = null;
   }
 
@@ -249,9 +247,6 @@ public final class Meter {
     throwIfStopped();
     int unwound = Math.max(0, depthLeftHere - depthLeft);
     depthLeft = depthLeftHere;
-    if (compared != null) {
-      compared.isWanted = false;
-    }
     tick(CATCH_FUEL * (1 + unwound));
   }
 

@@ -1,15 +1,11 @@
 package quarry.runtime.sandbox.support;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.api.PerTask;
 
@@ -27,10 +23,8 @@ public final class PerTaskState {
   /** What the task has assigned to the listed fields of frozen objects, by the field's name. */
   private @Nullable IdentityHashMap<Object, Map<String, @Nullable Object>> overlay;
 
-  final List<RemadeConstants.Remade> remade = new ArrayList<>();
-
-  /** The objects of plain classes that this task's initialisers have left in marked fields. */
-  final Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>(0));
+  final PerTaskObjects made = new PerTaskObjects();
+  final Generators generators = new Generators();
 
   /** For each initialiser that is running, how far its sequence of hash codes has got. */
   private final Deque<int[]> sequences = new ArrayDeque<>(1);
@@ -41,7 +35,7 @@ public final class PerTaskState {
     return !sequences.isEmpty();
   }
 
-  /** Even, unlike all others, and the same in each task: see {@link RemadeConstants}. */
+  /** Even, unlike all others, and the same in each task. */
   int nextHash() {
     return Math.max(2, (++sequences.element()[0] * 0x9E3779B9) << 2 >>> 1);
   }

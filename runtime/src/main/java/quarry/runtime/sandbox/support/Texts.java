@@ -348,9 +348,9 @@ public final class Texts {
     String from = target.toString();
     String to = replacement.toString();
     long growth = 0;
-    for (int at = text.indexOf(from); at >= 0 && at < text.length(); ) {
+    for (int at = Substrings.indexOf(text, from); at >= 0 && at < text.length(); ) {
       growth += to.length();
-      at = text.indexOf(from, at + Math.max(1, from.length()));
+      at = Substrings.indexOf(text, from, at + Math.max(1, from.length()));
     }
     Meter.allocate(text.length() + growth);
     return text.replace(from, to);

@@ -23,12 +23,12 @@ final class ValueKeys {
       if (!hashesByItsParts(part)) {
         return false;
       }
-      RemadeConstants.partsOf(part).limit(MAX_PARTS).forEach(parts::add);
+      PerTaskObjects.partsOf(part).limit(MAX_PARTS).forEach(parts::add);
       if (parts.size() > MAX_PARTS) {
         return false;
       }
     }
-    return !(key instanceof JobRecord) || hashCode != IdentityHashes.identityHashCode(key);
+    return !(key instanceof JobRecord) || hashCode != IdentityHashes.lastingCodeOf(key);
   }
 
   private static boolean hashesByItsParts(Object part) {
