@@ -28,7 +28,7 @@ static int64_t queens(uint64_t seed) { return place((1u << (13 + seed)) - 1, 0, 
 
 static int64_t nbody(uint64_t seed) {
   enum { N = 200 };
-  static struct { double x, y, z, u, v, w; } b[N];
+  static _Thread_local struct { double x, y, z, u, v, w; } b[N];
   for (int i = 0; i < N; i++) {
     b[i].x = uniform(&seed), b[i].y = uniform(&seed), b[i].z = uniform(&seed);
     b[i].u = b[i].v = b[i].w = 0;
@@ -89,8 +89,8 @@ static int64_t option(uint64_t seed) {
 
 static int64_t align(uint64_t seed) {
   enum { N = 10000 };
-  static char a[N], b[N];
-  static int row[N + 1];
+  static _Thread_local char a[N], b[N];
+  static _Thread_local int row[N + 1];
   int best = 0;
   memset(row, 0, sizeof row);
   for (int i = 0; i < N; i++) a[i] = "ACGT"[next(&seed) % 4], b[i] = "ACGT"[next(&seed) % 4];

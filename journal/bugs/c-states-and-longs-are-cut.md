@@ -11,3 +11,5 @@
 **Test.** `BoundaryTest`, from `own-array.c` on.
 
 **Cost.** A program that only prints with such a format is refused too.
+
+**Later.** A pointer to structs still sent one element, and `&all[0]` had only that element's pointers checked. Both exemptions are gone: see `pointer-to-structs.c` and `later-element.c` there. A `long` that overflows [fails at its line](../longs.md).

@@ -34,6 +34,8 @@ A pointer to writable global data or to the constructors' heap passes only if, a
 **Cost.** Such a task compares its global data once, and `-flto` is dropped for jobs with pointers in their states. Three kinds of sound program fail, loudly: one that carries a pointer that it never follows, one with a number in a pointer or in such a union if that number is an address of the task's,
 and one that points to a global table and changes another global.
 
+Since [globals cannot change](../frozen-globals.md), a pointer to one always passes.
+
 **What cannot be caught.** See [globals and casts](lost-globals.md).
 
 **Rust** needed nothing. A state implements `Data`, which no reference or pointer does, and a closure that captures is no `fn`.

@@ -216,7 +216,7 @@ class ClientTest(GridCase):
         if "needs clang" in subprocess.run(build, capture_output=True, text=True).stderr:
             self.skipTest("clang is missing")
         self.assertEqual(value_of(self.client.submit(module, 8)), 92)
-        with self.assertRaisesRegex(quarry.Refused, "only for jobs in Java"):
+        with self.assertRaisesRegex(quarry.Refused, "no such global"):
             self.client.submit(module, 8, per_task="Board")
 
     def test_a_class_can_be_marked_per_task(self):

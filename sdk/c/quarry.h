@@ -1,7 +1,8 @@
 // All that a job in C or C++ needs of Quarry Commons. docs/c-and-rust.md is its manual.
 //
 // A task is a function and a copy of one struct. It starts from the memory that the program's
-// constructors left, so the struct may point to constants, but not to what another task allocated.
+// constructors left, and must leave the globals so. The struct may point to those and to constants,
+// but not to what a task allocated.
 #ifndef QUARRY_H
 #define QUARRY_H
 
@@ -72,7 +73,7 @@ QUARRY_IMPORT(fail) __attribute__((noreturn)) void quarry_fail_(quarry_value mes
 #define quarry_spawn(task, ...) quarry_spawn_(QUARRY_CALL_(task, (__VA_ARGS__), __VA_ARGS__))
 // The list of the tasks' values, or the leftmost failure.
 QUARRY_IMPORT(all) quarry_step quarry_all(void);
-// True as soon as one task gives true. Otherwise the leftmost failure, or else false.
+// True as soon as one task gives true. Otherwise a failure, or else false.
 QUARRY_IMPORT(any) quarry_step quarry_any(void);
 // The leftmost outcome other than none, or else none.
 QUARRY_IMPORT(first) quarry_step quarry_first(void);
@@ -193,20 +194,18 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
 #define QUARRY_OFFSET_(function, state) 0
 #endif
 
-// The running task's state. Its section keeps it out of the job's global data.
+// The running task's state.
 struct quarry_own_state_ {
   const void *start;
   size_t size;
   size_t passed_on;  // The size of the type as which it is being passed on, or 0.
   size_t tail;       // What follows the first element of the array that is being passed.
-  bool is_root;
 };
-__attribute__((weak, section("quarry_own"))) struct quarry_own_state_ quarry_own_ = {0, 0, 0, 0, 0};
+__attribute__((weak)) struct quarry_own_state_ quarry_own_ = {0, 0, 0, 0};
 
-// A pointer to a number may be an array's, of which only the first would be copied.
-static inline void *quarry_sized_(const void *state, size_t size, bool is_array, int kind,
-                                  size_t known_size, const char *source) {
-  const int a_struct = 12, a_union = 13;
+// A bare pointer may be an array's, of which only the first would be copied.
+static inline void *quarry_sized_(const void *state, size_t size, bool is_array, size_t known_size,
+                                  const char *source) {
   bool is_bare = !is_array && source[strspn(source, "( ")] != '&';
   quarry_own_.passed_on = is_bare && state == quarry_own_.start && size <= quarry_own_.size ? size : 0;
   const char *index = strrchr(source, '[');
@@ -215,7 +214,7 @@ static inline void *quarry_sized_(const void *state, size_t size, bool is_array,
   if (is_first && state == quarry_own_.start && size <= quarry_own_.size) quarry_own_.passed_on = size;
   quarry_own_.tail = is_first && known_size > size ? known_size - size : 0;
   bool is_open = is_bare || (is_first && !known_size);
-  if (is_open && kind != a_struct && kind != a_union && !quarry_own_.passed_on)
+  if (is_open && !quarry_own_.passed_on)
     quarry_fail("a state is a pointer to an unknown number of elements: put them in a struct, "
                 "or write &*pointer if there is one");
   return (void *)state;
@@ -228,7 +227,6 @@ static inline size_t quarry_extent_(size_t size) {
 
 // The whole state travels, since the task may cast its base class back.
 static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) {
-  quarry_own_.tail = 0;
   if (!offset) return bytes;
   quarry_value both[] = {bytes, quarry_int(offset)};
   return quarry_list(both, 2);
@@ -239,7 +237,6 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
 // The rest of a matrix, or else of the one array.
 #define QUARRY_SIZED_(state) \
   ((__typeof__(*state) *)quarry_sized_(state, sizeof(*state), QUARRY_IS_ARRAY_(state), \
-                                       __builtin_classify_type(*state), \
                                        strstr(#state, "][0]") ? __builtin_object_size(state, 2) \
                                                               : __builtin_object_size(state, 3), \
                                        #state))
@@ -249,33 +246,25 @@ static inline quarry_value quarry_at_offset_(quarry_value bytes, size_t offset) 
                                      quarry_extent_((QUARRY_SIZE_((__VA_ARGS__))))), \
                         QUARRY_OFFSET_(function, (__VA_ARGS__)))
 
-// Quarry compiles a job twice. The survey shows it the type that each quarry_bytes copies, and if
-// any has pointers, it links code that fails a task whose pointers no other task could follow.
+// Quarry's build reads the type that each quarry_bytes copies from that static. It links code that
+// fails a task whose pointers no other task could follow.
 quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
                                    size_t size);
-void quarry_check_lent_(void);
-// Whether that memory differs from what the constructors left.
-QUARRY_IMPORT(has_changed) bool quarry_has_changed_(const void *from, const void *to);
 #define QUARRY_QUOTE_(text) #text
 #define QUARRY_SITE_(line, count) __FILE_NAME__ ":" QUARRY_QUOTE_(line) "#" QUARRY_QUOTE_(count)
-#if defined QUARRY_SURVEY_
-#define quarry_bytes(...) \
+#define QUARRY_BYTES_AT_(site, ...) \
   quarry_checked_bytes_(__extension__({ \
-    __attribute__((used, section("quarry:" QUARRY_SITE_(__LINE__, __COUNTER__)))) \
+    __attribute__((unused, section("quarry:" site))) \
     static __typeof__(__builtin_choose_expr(1, __VA_ARGS__)) *quarry_argument_ = \
         (__typeof__(quarry_argument_))__PRETTY_FUNCTION__; \
-    ""; \
-  }), "", __VA_ARGS__)
-#elif defined QUARRY_CHECK_POINTERS_
-#define quarry_bytes(...) \
-  quarry_checked_bytes_(QUARRY_SITE_(__LINE__, __COUNTER__), __PRETTY_FUNCTION__, __VA_ARGS__)
+    site; \
+  }), __PRETTY_FUNCTION__, __VA_ARGS__)
+#ifdef QUARRY_WITH_CHECKS_
+#define quarry_bytes(...) QUARRY_BYTES_AT_(QUARRY_SITE_(__LINE__, __COUNTER__), __VA_ARGS__)
 #endif
 
 static inline quarry_step quarry_end_(quarry_step step) {
   fflush(NULL);
-#ifdef QUARRY_CHECK_POINTERS_
-  quarry_check_lent_();
-#endif
   return step;
 }
 
@@ -295,18 +284,16 @@ static inline void *quarry_state_of_(quarry_value state) {
 __attribute__((weak)) uintptr_t __stack_chk_guard = 0x9E3779B9;
 __attribute__((weak)) void __stack_chk_fail(void) { __builtin_trap(); }
 
-// Without this, each task would grow its memory for its first malloc.
-__attribute__((weak, constructor)) void quarry_make_heap_(void) {
-  void *volatile block = malloc(1 << 15);
-  free(block);
-}
-
 QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
   int argc = 1 + (int)quarry_length(args);
   char **argv = (char **)calloc(argc + 1, sizeof *argv);
-  quarry_own_.is_root = true;
   argv[0] = (char *)"job";
-  for (int i = 1; i < argc; i++) argv[i] = (char *)quarry_contents(quarry_at(args, i - 1));
+  for (int i = 1; i < argc; i++) {
+    quarry_value arg = quarry_at(args, i - 1);
+    argv[i] = (char *)quarry_contents(arg);
+    if (strlen(argv[i]) != quarry_copy(arg, NULL, 0))
+      quarry_fail("an argument holds a NUL, which would end it in C: give such data with --input");
+  }
   return quarry_end_(quarry_main(argc, argv));
 }
 

@@ -7,7 +7,7 @@ typedef struct {
 } Part;
 
 // Each leaf changes it, and must find it as it was at first.
-static volatile uint64_t leaves_seen;
+static _Thread_local volatile uint64_t leaves_seen;
 
 static uint64_t mix(uint64_t a, uint64_t b) {
   uint64_t x = (a * 1000003 + b + 1) * 0x2545F4914F6CDD1Du & INT64_MAX;

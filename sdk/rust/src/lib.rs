@@ -1,7 +1,7 @@
 //! All that a job in Rust needs of Quarry Commons. `docs/c-and-rust.md` is its manual.
 //!
 //! A task is a plain function and one argument that is [`Data`]. Each starts from the program's
-//! initial memory, so nothing that a task leaves in a static reaches another.
+//! initial memory, and fails if it leaves a static changed. A `thread_local!` is each task's own.
 
 use std::marker::PhantomData;
 use std::mem::{size_of, size_of_val, transmute};
@@ -266,7 +266,7 @@ pub fn all<A: Data, T>(
     join(host::all, task, arguments)
 }
 
-/// True as soon as one task is. Otherwise the leftmost failure, or else false.
+/// True as soon as one task is. Otherwise a failure, or else false.
 pub fn any<A: Data>(
     task: fn(A) -> Step<bool>,
     arguments: impl IntoIterator<Item = A>,

@@ -5,9 +5,9 @@
 #include <time.h>
 #include <unistd.h>
 
-static int table[100];
+static _Thread_local int table[100];
 static int *volatile nowhere = (int *)-16;
-static volatile double zero;
+static _Thread_local volatile double zero;
 
 __attribute__((constructor)) static void fill(void) { table[7] = 1000; }
 
@@ -19,10 +19,21 @@ static quarry_step sum(quarry_value values) {
   return number(total);
 }
 
-// It spoils its statics and its heap, and grows its memory. No other task may see that.
+// It spoils its thread-local data and its heap, and grows its memory. No other task may see that.
 static quarry_step soil(const int *i) {
   volatile char *heap = malloc(*i % 1000 ? 100 : 3 << 20);
   return number(table[7]++ + heap[50]++ + *i);
+}
+
+// The first changes a global and fails. The second puts it back only after its memory has grown.
+static volatile int shared;
+static quarry_step borrow(const int *i) {
+  int found = shared;
+  shared = 1;
+  if (*i == 0) quarry_fail("borrowed");
+  char *volatile heap = malloc(*i == 1 ? 3 << 20 : 1);
+  shared = found;
+  return quarry_done(quarry_bool(*i == 2 && !found && heap));
 }
 
 static quarry_step is_seven(const int *i) {
@@ -98,6 +109,7 @@ static int by_first_byte(const void *a, const void *b) { return *(char *)a - *(c
 
 // Whether elements of a key and a serial number come out in the order of both, for every count.
 static bool sorts(int size) {
+  srand(size);
   for (int count = 0; count < 100; count++) {
     char *all = calloc(count + 1, size);
     for (int i = 0; i < count; i++) all[i * size] = rand() % 9, all[i * size + size - 1] = i;
@@ -114,6 +126,7 @@ quarry_step quarry_main(int argc, char **argv) {
 #define SPAWN(task) for (int i = 0; i < n; i++) quarry_spawn(task, &i)
   if (IS("all")) { SPAWN(soil); return quarry_then(quarry_all(), sum); }
   if (IS("any")) { SPAWN(is_seven); return quarry_any(); }
+  if (IS("borrow")) { SPAWN(borrow); return quarry_any(); }
   if (IS("first")) { SPAWN(past_forty); return quarry_first(); }
   if (IS("stray")) { SPAWN(stray); return quarry_all(); }
   if (IS("unjoined")) { SPAWN(soil); return number(0); }

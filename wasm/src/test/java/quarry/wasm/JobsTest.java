@@ -48,6 +48,7 @@ class JobsTest {
           any 3          | false
           any 5          | failed: three
           any 100        | true
+          borrow 3       | true
           first 40       | null
           first 100      | 41
           forward 1000   | "lift-off"
@@ -97,6 +98,11 @@ class JobsTest {
     Limits limits = new Limits(Long.MAX_VALUE, 10_000_000);
     assertThat(Tools.text(SequentialRun.run(job("spin"), limits, Tools.SILENT).outcome()))
         .startsWith("limit: one task ran for more than");
+  }
+
+  @Test
+  void anArgumentIsNotCutAtANul() throws Exception {
+    assertThat(Tools.run(model, "all\0more", "3")).startsWith("failed: an argument holds a NUL");
   }
 
   @Test

@@ -6,11 +6,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.runtime.job.RefusedJob;
+import quarry.runtime.job.SequentialRun;
 
 class RefusalsTest {
   private static final String EXPORTS =
@@ -22,7 +24,8 @@ class RefusalsTest {
   @TempDir Path folder;
 
   private static void assertRefused(Path module, String reason) {
-    assertThatThrownBy(() -> Tools.run(module))
+    assertThatThrownBy(() ->
+            SequentialRun.run(Tools.prepare(module, List.of(), Tools.UNCHECKED), Tools.SILENT))
         .isInstanceOf(RefusedJob.class)
         .hasMessageContaining(reason);
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import quarry.runtime.codec.PlainValues;
+import quarry.runtime.job.JobFlags;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.SequentialRun;
@@ -24,12 +25,19 @@ final class Tools {
   static final Path ROOT = Path.of(System.getProperty("quarry.root"));
   static final Path JOBS = ROOT.resolve("wasm/src/test/jobs");
   static final PrintStream SILENT = new PrintStream(OutputStream.nullOutputStream());
+  static final JobFlags UNCHECKED = new JobFlags(List.of(), false, true);
 
   private Tools() {}
 
   static JobPackage prepare(Path job, List<String> args, Path... inputs) throws Exception {
+    return prepare(job, args, JobFlags.NONE, inputs);
+  }
+
+  static JobPackage prepare(Path job, List<String> args, JobFlags flags, Path... inputs)
+      throws Exception {
     try {
-      return JobPackage.prepare(job, args, List.of(inputs), ROOT.resolve("wasm/target/cache"));
+      return JobPackage.prepare(
+          job, args, List.of(inputs), flags, ROOT.resolve("wasm/target/cache"));
     } catch (RefusedJob e) {
       if (e.getMessage().contains("with its WebAssembly")) {
         abort(e.getMessage());
@@ -44,8 +52,12 @@ final class Tools {
 
   /** Also gives a refusal. {@code assertThatThrownBy} would catch the skipping of a test too. */
   static String endOf(Path job) throws Exception {
+    return endOf(job, JobFlags.NONE);
+  }
+
+  static String endOf(Path job, JobFlags flags) throws Exception {
     try {
-      return run(job);
+      return text(SequentialRun.run(prepare(job, List.of(), flags), SILENT).outcome());
     } catch (RefusedJob e) {
       return String.valueOf(e.getMessage());
     }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import quarry.runtime.job.JobFlags;
 import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.Translated;
@@ -35,6 +36,9 @@ public interface Language {
 
   /** What {@link #load} may get from {@link Translated#ELSEWHERE}. It loads none of the classes. */
   Translated translate(byte[] code);
+
+  /** That code with what its submitter says about it, unless it may not run so. */
+  byte[] mark(byte[] code, JobFlags flags) throws Refusal, IOException;
 
   /**
    * As {@link JobCode#load}. The result is a bridge with {@link JobCode#foreign} code, and its main

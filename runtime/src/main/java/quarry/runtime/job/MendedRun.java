@@ -33,7 +33,8 @@ public final class MendedRun {
         jar,
         new JobFlags(
             Stream.concat(kept, flags.perTask().stream()).toList(),
-            failed.stillClock() || flags.stillClock()));
+            failed.stillClock() || flags.stillClock(),
+            flags.unchecked()));
   }
 
   /** The task keeps what it held: its components, its captures and the values that it joined. */

@@ -2,10 +2,12 @@ package quarry.runtime.job;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import quarry.runtime.codec.Titles;
 import quarry.runtime.engine.Language;
+import quarry.runtime.sandbox.classes.Refusal;
 
 /** The classes that a jar's manifest marks, since their author cannot write {@code @PerTask}. */
 final class PerTaskClasses {
@@ -15,10 +17,15 @@ final class PerTaskClasses {
 
   /** The jar with these flags too. A nested class may be written with a dot or a $. */
   static byte[] mark(byte[] jar, JobFlags flags) throws RefusedJob, IOException {
-    if (flags.isEmpty()) {
+    Optional<Language> language = Language.of(jar);
+    if (language.isPresent()) {
+      try {
+        return language.get().mark(jar, flags);
+      } catch (Refusal e) {
+        throw new RefusedJob(String.valueOf(e.getMessage()));
+      }
+    } else if (flags.isEmpty()) {
       return jar;
-    } else if (Language.of(jar).isPresent()) {
-      throw new RefusedJob("--per-task and --still-clock are only for jobs in Java");
     }
     JobJar.Contents contents = JobJar.read(jar);
     List<String> known =

@@ -39,8 +39,13 @@ final class Sections {
         last = ORDER.indexOf(id);
         section(id, section);
         BadModule.unless(section.remaining() == 0, "a section is longer than its contents");
-      } else if (section.name().equals("name")) {
-        names(section);
+      } else {
+        switch (section.name()) {
+          case "name" -> names(section);
+          case Region.SECTION ->
+              module.regions = section.vector(MAX_ENTRIES, "globals", () -> region(section));
+          default -> {}
+        }
       }
     }
     BadModule.unless(
@@ -196,6 +201,13 @@ final class Sections {
         at >= 0 && at + bytes.size() <= (long) module.pages * WasmModule.PAGE_BYTES,
         "data lies past the memory");
     module.data.add(new WasmModule.Data((int) at, bytes));
+  }
+
+  private static Region region(Cursor in) {
+    return new Region(
+        (int) in.u32(),
+        in.oneOf(List.of(Region.Rule.values()), "rule"),
+        Titles.clip(in.name(), MAX_NAME_CHARS));
   }
 
   private void names(Cursor in) {

@@ -51,6 +51,10 @@ public final class WasmModule {
   final Map<Integer, String> functionNames = new HashMap<>();
 
   public String name = "job";
+
+  /** In the order of their addresses. A module that Quarry did not build has none. */
+  public List<Region> regions = List.of();
+
   public OptionalInt start = OptionalInt.empty();
   public boolean hasTable;
   public boolean hasMemory;

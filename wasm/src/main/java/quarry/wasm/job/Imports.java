@@ -70,7 +70,8 @@ final class Imports {
     grid("input_names", ">I", Imports::inputNames);
     grid("input_size", "I>J", (run, a) -> Inputs.size(text(run, a.i32(0))));
     grid("input_read", "IJII>", Imports::readInput);
-    grid("has_changed", "II>I", (run, a) -> run.hasChanged(a.i32(0), a.i32(1)) ? 1 : 0);
+    grid("freeze", "II>", (run, a) -> run.freeze(a.i32(0), a.i32(1)));
+    grid("is_frozen", "I>I", (run, a) -> run.isFrozen(a.i32(0)) ? 1 : 0);
     grid("print", "II>", Wasi::print);
 
     wasi("fd_write", "IIII>I", Wasi::write);

@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.codec.Titles;
@@ -12,6 +13,7 @@ import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.ForeignCode;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.wasm.binary.BadModule;
+import quarry.wasm.binary.Region;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.machine.Instance;
 
@@ -28,14 +30,20 @@ final class LoadedModule implements ForeignCode {
   private final LinkedModule linked;
   private final Instance.State initialised;
   private final List<Object> constants;
+  private final Globals globals;
 
   /** Memories that tasks have finished with. The latest is still in the processor's cache. */
-  private final Deque<WeakReference<byte[]>> spare = new ConcurrentLinkedDeque<>();
+  private final Deque<Spare> spare = new ConcurrentLinkedDeque<>();
 
-  private LoadedModule(LinkedModule linked, Instance.State initialised, List<Object> constants) {
-    this.constants = constants;
+  private record Spare(WeakReference<byte[]> memory, boolean isChecked) {}
+
+  private LoadedModule(LinkedModule linked, TaskRun first) {
     this.linked = linked;
-    this.initialised = initialised;
+    constants = first.handles.made();
+    initialised = first.state().trimmed();
+    List<Region> regions =
+        Stream.concat(linked.module.regions.stream(), first.frozenHeap.stream()).toList();
+    globals = new Globals(initialised.memory(), regions);
   }
 
   /** Call it on a step thread, whose meter it replaces. */
@@ -45,12 +53,13 @@ final class LoadedModule implements ForeignCode {
       BadModule.supports(module.pages <= MAX_INITIAL_PAGES, TOO_LARGE);
       LinkedModule linked = new LinkedModule(module, checkpoint);
       bridge.installMeter(used -> allowance(used, checkpoint), _ -> {}).begin(0);
-      TaskRun first = new TaskRun(linked, Instance.State.initial(module), new byte[0], List.of());
+      Globals none = new Globals(new byte[0], List.of());
+      TaskRun first = new TaskRun(linked, Instance.State.initial(module), none, List.of());
       first.initialise();
       BadModule.supports(
           first.state().pages() + (first.handles.heldBytes() >> 16) <= MAX_INITIAL_PAGES,
           TOO_LARGE);
-      return new LoadedModule(linked, first.state().trimmed(), first.handles.made());
+      return new LoadedModule(linked, first);
     } catch (BadModule e) {
       throw new Refusal("the WebAssembly module cannot run: " + e.getMessage());
     } catch (TaskFailure e) {
@@ -69,18 +78,26 @@ final class LoadedModule implements ForeignCode {
   @Override
   public Object[] call(String function, Object state, @Nullable Object input) {
     byte[] memory = takeMemory();
+    boolean isChecked = false;
     try {
-      return new TaskRun(linked, initialised.copyInto(memory), initialised.memory(), constants)
-          .run(function, state, input);
+      TaskRun run = new TaskRun(linked, initialised.with(memory), globals, constants);
+      Object[] step = run.run(function, state, input);
+      // A memory that has grown is another array.
+      isChecked = run.memory.length == memory.length;
+      return step;
     } finally {
-      spare.push(new WeakReference<>(memory));
+      spare.push(new Spare(new WeakReference<>(memory), isChecked));
     }
   }
 
   private byte[] takeMemory() {
-    WeakReference<byte[]> latest = spare.poll();
-    byte[] memory = latest == null ? null : latest.get();
-    return memory == null ? new byte[initialised.memory().length] : memory;
+    Spare latest = spare.poll();
+    byte[] memory = latest == null ? null : latest.memory.get();
+    if (latest == null || memory == null) {
+      return initialised.memory().clone();
+    }
+    globals.restore(memory, latest.isChecked);
+    return memory;
   }
 
   @Override

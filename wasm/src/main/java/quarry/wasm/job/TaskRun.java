@@ -10,6 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
+import quarry.wasm.binary.Region;
+import quarry.wasm.binary.Region.Rule;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
 import quarry.wasm.machine.Instance;
@@ -19,6 +21,7 @@ import quarry.wasm.translate.Translation;
 /** One run of a task, a continuation or the initialisers, on the thread's meter. */
 final class TaskRun extends Instance {
   static final int FUEL_PER_IMPORT = 200;
+  private static final int FUEL_PER_RANGE = 20;
 
   /** The JVM cuts a trace off at 1,024 frames, and how many of those are its own may vary. */
   private static final int MAX_FUNCTIONS = 200;
@@ -33,16 +36,19 @@ final class TaskRun extends Instance {
 
   final Handles handles;
 
-  private final byte[] initialMemory;
+  /** The start and the end of the heap that the constructors have filled, if they say so. */
+  List<Region> frozenHeap = List.of();
+
+  private final Globals initial;
   private final LinkedModule linked;
   private final Meter meter = Meter.current();
 
   /** The function and the state of each task that is to be in the next join. */
   private final List<Object> spawned = new ArrayList<>();
 
-  TaskRun(LinkedModule linked, State state, byte[] initialMemory, List<Object> constants) {
+  TaskRun(LinkedModule linked, State state, Globals initial, List<Object> constants) {
     super(state);
-    this.initialMemory = initialMemory;
+    this.initial = initial;
     handles = new Handles(this, constants);
     this.linked = linked;
   }
@@ -58,6 +64,7 @@ final class TaskRun extends Instance {
 
   Object[] run(String function, Object state, @Nullable Object input) {
     charge(memory.length);
+    spend(FUEL_PER_RANGE * initial.rangeCount());
     int own = handles.add(state);
     int given = input == null ? 0 : handles.add(input);
     int step =
@@ -71,7 +78,11 @@ final class TaskRun extends Instance {
       throw TaskFailure.mistake(
           function + " spawned tasks, and did not join them by all, any or first");
     }
-    return stepAt(step);
+    Object[] parts = stepAt(step);
+    boolean isRoot = function.equals(Call.MAIN);
+    initial.check(
+        memory, isRoot ? "the root task" : function, isRoot && !parts[0].equals(Call.DONE));
+    return parts;
   }
 
   private int enter(Entry entry) {
@@ -142,9 +153,14 @@ final class TaskRun extends Instance {
     return text.toStringUtf8();
   }
 
-  /** Whether that memory differs from what the task began with. */
-  boolean hasChanged(int from, int to) {
-    return !range(from, (long) to - from).equals(ByteBuffer.wrap(initialMemory, from, to - from));
+  int freeze(int from, int to) {
+    frozenHeap = List.of(new Region(from, Rule.FROZEN, ""), new Region(to, Rule.PER_TASK, ""));
+    return 0;
+  }
+
+  boolean isFrozen(int address) {
+    spend(initial.rangeCount());
+    return initial.isFrozen(address);
   }
 
   void print(int address, int bytes) {

@@ -2,14 +2,22 @@ package quarry.wasm.job;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import quarry.runtime.engine.Language;
+import quarry.runtime.job.JobFlags;
 import quarry.runtime.job.Runtimes;
 import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.Translated;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.worker.ClassPath;
+import quarry.wasm.binary.BadModule;
+import quarry.wasm.binary.Region;
+import quarry.wasm.binary.Region.Rule;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
+import quarry.wasm.toolchain.Toolchain;
 import quarry.wasm.translate.Translation;
 
 /** Jobs in C, C++ and Rust, or whatever else compiles to WebAssembly. */
@@ -37,6 +45,39 @@ public final class WebAssembly implements Language {
   @Override
   public Translated translate(byte[] code) {
     return Translation.withoutLoading(WasmModule.read(code));
+  }
+
+  @Override
+  public byte[] mark(byte[] code, JobFlags flags) throws Refusal, IOException {
+    if (flags.stillClock()) {
+      throw new Refusal("--still-clock is only for jobs in Java");
+    }
+    List<Region> regions = new ArrayList<>(regionsOf(code));
+    if (regions.isEmpty() && !flags.unchecked()) {
+      throw new Refusal(
+          "this module lacks the checks that quarry build adds, and without them a global, a pointer or a long can give a wrong value. Give Quarry the sources or the Cargo folder, or take that risk with --unchecked");
+    } else if (regions.isEmpty()) {
+      regions.add(new Region(0, Rule.PER_TASK, ""));
+    }
+    for (String name : flags.perTask()) {
+      Predicate<Region> isNamed =
+          it -> it.name().equals(name) || it.name().replace("<", "").startsWith(name + "::");
+      if (name.isEmpty() || regions.stream().noneMatch(isNamed)) {
+        throw new Refusal(
+            "cannot mark '" + name + "' as per-task, since the job has no such global");
+      }
+      regions.replaceAll(
+          it -> isNamed.test(it) ? new Region(it.address(), Rule.PER_TASK, it.name()) : it);
+    }
+    return flags.isEmpty() ? code : Region.addTo(code, regions);
+  }
+
+  private static List<Region> regionsOf(byte[] code) throws Refusal {
+    try {
+      return WasmModule.read(code).regions;
+    } catch (BadModule e) {
+      throw new Refusal("the WebAssembly module cannot run: " + e.getMessage());
+    }
   }
 
   @Override

@@ -35,9 +35,8 @@ public abstract class Instance {
           : new State(Arrays.copyOf(memory, size), pages, maxPages, globals);
     }
 
-    /** A copy in that array, which is as long as this one's. */
-    public State copyInto(byte[] array) {
-      System.arraycopy(memory, 0, array, 0, memory.length);
+    /** A copy, given that of the memory. */
+    public State with(byte[] array) {
       return new State(array, pages, maxPages, globals.clone());
     }
   }

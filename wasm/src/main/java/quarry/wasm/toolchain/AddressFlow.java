@@ -1,4 +1,4 @@
-package quarry.wasm.job;
+package quarry.wasm.toolchain;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,20 +11,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import quarry.wasm.job.LlvmProgram.Instruction;
+import quarry.wasm.toolchain.LlvmProgram.Instruction;
 
-/** Where addresses go within some functions, short of being stored in memory. */
+/** Where addresses go within a program, short of being stored in memory. */
 final class AddressFlow {
   private static final Set<String> PASSING = Set.of("phi", "freeze", "bitcast", "zext", "sext");
 
-  final List<Instruction> instructions = new ArrayList<>();
+  final List<Instruction> instructions;
 
   private final Map<String, List<String>> later = new HashMap<>();
   private final Map<String, List<String>> earlier = new HashMap<>();
   private final Map<String, List<Instruction>> users = new HashMap<>();
 
-  AddressFlow(LlvmProgram program, Collection<String> functions) {
-    functions.forEach(it -> instructions.addAll(program.functions.getOrDefault(it, List.of())));
+  AddressFlow(LlvmProgram program) {
+    instructions = program.instructions;
     Map<String, List<String>> returned = new HashMap<>();
     for (Instruction it : instructions) {
       for (int i = 0; i < it.operands().size(); i++) {
@@ -80,17 +80,6 @@ final class AddressFlow {
   /** These values, and those that they are made from. */
   Set<String> sourcesOf(Collection<String> values) {
     return closure(values, it -> earlier.getOrDefault(it, List.of()).stream());
-  }
-
-  /** The addresses that are found behind these, at any depth. */
-  Set<String> behind(Collection<String> addresses) {
-    return closure(
-        addresses.stream().flatMap(this::loadedFrom).toList(),
-        it -> Stream.concat(later.getOrDefault(it, List.of()).stream(), loadedFrom(it)));
-  }
-
-  private Stream<String> loadedFrom(String address) {
-    return usersOf(address).filter(it -> it.kind().equals("load ptr")).map(Instruction::result);
   }
 
   Stream<Instruction> usersOf(String value) {

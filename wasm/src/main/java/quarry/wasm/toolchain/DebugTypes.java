@@ -1,18 +1,11 @@
-package quarry.wasm.job;
+package quarry.wasm.toolchain;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Finds the pointers in C and C++ types, from the debug information in one file's LLVM text. */
 final class DebugTypes {
-  private static final Pattern NODE = Pattern.compile("(?m)^(!\\d+) = (.*)");
-  private static final Pattern REFERENCE = Pattern.compile("!\\d+");
-
   /** A count of 0 stands for as many as are copied. */
   record Dimension(long count, long strideBytes) {}
 
@@ -31,20 +24,15 @@ final class DebugTypes {
   /** {@code target} is the node of the type that it points to, or empty if that is not known. */
   record Pointer(Field field, String target) {}
 
-  /**
-   * One of the job's own functions, and the library's function that it calls. Either may be empty.
-   */
-  record Origin(String function, String calls) {}
+  private final LlvmFile file;
 
-  private final Map<String, String> nodes = new HashMap<>();
-
-  DebugTypes(String llvm) {
-    NODE.matcher(llvm).results().forEach(node -> nodes.put(node.group(1), node.group(2)));
+  DebugTypes(LlvmFile file) {
+    this.file = file;
   }
 
   /** The pointers in what an argument points to, given a global that points to such an argument. */
   List<Pointer> pointersBehind(String global) {
-    String argument = base(get(get(global, "var"), "type"));
+    String argument = base(file.get(file.get(global, "var"), "type"));
     String copied = tag(argument).equals("pointer_type") ? base(argument) : argument;
     List<Pointer> ofOne = pointersIn(copied, new Field("", 0, List.of())).toList();
     boolean isOpen =
@@ -56,36 +44,8 @@ final class DebugTypes {
         : pointersIn(copied, new Field("", 0, List.of(copies))).toList();
   }
 
-  /** Of a function, or of a global. */
-  String nameOf(String node) {
-    return get(get(node, "var").isEmpty() ? node : get(node, "var"), "name");
-  }
-
-  /** Where the source has an instruction that may have been inlined. */
-  Origin originOf(String location) {
-    String calls = "";
-    for (String at = location; number(at, "line") > 0; at = get(at, "inlinedAt")) {
-      String scope = get(at, "scope");
-      while (nodes.getOrDefault(scope, "").contains("!DILexicalBlock")) {
-        scope = get(scope, "scope");
-      }
-      String file = get(get(scope, "file"), "filename");
-      if (!file.contains("c++")) {
-        return new Origin(file + ":" + number(scope, "line"), calls);
-      }
-      calls = get(scope, "name").replaceFirst("<.*", "");
-    }
-    return new Origin("", calls);
-  }
-
   boolean isHandle(Pointer pointer) {
-    return get(pointer.target, "name").matches("quarry_(value|step)_");
-  }
-
-  /** Whether there may be more pointers behind it. */
-  boolean leadsOn(Pointer pointer) {
-    return sizeOf(pointer.target) == 0
-        || pointersIn(pointer.target, pointer.field).findAny().isPresent();
+    return file.get(pointer.target, "name").matches("quarry_(value|step)_");
   }
 
   /** Whether a struct's last member is an array of the kind that is used past the struct's end. */
@@ -94,7 +54,7 @@ final class DebugTypes {
   }
 
   private long lengthOf(String array) {
-    return elements(array).mapToLong(it -> number(it, "count")).reduce(1, (a, b) -> a * b);
+    return elements(array).mapToLong(it -> file.number(it, "count")).reduce(1, (a, b) -> a * b);
   }
 
   /** A union gives those of all its members, as nothing says which is in use. */
@@ -106,10 +66,11 @@ final class DebugTypes {
       case "structure_type", "class_type", "union_type" ->
           elements(type)
               .filter(part -> tag(part).matches("member|inheritance"))
-              .filter(part -> !get(part, "flags").matches(".*DIFlag(StaticMember|Virtual).*"))
+              .filter(part -> !file.get(part, "flags").matches(".*DIFlag(StaticMember|Virtual).*"))
               .flatMap(part ->
                   pointersIn(
-                      base(part), field.member(get(part, "name"), number(part, "offset") / 8)));
+                      base(part),
+                      field.member(file.get(part, "name"), file.number(part, "offset") / 8)));
       case "array_type" ->
           pointersIn(base(type), field.element(new Dimension(lengthOf(type), sizeOf(base(type)))));
       default -> Stream.empty();
@@ -117,7 +78,7 @@ final class DebugTypes {
   }
 
   private long sizeOf(String type) {
-    return tag(type).equals("typedef") ? sizeOf(base(type)) : number(type, "size") / 8;
+    return tag(type).equals("typedef") ? sizeOf(base(type)) : file.number(type, "size") / 8;
   }
 
   /**
@@ -125,31 +86,19 @@ final class DebugTypes {
    * are meant for addresses stay.
    */
   private String base(String node) {
-    String type = get(node, "baseType");
+    String type = file.get(node, "baseType");
     return tag(type).matches("typedef|(const|volatile|restrict|atomic)_type")
-            && !get(type, "name").matches("u?intptr_t")
+            && !file.get(type, "name").matches("u?intptr_t")
         ? base(type)
         : type;
   }
 
   private Stream<String> elements(String type) {
-    String list = nodes.getOrDefault(get(type, "elements"), "");
-    return REFERENCE.matcher(list).results().map(MatchResult::group);
+    String list = file.definitionOf(file.get(type, "elements"));
+    return LlvmFile.REFERENCE.matcher(list).results().map(MatchResult::group);
   }
 
   private String tag(String node) {
-    return get(node, "tag").replace("DW_TAG_", "");
-  }
-
-  /** LLVM leaves out a 0. The length of an array that has no fixed one counts as 0 too. */
-  private long number(String node, String key) {
-    String text = get(node, key);
-    return text.matches("\\d+") ? Long.parseLong(text) : 0;
-  }
-
-  private String get(String node, String key) {
-    Matcher value =
-        Pattern.compile("[( ]" + key + ": \"?([^\",)]*)").matcher(nodes.getOrDefault(node, ""));
-    return value.find() ? value.group(1) : "";
+    return file.get(node, "tag").replace("DW_TAG_", "");
   }
 }

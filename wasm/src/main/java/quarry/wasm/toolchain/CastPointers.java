@@ -1,19 +1,20 @@
-package quarry.wasm.job;
+package quarry.wasm.toolchain;
 
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import quarry.wasm.job.LlvmProgram.Instruction;
-import quarry.wasm.job.PointerChecks.Site;
+import quarry.wasm.toolchain.LlvmProgram.Instruction;
+import quarry.wasm.toolchain.PointerChecks.Site;
 
 /**
  * The sites where {@code quarry_bytes} copies an object in which the program stores an address,
  * whatever type it has been cast to: as a pointer, or as an integer.
  */
 record CastPointers(Set<Site> asPointers, Set<Site> asIntegers) {
-  static CastPointers find(LlvmProgram program, AddressFlow all) {
+  static CastPointers find(LlvmProgram program) {
+    AddressFlow all = new AddressFlow(program);
     Set<String> integers =
         all.madeFrom(
             all.instructions.stream()

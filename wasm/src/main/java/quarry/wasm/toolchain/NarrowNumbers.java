@@ -1,4 +1,4 @@
-package quarry.wasm.job;
+package quarry.wasm.toolchain;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

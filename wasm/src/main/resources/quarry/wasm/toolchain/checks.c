@@ -1,0 +1,205 @@
+// What a job's checks need while it runs. The build appends check_site and quarry_places_.
+// This compiles as C and as C++.
+#pragma clang diagnostic ignored "-Weverything"
+#define _BSD_SOURCE 1
+#include <limits.h>
+#include <quarry.h>
+#include <stdarg.h>
+
+// The linker lays out the stack, then constants and data from the first of these, and then the heap.
+extern char __global_base, __heap_base;
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+// Fails each task that leaves that memory changed.
+QUARRY_IMPORT(freeze) void quarry_freeze_(const void *from, uintptr_t to);
+QUARRY_IMPORT(is_frozen) bool quarry_is_frozen_(uintptr_t address);
+
+// What a task allocates lies above this address, and what constructors allocated lies below.
+static uintptr_t quarry_heap_ = UINTPTR_MAX;
+
+// The generators that may be drawn from: all while constructors run, and none as a task begins.
+static unsigned quarry_seeded_ = ~0u;
+enum { RAND_ = 1, RANDOM_ = 2, RAND48_ = 4, ENGINE_ = 8 };
+
+// The job sets it before each call that may fail here.
+int quarry_place_;
+extern const char *const quarry_places_[];
+
+// Takes every gap that the other constructors left. It runs last, as this file is linked last.
+__attribute__((constructor)) static void seal_heap(void) {
+  quarry_seeded_ = quarry_place_ = 0;
+  uintptr_t end = __builtin_wasm_memory_size(0) << 16;
+  volatile uintptr_t block;
+  for (size_t size = 4096; size; size /= 8) {
+    do {
+      block = (uintptr_t)malloc(size);
+      // The program has an allocator of its own, which must not be emptied.
+      if (block < (uintptr_t)&__heap_base) return;
+    } while (block < end);
+  }
+  quarry_freeze_(&__heap_base, quarry_heap_ = block);
+}
+
+// The texts end with an empty one.
+static void fail_at(const char *place, ...) {
+  char *message = (char *)quarry_allocate_(2000);
+  va_list parts;
+  va_start(parts, place);
+  strlcpy(message, place, 2000);
+  for (const char *part; *(part = va_arg(parts, const char *));) strlcat(message, part, 2000);
+  quarry_fail(message);
+}
+
+// ---- Pointers in states and values, behind which the next task must find the same.
+
+typedef struct {
+  const char *site, *function, *bytes;
+  size_t size;
+} Copy;
+
+static uintptr_t address_at(Copy copy, size_t offset) {
+  uintptr_t address = 0;
+  if (offset + sizeof address <= copy.size) memcpy(&address, copy.bytes + offset, sizeof address);
+  return address;
+}
+
+static void refuse(const char *site, const char *field, const char *fault) {
+  fail_at(strndup(site, strrchr(site, '#') - site), ": ", field, fault,
+          ", which no other task can see. Copy the contents instead, or make it NULL", "");
+}
+
+__attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, const char *field) {
+  uintptr_t address = address_at(copy, offset);
+  if (address >> 16 >= __builtin_wasm_memory_size(0)) return;
+  if (address >= (uintptr_t)__builtin_frame_address(0) && address < (uintptr_t)&__global_base)
+    refuse(copy.site, field, " points into this task's stack");
+  if (address > quarry_heap_)
+    refuse(copy.site, field, " points into this task's heap (malloc, new or argv)");
+  if (address >= (uintptr_t)&__global_base && address < (uintptr_t)&__heap_base &&
+      !quarry_is_frozen_(address))
+    refuse(copy.site, field, " points into thread_local data or a library's");
+}
+
+static void check_handle(Copy copy, size_t offset, const char *field) {
+  if (address_at(copy, offset)) refuse(copy.site, field, " is a handle of this task");
+}
+
+// For an object that has an address where its type has no pointer.
+static void check_all(Copy copy) {
+  for (size_t offset = 0; offset < copy.size; offset += sizeof(void *))
+    check_pointer(copy, offset, "an address that was cast to another type");
+}
+
+// ---- Random numbers, which without a seed would be the same in every task.
+
+static void need_seed(unsigned generator, const char *name, const char *seeder) {
+  if (!(quarry_seeded_ & generator))
+    fail_at(quarry_places_[quarry_place_], name, " would give every task the same numbers. Call ",
+            seeder, " in this task first, with a seed from its state", "");
+}
+
+#define WRAP_(type, name, parameters, body) \
+  type __real_##name parameters; \
+  type __wrap_##name parameters { return body; }
+#define SEEDS_(generator, type, name, parameters, args) \
+  WRAP_(type, name, parameters, (quarry_seeded_ |= generator, __real_##name args))
+#define DRAWS_(generator, type, name, seeder) \
+  WRAP_(type, name, (void), (need_seed(generator, #name, seeder), __real_##name()))
+
+SEEDS_(RAND_, void, srand, (unsigned seed), (seed))
+SEEDS_(RANDOM_, void, srandom, (unsigned seed), (seed))
+SEEDS_(RANDOM_, char *, initstate, (unsigned seed, char *state, size_t size), (seed, state, size))
+SEEDS_(RAND48_, void, srand48, (long seed), (seed))
+SEEDS_(RAND48_, unsigned short *, seed48, (unsigned short *seed), (seed))
+SEEDS_(RAND48_, void, lcong48, (unsigned short *seed), (seed))
+DRAWS_(RAND_, int, rand, "srand")
+DRAWS_(RANDOM_, long, random, "srandom")
+DRAWS_(RAND48_, double, drand48, "srand48")
+DRAWS_(RAND48_, long, lrand48, "srand48")
+DRAWS_(RAND48_, long, mrand48, "srand48")
+
+// The generator of std::random_shuffle, which has no seed.
+void __wrap__ZNSt3__28__rs_getEv(void *generator) {
+  fail_at(quarry_places_[quarry_place_], "random_shuffle would give every task the same order. "
+          "Call std::shuffle, with an engine that has a seed from the task's state", "");
+}
+
+void quarry_seeds_engine_(void) { quarry_seeded_ |= ENGINE_; }
+
+// A local engine starts anew in a sequential program too.
+void quarry_draws_from_(const char *engine) {
+  if (engine >= &__global_base && engine < &__heap_base)
+    need_seed(ENGINE_, "a global or thread_local engine", "its seed()");
+}
+
+// ---- Longs.
+
+void quarry_overflows_(int place) {
+  fail_at(quarry_places_[place], "a long overflows. It has 32 bits in a job, as size_t has: "
+          "use int64_t or uint64_t, or uint32_t to wrap around", "");
+}
+
+static long fitted(long long number, bool is_signed) {
+  if (is_signed ? number != (long)number : number != (unsigned long)number)
+    quarry_overflows_(quarry_place_);
+  return number;
+}
+
+WRAP_(long, atol, (const char *text), fitted(atoll(text), true))
+WRAP_(long, strtol, (const char *text, char **end, int base), fitted(strtoll(text, end, base), true))
+WRAP_(long, strtoul, (const char *text, char **end, int base), fitted(strtoull(text, end, base), false))
+WRAP_(long, lround, (double x), fitted(__builtin_llround(x), true))
+WRAP_(long, lroundf, (float x), fitted(__builtin_llroundf(x), true))
+WRAP_(long, lrint, (double x), fitted(__builtin_llrint(x), true))
+WRAP_(long, lrintf, (float x), fitted(__builtin_llrintf(x), true))
+
+// A C++ stream gives the nearest number that fits.
+void quarry_has_read_(const long *number, long most) {
+  if (*number == most || (most > 0 && *number == LONG_MIN)) quarry_overflows_(quarry_place_);
+}
+
+// What is left of the running scanf's format. It calls __intscan for each integer there.
+static const char *quarry_format_;
+int __real_vfscanf(FILE *, const char *, va_list);
+int __wrap_vfscanf(FILE *file, const char *format, va_list targets) {
+  quarry_format_ = format;
+  int count = __real_vfscanf(file, format, targets);
+  quarry_format_ = NULL;
+  return count;
+}
+
+static long long scanned(long long number) {
+  for (const char *at; quarry_format_ && (at = strchr(quarry_format_, '%'));) {
+    const char *kind = at + 1 + strspn(at + 1, "*$0123456789hljztLm");
+    quarry_format_ = kind + 1;
+    if (!strchr("diouxXp", *kind)) continue;
+    if (at[1] != '*' && strchr("lzt", kind[-1]) && kind[-2] != 'l') fitted(number, strchr("di", *kind));
+    break;
+  }
+  return number;
+}
+WRAP_(long long, __intscan, (FILE *file, unsigned base, int prefix, long long most),
+     scanned(__real___intscan(file, base, prefix, most)))
+
+// No task's thread ever ends, so the destructor of a thread_local never runs.
+int __cxa_thread_atexit(void (*destructor)(void *), void *object, void *module) { return 0; }
+
+#ifdef __cplusplus
+}
+#endif
+
+static void check_site(Copy copy);
+
+quarry_value quarry_checked_bytes_(const char *site, const char *function, const void *bytes,
+                                   size_t size) {
+  Copy copy = {site, function, (const char *)bytes, size};
+  // The type may be that of only the first member of the task's own state.
+  if (bytes == quarry_own_.start && quarry_own_.passed_on && size % quarry_own_.passed_on)
+    copy.size = quarry_own_.passed_on;
+  check_site(copy);
+  return (quarry_bytes)(bytes, size);
+}
+

@@ -1,0 +1,62 @@
+package quarry.wasm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A computation with longs gives what gcc gives on 64 bits, or fails at its line. */
+class LongsTest {
+  @TempDir Path folder;
+
+  @TestFactory
+  List<DynamicTest> signed() throws Exception {
+    return casesOf("longs.cpp", "g++");
+  }
+
+  @TestFactory
+  List<DynamicTest> unsigned() throws Exception {
+    return casesOf("unsigned-longs.c", "gcc");
+  }
+
+  private List<DynamicTest> casesOf(String file, String compiler) throws Exception {
+    Path source = Tools.JOBS.resolve(file);
+    Path module = Files.write(folder.resolve("job.wasm"), Tools.prepare(source, List.of()).jar());
+    String program = folder.resolve("native").toString();
+    output(compiler, "-O2", "-w", source.toString(), "-o", program);
+    List<String> lines = Files.readAllLines(source);
+    List<DynamicTest> cases = new ArrayList<>();
+    boolean overflows = true;
+    for (int i = 0; i < lines.size(); i++) {
+      overflows &= cases.isEmpty() || !lines.get(i).isEmpty();
+      if (lines.get(i).startsWith("  CASE")) {
+        String name = lines.get(i).split("\"", -1)[1];
+        String place = name.equals("accumulate") ? "accumulate.h:\\d+" : file + ":" + (i + 1);
+        String end =
+            overflows ? "failed: " + place + ": a long overflows.*" : output(program, name);
+        cases.add(dynamicTest(name, () -> assertThat(Tools.run(module, name)).matches(end)));
+      }
+    }
+    return cases;
+  }
+
+  private static String output(String... command) throws Exception {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String printed = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor()).as(printed).isZero();
+      return printed;
+    } catch (IOException e) {
+      return abort(command[0] + " is missing");
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package quarry.wasm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quarry.runtime.job.JobFlags;
+
+/** Quarry builds every module, from a folder too, and so each has the checks. */
+class ToolchainTest {
+  @TempDir Path job;
+
+  private void write(String name, String text) throws Exception {
+    Files.createDirectories(job.resolve(name).getParent());
+    Files.writeString(job.resolve(name), text);
+  }
+
+  @Test
+  void sourcesInSubfoldersAreCompiled() throws Exception {
+    write("job.h", "#include <quarry.h>\nextern int factor;");
+    write(
+        "job.c",
+        """
+        #include "job.h"
+        int factor = 1;
+        quarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int(factor)); }
+        """);
+    String setUp =
+        "#include \"job.h\"\n__attribute__((constructor)) static void up(void) { factor *= %d; }";
+    write("parts/job.c", setUp.formatted(2));
+    write("parts/größer (1)/more.c", setUp.formatted(3));
+    write("parts/.checkpoints/job.c", setUp.formatted(5));
+    assertThat(Tools.endOf(job)).isEqualTo("6");
+  }
+
+  @Test
+  void aThreadLocalExcusesNoGlobalOfItsNameInAnotherFile() throws Exception {
+    write("a.c", "static _Thread_local int n; int own(int by) { return n += by; }");
+    write("b.c", "static int n; int shared(int by) { return n += by; }");
+    write(
+        "c.c",
+        """
+        #include <quarry.h>
+        int own(int), shared(int);
+        quarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int(own(c) + shared(c - 1))); }
+        """);
+    assertThat(Tools.run(job)).isEqualTo("1");
+    assertThat(Tools.run(job, "more")).contains("changes the global n,");
+  }
+
+  @Test
+  void aFolderNamedLikeTheLibrarysIsChecked() throws Exception {
+    write(
+        "c++/größe, b.c",
+        """
+        #include <quarry.h>
+        quarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int((long)(c + 5000000000))); }
+        """);
+    assertThat(Tools.endOf(job)).startsWith("failed: größe, b.c:2: a long overflows");
+  }
+
+  private void writeCrates(String helper) throws Exception {
+    write(
+        "Cargo.toml",
+        """
+        package = { name = "job", edition = "2021" }
+        dependencies = { helper.path = "helper", quarry.path = '%s' }
+        """
+            .formatted(Tools.ROOT.resolve("sdk/rust")));
+    write("src/lib.rs", "quarry::main!(|args| quarry::done(helper::size(&args.concat())));");
+    write("helper/Cargo.toml", "package = { name = \"helper\", edition = \"2021\" }");
+    write(
+        "helper/src/lib.rs",
+        """
+        use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+        pub static CALLS: AtomicUsize = AtomicUsize::new(7);
+        pub fn never_called() -> bool { std::fs::File::open("a").is_ok() }
+        pub fn size(name: &str) -> usize { %s }
+        """
+            .formatted(helper));
+  }
+
+  @Test
+  void aCratesDependencyCannotReadAFileAsAbsent() throws Exception {
+    writeCrates("name.len() + 5");
+    assertThat(Tools.endOf(job)).isEqualTo("5");
+    assertThat(Tools.endOf(job)).as("when Cargo has nothing to do").isEqualTo("5");
+    writeCrates("std::fs::read_to_string(name).unwrap_or_default().len()");
+    assertThat(Tools.endOf(job)).contains("cannot use files", "std::fs::read_to_string");
+  }
+
+  @Test
+  void norChangeItsStaticsUnlessTheyAreNamed() throws Exception {
+    writeCrates("CALLS.fetch_add(name.len() + 1, Relaxed)");
+    assertThat(Tools.endOf(job)).contains("changes the global helper::CALLS");
+    assertThat(Tools.endOf(job, new JobFlags(List.of("helper"), false))).isEqualTo("7");
+    assertThat(Tools.endOf(job, new JobFlags(List.of("help"), false))).contains("no such global");
+  }
+
+  @Test
+  void anotherModuleRunsOnlyIfItIsCalledUnchecked() throws Exception {
+    Path module =
+        Tools.assemble(
+            job,
+            """
+            (import "quarry" "done" (func $done (param i32) (result i32)))
+            (func (export "quarry_start") (param i32) (result i32) (call $done (local.get 0)))
+            (func (export "quarry_run") (param i32 i32 i32) (result i32) unreachable)
+            """);
+    assertThat(Tools.endOf(module)).contains("lacks the checks", "--unchecked");
+    assertThat(Tools.endOf(module, Tools.UNCHECKED)).isEqualTo("[]");
+  }
+}
