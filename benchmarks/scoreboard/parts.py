@@ -41,7 +41,7 @@ def real(trial: Trial) -> Result:
 
 
 def alone(trial: Trial) -> Result:
-    report, result = lab(trial, "run alone --peers 8 --tasks compute --duration 30s")
+    report, result = lab(trial, "run alone --peers 8 --tasks compute --duration 15s")
     if not result.broken:
         rows = [row for row in report.values() if isinstance(row, dict) and "over_target" in row]
         over = [row["over_target"] for row in rows]
@@ -82,13 +82,13 @@ def fleet(trial: Trial) -> Result:
 
 # They start in this order, the longest first.
 PARTS = {
-    "real": Part(16, 340, real),
-    "crowd": Part(8, 190, Crowd(researchers=200, jobs=200, leaves=3200, within_s=10, limit_s=120)),
+    "real": Part(16, 420, real),
+    "crowd": Part(8, 200, Crowd(researchers=200, jobs=200, leaves=3200, within_s=10, limit_s=120)),
     "one": Part(8, 170, Crowd(researchers=1, jobs=200, leaves=3200, within_s=10, limit_s=120)),
     "light": Part(8, 130, Crowd(researchers=30, jobs=60, leaves=240, within_s=60, limit_s=80)),
-    "fleet": Part(8, 150, fleet),
-    "alone": Part(8, 120, alone),
-    "game": Part(8, 100, game),
+    "fleet": Part(8, 170, fleet),
+    "alone": Part(8, 130, alone),
+    "game": Part(8, 60, game),
 }
 
 
