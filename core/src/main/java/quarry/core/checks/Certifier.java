@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.JobQueue;
@@ -26,7 +25,7 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
-import quarry.core.stealing.Crew;
+import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
@@ -148,8 +147,8 @@ public final class Certifier {
   }
 
   /** Says who checks each job. */
-  public void drawFrom(Function<Job, Crew> crews) {
-    decks.drawFrom(crews);
+  public void drawFrom(WorkMatcher matcher) {
+    decks.drawFrom(matcher);
   }
 
   /** Questions that need no other vote are settled before this returns. */

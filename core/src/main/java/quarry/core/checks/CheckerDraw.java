@@ -5,8 +5,10 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
@@ -69,6 +71,8 @@ final class CheckerDraw {
   private long replacedMs;
   private Crew crew = Crew.WHOLE_GRID;
 
+  private @Nullable Supplier<List<PeerId>> only;
+
   /** How many times the crew it draws from. */
   private double reach = 1;
 
@@ -96,6 +100,21 @@ final class CheckerDraw {
   CheckerDraw from(Crew crew) {
     this.crew = crew;
     return this;
+  }
+
+  /** All draws are from those whom this names, unless they are benched. */
+  CheckerDraw among(Supplier<List<PeerId>> peers) {
+    only = peers;
+    return this;
+  }
+
+  /** How many different people a draw could give, up to {@code most}. */
+  int count(int most, Predicate<Identity> wanted) {
+    return sample(most, it -> wanted.test(it.identity())).size();
+  }
+
+  boolean isWarm() {
+    return only != null;
   }
 
   boolean isOfCrew() {
@@ -180,7 +199,12 @@ final class CheckerDraw {
     outbid.remove(peer);
   }
 
-  /** The peer has refused, or has kept a check waiting. */
+  /** A warm peer is soon asked again, since whoever stands in for it must start a worker. */
+  void refused(PeerId peer) {
+    bench(peer, (isWarm() ? 1 : POOL_SIZE) * Timings.POOL_MS);
+  }
+
+  /** The peer has kept a check waiting, or has not done it. */
   void bench(PeerId peer) {
     bench(peer, POOL_SIZE * Timings.POOL_MS);
   }
@@ -193,7 +217,19 @@ final class CheckerDraw {
   }
 
   private List<Member> sample(int count, Predicate<Member> wanted) {
-    return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
+    if (only == null) {
+      return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
+    }
+    List<PeerId> peers = new ArrayList<>(only.get());
+    Collections.shuffle(peers, env.random());
+    Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
+    return peers.stream()
+        .map(members::find)
+        .filter(Objects::nonNull)
+        .filter(it -> it.abilities().has(runtime) && env.trust().reliesOn(it.identity()))
+        .filter(it -> isOffBench(it) && wanted.test(it) && taken.add(it.person()))
+        .limit(count)
+        .toList();
   }
 
   /** Too few of the crew can be had. All hosts of a job turn to the same next members. */
@@ -230,6 +266,11 @@ final class CheckerDraw {
 
   private void refresh() {
     narrow();
+    if (only != null) {
+      List<PeerId> peers = only.get();
+      pool.removeIf(member -> !peers.contains(member.peer()));
+      cards.removeIf(card -> !peers.contains(card.member().peer()));
+    }
     pool.removeIf(this::isGone);
     cards.removeIf(card -> isGone(card.member()));
     long nowMs = env.clock().nowMs();

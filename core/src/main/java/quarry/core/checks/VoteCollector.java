@@ -232,6 +232,7 @@ final class VoteCollector {
     Engagement engagement = engaged.remove(from.peer());
     if (engagement != null) {
       checkerDraw.outbid(engagement.card);
+      certifier.decks.matcher().refusedBy(from.peer(), job.owner());
       engagements--;
     }
   }
@@ -266,7 +267,8 @@ final class VoteCollector {
     engagements -= wasEngaged ? 1 : 0;
     boolean involved = wasEngaged || asked != null;
     if (involved) {
-      checkerDraw.bench(peer);
+      checkerDraw.refused(peer);
+      certifier.decks.matcher().refusedBy(peer, job.owner());
       refusals++;
       if (checkerDraw.isOfCrew()
           && refusals % REFUSALS_PER_PAUSE == 0
@@ -550,6 +552,14 @@ final class VoteCollector {
         return checkerSearch.start(missing, wanted, null);
       }
     }
+    if (contestedMs == Long.MAX_VALUE && env.workers().tenants().startMs() > 0) {
+      checkerDraw = certifier.decks.forCheck(account, wanted);
+      checkerSearch.drawFrom(checkerDraw);
+      if (!checkerDraw.isWarm() && refusals < FEW_REFUSALS) {
+        // While bids came, the job's next batch would draw a second checker that must start.
+        return checkerSearch.start(missing, wanted, null);
+      }
+    }
     long openMicros = micros(open());
     // A short check runs beside the slots.
     long worthMicros =
@@ -565,8 +575,8 @@ final class VoteCollector {
       return checkerSearch.startWidely(missing, Math.min(refusals, MAX_ASKED_AT_ONCE), wanted, ask);
     }
     // Bids in a crew would cost more traffic than its checks. Its busy members refuse instead.
-    boolean takesBids =
-        openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && checkerDraw.isOfCrew());
+    boolean isOfCrew = checkerDraw.isWarm() ? isInCrew : checkerDraw.isOfCrew();
+    boolean takesBids = openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && isOfCrew);
     return checkerSearch.start(missing, wanted, takesBids ? ask : null);
   }
 
@@ -634,6 +644,7 @@ final class VoteCollector {
     long slackMs =
         engagements == 0 && isTiny() ? certifier.verdictTimes.slackMs() : Timings.CHECK_SLACK_MS;
     long patienceMs = (slackMs + 2 * expectedMs) * (1 + engagements++ / voteCount.votesNeeded());
+    patienceMs += certifier.decks.matcher().sendsTo(checker, job.owner());
     engaged.put(
         checker,
         new Engagement(
@@ -649,6 +660,8 @@ final class VoteCollector {
         && account.attainedMicros() <= Timings.BATCH_MICROS
         && job.collusion() > 0
         && purpose != Purpose.DISPUTE
+        && (env.workers().tenants().startMs() == 0
+            || certifier.decks.matcher().warmFor(job.owner()).size() > job.collusion())
         && job.blobBytes() + job.inputBytes() <= TINY_JOB_BYTES
         && questions.stream().allMatch(pendingClaim -> pendingClaim.payloads.isEmpty());
   }

@@ -23,6 +23,7 @@ public final class JobQueue {
   /** Whether no later job of its researcher's has come here. */
   boolean isLatest = true;
 
+  boolean hasRunHere;
   int users;
   int fetching;
   long longestStepMs;

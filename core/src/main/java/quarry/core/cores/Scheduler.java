@@ -38,6 +38,7 @@ public final class Scheduler {
   private final Runnable settle;
   private final Slots slots;
   private final HeapBudget heapBudget;
+  private final Tenancy tenancy;
   private final NoCoreReasons obstacles;
   private final TroubledTasks troubled;
   private final Standoffs standoffs;
@@ -56,6 +57,9 @@ public final class Scheduler {
     inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
     slots = new Slots(env.clock(), env.workers());
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
+    tenancy =
+        new Tenancy(
+            env.clock(), env.workers().tenants(), slots, accounts.values(), this::wantsCore);
     standoffs = new Standoffs(accounts, env.clock());
     troubled = new TroubledTasks(env.clock());
     obstacles =
@@ -131,6 +135,16 @@ public final class Scheduler {
     }
     JobQueue account = accounts.get(job);
     return account == null ? 0 : slots.checksYieldingTo(account);
+  }
+
+  /** Whether a job that has had so much has a worker here, or may have one now. */
+  public boolean admits(OwnerId researcher, long attainedMicros) {
+    return tenancy.admits(researcher, attainedMicros);
+  }
+
+  /** Whether a step of the researcher's would wait for no worker's start. */
+  public boolean isWarm(OwnerId researcher) {
+    return tenancy.isWarm(researcher);
   }
 
   /** The most that a job may declare, if its step is to start now. */
@@ -237,7 +251,7 @@ public final class Scheduler {
         fetch(next);
       } else {
         if (slots.free() == 0) {
-          next.express = slots.fitsExpress(next.expectedMicros);
+          next.express = fitsExpress(next);
           next.favoured = next.kind == QueuedStep.Kind.CHECK || slots.outranksAny(next.account);
           if (!next.express && next.errand.isAwaited()) {
             slots.pauseCheckOf(next.account);
@@ -247,6 +261,7 @@ public final class Scheduler {
       }
     }
     slots.takeTurns();
+    tenancy.startSpareIfIdle();
   }
 
   private void evict() {
@@ -279,7 +294,8 @@ public final class Scheduler {
   }
 
   private @Nullable QueuedStep next(JobQueue account, boolean free) {
-    if (!heapBudget.admits(account)) {
+    if (!heapBudget.admits(account)
+        || !tenancy.admits(account.job.owner(), account.attainedMicros())) {
       return null;
     }
     boolean hasSlot = free || slots.yieldsTo(account);
@@ -294,7 +310,7 @@ public final class Scheduler {
           free
               || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
               || (queuedStep.errand.overtakes() && slots.yieldsToOvertaker(account))
-              || (slots.fitsExpress(queuedStep.expectedMicros) && queuedStep.errand.mayRunBeside())
+              || (fitsExpress(queuedStep) && queuedStep.errand.mayRunBeside())
               || ((hasSlot
                       || (queuedStep.kind == QueuedStep.Kind.CHECK
                           && slots.yieldsToCheck(queuedStep.expectedMicros)))
@@ -306,6 +322,14 @@ public final class Scheduler {
       }
     }
     return null;
+  }
+
+  private boolean wantsCore(JobQueue account) {
+    return !account.queue.isEmpty() && firstOf(account) != null && heapBudget.admits(account);
+  }
+
+  private boolean fitsExpress(QueuedStep step) {
+    return slots.fitsExpress(step.expectedMicros) && tenancy.isWarm(step.account.job.owner());
   }
 
   /** Of the steps, each of another job, the one that comes first in the {@link RunOrder}. */
@@ -366,6 +390,8 @@ public final class Scheduler {
     if (queuedStep.hold == null && !queuedStep.payloads.isEmpty()) {
       queuedStep.hold = payloads.hold(job, queuedStep.payloads);
     }
+    tenancy.makeRoomFor(job.owner());
+    queuedStep.account.hasRunHere = true;
     slots.add(queuedStep);
     heapBudget.started(queuedStep.account);
     StepOrder order = queuedStep.account.leads().addTo(queuedStep.errand.start());

@@ -252,6 +252,10 @@ public final class Slots {
     return waiting;
   }
 
+  boolean hasStepOf(OwnerId researcher) {
+    return steps.stream().anyMatch(step -> step.account.job.owner().equals(researcher));
+  }
+
   /** How many of its steps hold a part of the heap that counts. */
   long takingRoom() {
     return steps.stream().filter(step -> workers.takesRoom(step.account.job)).count();
@@ -345,9 +349,15 @@ public final class Slots {
    * are always owed every turn. That is rationed, so that they can make the time up.
    */
   private boolean goesFirst(QueuedStep step, long nowMs) {
-    return step.ranMs(nowMs) < Timings.TURN_MS
-        && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
-        && isSmall(step.account);
+    return isStarting(step)
+        || (step.ranMs(nowMs) < Timings.TURN_MS
+            && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
+            && isSmall(step.account));
+  }
+
+  /** A worker's start cannot be paused, so the step that waits for it keeps its slot. */
+  private boolean isStarting(QueuedStep step) {
+    return workers.tenants().isStarting(step.account.job.owner());
   }
 
   boolean isSmall(JobQueue account) {
@@ -371,7 +381,8 @@ public final class Slots {
   private boolean yields(Predicate<QueuedStep> givesWay) {
     int rivals = 0;
     for (QueuedStep step : steps) {
-      rivals += step.express || rests(step) || step.spare || givesWay.test(step) ? 0 : 1;
+      boolean yields = givesWay.test(step) && !isStarting(step);
+      rivals += step.express || rests(step) || step.spare || yields ? 0 : 1;
     }
     return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
   }

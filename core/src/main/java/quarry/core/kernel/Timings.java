@@ -191,6 +191,9 @@ public final class Timings {
   /** A job goes a tick longer between deposits for each so long that it has been running. */
   public static final long AGE_PER_TICK_MS = 20_000;
 
+  /** A peer that must start a worker is not late until it could have started so many. */
+  public static final int STARTS_OF_PATIENCE = 3;
+
   /** A job's code stays loaded this long after its last use. */
   public static final long LINGER_MS = 20_000;
 

@@ -2,7 +2,9 @@ package quarry.core.stealing;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -30,6 +32,9 @@ final class CoreRequests {
   private static final double CIRCLE = 3;
 
   private static final int MAX_CIRCLE = 16;
+
+  /** A circle takes in peers with no worker for the job, once that has had so many starts' time. */
+  private static final int CIRCLE_STARTS = 8;
 
   private static final int MAX_JOBS = 32;
 
@@ -62,6 +67,7 @@ final class CoreRequests {
   private final Members members;
   private final Lifelines lifelines;
   private final Crews crews;
+  private final WarmPeers warmPeers;
   private final PledgedCores pledged;
   private final EarliestTimer earliestTimer;
   private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
@@ -72,8 +78,10 @@ final class CoreRequests {
       Members members,
       Lifelines lifelines,
       Crews crews,
+      WarmPeers warmPeers,
       PledgedCores pledged,
       Runnable wake) {
+    this.warmPeers = warmPeers;
     this.crews = crews;
     this.env = env;
     this.members = members;
@@ -144,6 +152,9 @@ final class CoreRequests {
   /** These tasks are left when all pledges are used. */
   void changed(List<Surplus> surplus) {
     for (Surplus spare : surplus) {
+      if (spare.unheld() > 0 && isBetterOffElsewhere(spare.demand())) {
+        causeOf(spare.demand().job());
+      }
       Cause cause = spare.tasks() == 0 ? null : causes.get(spare.demand().job().id());
       if (cause != null && cause.gapMs < LONGEST_GAP_MS) {
         if (cause.calledMs + cause.gapMs <= env.clock().nowMs()) {
@@ -162,11 +173,35 @@ final class CoreRequests {
       send(call, draw(spare.demand().job(), Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
     }
     int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
-    send(call.setInCircle(true), size == 0 ? List.of() : circle(spare.demand().job(), 1 + size));
+    send(call.setInCircle(true), circle(spare.demand().job(), size, call.getAttainedMicros()));
+  }
+
+  /** Peers that have a worker for the job come first, and others only once it pays for theirs. */
+  private List<PeerId> circle(Job job, int size, long attainedMicros) {
+    List<PeerId> warm =
+        warmPeers.of(job.owner()).stream().sorted(nearestTo(job)).limit(2L + size).toList();
+    if (size == 0 || attainedMicros / 1000 < CIRCLE_STARTS * env.workers().tenants().startMs()) {
+      return warm;
+    }
+    return Stream.concat(warm.stream(), closestTo(job, 1 + size).stream())
+        .distinct()
+        .limit(Math.max(warm.size(), 1 + size))
+        .toList();
+  }
+
+  /** Whether it is a new root, which its keeper has left to the peers that have a worker for it. */
+  private boolean isBetterOffElsewhere(Demand demand) {
+    return !warmPeers.has(env.self().peer(), demand.researcher())
+        && demand.attainedMicros() == 0
+        && !warmPeers.of(demand.researcher()).isEmpty();
+  }
+
+  private static Comparator<PeerId> nearestTo(Job job) {
+    return Comparator.comparingLong(peer -> peer.key().a() ^ job.id().a());
   }
 
   /** The same for all of the job's hosts. A crew loads the job in any case, to check it. */
-  private List<PeerId> circle(Job job, int size) {
+  private List<PeerId> closestTo(Job job, int size) {
     Crew crew = crews.of(job);
     return crew.isWholeGrid()
         ? members.closest(job.id(), size, it -> it.abilities().has(job.runtime())).stream()

@@ -1,5 +1,7 @@
 package quarry.core.stealing;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +54,9 @@ final class ShareRebalancer {
   private static final long CREW_FIRST_MS = 10_000;
   private static final int STRANGERS_TURN = 2;
 
+  /** A busy peer starts a worker for a researcher who has missed the core time of so many. */
+  private static final int OWED_STARTS = 20;
+
   private static final int MAX_CLAIMS = 8;
   private static final long CLAIM_GAP_MS = 100;
 
@@ -73,6 +78,7 @@ final class ShareRebalancer {
   private final Shares shares;
   private final Crews crews;
   private final Lifelines lifelines;
+  private final WarmPeers warmPeers;
   private final Thief thief;
 
   private @Nullable PeerId askedForPoorer;
@@ -86,7 +92,9 @@ final class ShareRebalancer {
       Shares shares,
       Crews crews,
       Lifelines lifelines,
+      WarmPeers warmPeers,
       Thief thief) {
+    this.warmPeers = warmPeers;
     this.lifelines = lifelines;
     this.crews = crews;
     this.env = env;
@@ -142,6 +150,8 @@ final class ShareRebalancer {
                 || workload.yieldsTo(researcher, 0, LARGE_JOB_MICROS))
             && outweighs(cores);
     if ((yields || thief.hasUnclaimedSlot())
+        && workload.admits(researcher, LARGE_JOB_MICROS)
+        && isWorthServing(researcher, cores, claim.getOwedMs())
         && thief.askWhileBusy(
             lender,
             Ask.newBuilder()
@@ -165,6 +175,12 @@ final class ShareRebalancer {
     }
   }
 
+  private boolean isWorthServing(OwnerId researcher, double cores, long owedMs) {
+    double missedMs = Math.max(0, shares.level() - cores) * owedMs;
+    return missedMs >= OWED_STARTS * env.workers().tenants().startMs()
+        || warmPeers.has(env.self().peer(), researcher);
+  }
+
   /** Random claims seldom hit the last few percent of the grid that a flooder holds. */
   private void leaveTheRich(double cores) {
     double level = shares.level();
@@ -184,6 +200,7 @@ final class ShareRebalancer {
         Ask.newBuilder()
             .addAllOnlyFor(mayFetch ? List.of() : crews.preferredJobs())
             .setBelowCenticores((int) (100 * level));
+    thief.idleMs().ifPresent(ask::setIdleMs);
     Optional<PeerId> lender =
         mayFetch
             ? members.sample(1, _ -> true).stream().map(Member::peer).findFirst()
@@ -247,19 +264,23 @@ final class ShareRebalancer {
     return count;
   }
 
-  /** Those who have the job's files: its crew, and others who have run its tasks. */
+  /** Those who have a worker for the job or its files: its crew, and others who have run it. */
   private List<PeerId> drawClaimed(Job job, int count, boolean isNeedy) {
     Crew crew = crews.of(job);
     Crew among =
         isNeedy && !crew.isWholeGrid() && env.random().nextInt(STRANGERS_TURN) == 0
             ? Crew.WHOLE_GRID
             : crew;
-    return Stream.concat(
+    List<PeerId> warm = new ArrayList<>(warmPeers.of(job.owner()));
+    Collections.shuffle(warm, env.random());
+    return Stream.of(
+            warm.stream().limit(count),
             among.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
                 .map(Member::peer),
             Stream.generate(() -> lifelines.anyColleague(job.owner()))
                 .limit(crew.isWholeGrid() ? 0 : count)
                 .flatMap(Optional::stream))
+        .flatMap(peers -> peers)
         .distinct()
         .toList();
   }

@@ -55,6 +55,8 @@ public final class Stealing implements WorkMatcher {
   private final Workload workload;
   private final Shares shares;
   private final Crews crews;
+  private final WarmPeers warmPeers;
+  private final ColdLoans coldLoans;
   private final Thief thief;
   private final Lifelines lifelines;
   private final Pledges pledges;
@@ -85,12 +87,16 @@ public final class Stealing implements WorkMatcher {
     shares = new Shares(env.clock(), env.trust()::sharesOf);
     crews = new Crews(env, members, shares);
     lifelines = new Lifelines(env, members);
+    warmPeers = new WarmPeers(env, members);
+    coldLoans = new ColdLoans(env, warmPeers, this::changed);
     thief = new Thief(env, members, workload, lifelines, crews);
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
-    coreRequests = new CoreRequests(env, members, lifelines, crews, pledged, this::changed);
-    shareRebalancer = new ShareRebalancer(env, members, workload, shares, crews, lifelines, thief);
-    victim = new Victim(env, members, workload, shares, crews, lifelines);
+    coreRequests =
+        new CoreRequests(env, members, lifelines, crews, warmPeers, pledged, this::changed);
+    shareRebalancer =
+        new ShareRebalancer(env, members, workload, shares, crews, lifelines, warmPeers, thief);
+    victim = new Victim(env, members, workload, shares, crews, lifelines, warmPeers, coldLoans);
     boards = new Boards(env, members);
   }
 
@@ -111,7 +117,9 @@ public final class Stealing implements WorkMatcher {
     if (lending) {
       return;
     }
+    warmPeers.announce();
     List<Surplus> surplus = pushToPledged();
+    coldLoans.changed(surplus);
     List<Demand> running = workload.running();
     running.forEach(step -> crews.used(step.job()));
     shares.changed(running, surplus);
@@ -185,6 +193,32 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
+  public boolean isWorthHosting(Demand demand) {
+    return workload.admits(demand.researcher(), demand.attainedMicros())
+        && coldLoans.allow(env.self().peer(), Long.MIN_VALUE, demand);
+  }
+
+  @Override
+  public List<PeerId> warmFor(OwnerId researcher) {
+    return warmPeers.of(researcher);
+  }
+
+  @Override
+  public long sendsTo(PeerId peer, OwnerId researcher) {
+    return warmPeers.sendsTo(peer, researcher);
+  }
+
+  @Override
+  public void hosts(PeerId peer, OwnerId researcher) {
+    warmPeers.hosts(peer, researcher);
+  }
+
+  @Override
+  public void refusedBy(PeerId peer, OwnerId researcher) {
+    warmPeers.refusedBy(peer, researcher);
+  }
+
+  @Override
   public Crew crewOf(Job job) {
     return crews.of(job);
   }
@@ -202,7 +236,11 @@ public final class Stealing implements WorkMatcher {
   }
 
   public void receive(Identity from, StealingMessage message) {
+    if (StealingMessages.namesTenants(message.getKindCase()) && env.trust().reliesOn(from)) {
+      warmPeers.heard(from.peer(), message.getTenantsList());
+    }
     switch (message.getKindCase()) {
+      case MOVED -> {}
       case ASK -> asked(from, message.getAsk());
       case WATCH -> watched(from, message.getWatch());
       case SHORTFALL ->
@@ -283,6 +321,7 @@ public final class Stealing implements WorkMatcher {
         to,
         demand ->
             there.fits(demand)
+                && coldLoans.allow(to.peer(), Long.MIN_VALUE, demand)
                 && (job == null
                     ? coreRequests.hasGathered(demand.job())
                         || crews.isWorthFetching(demand, to.owner())

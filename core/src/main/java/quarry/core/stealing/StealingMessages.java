@@ -9,7 +9,17 @@ import quarry.wire.StealingMessage;
 final class StealingMessages {
   private StealingMessages() {}
 
+  static boolean namesTenants(StealingMessage.KindCase kind) {
+    return switch (kind) {
+      case ASK, WATCH, PLEDGE, MOVED -> true;
+      default -> false;
+    };
+  }
+
   static void send(Env env, PeerId to, StealingMessage.Builder message) {
+    if (namesTenants(message.getKindCase())) {
+      message.clearTenants().addAllTenants(WarmPeers.tenantsHere(env));
+    }
     env.network().send(to, Message.newBuilder().setStealing(message).build());
   }
 }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
@@ -355,15 +356,17 @@ final class Thief {
             .setHeapMib(room.heapMib())
             .addAllFullFor(room.fullFor())
             .addAllOnlyFor(onlyFor);
+    idleMs().ifPresent(watch::setIdleMs);
     StealingMessages.send(env, victim, StealingMessage.newBuilder().setWatch(watch));
   }
 
   private void ask(PeerId victim) {
     int tasks = Math.min(unclaimedSlots(), MAX_TASKS_ASKED);
+    Ask.Builder ask = Ask.newBuilder();
+    idleMs().ifPresent(ask::setIdleMs);
     ask(
         victim,
-        Ask.newBuilder()
-            .setTasks(tasks)
+        ask.setTasks(tasks)
             .setBackups(takesBackups())
             .setHeapMib(room.heapMib())
             .addAllFullFor(room.fullFor())
@@ -379,6 +382,14 @@ final class Thief {
     earliestTimer.ringBy(deadlineMs);
     env.monitor().count("stealing_requests_sent", 1);
     StealingMessages.send(env, victim, StealingMessage.newBuilder().setAsk(ask));
+  }
+
+  /** Empty if starts cost nothing here, so that any job is as good. */
+  OptionalInt idleMs() {
+    long nowMs = env.clock().nowMs();
+    return env.workers().tenants().startMs() == 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(Math.clamp(nowMs - Math.min(idleSinceMs, nowMs), 0, Integer.MAX_VALUE));
   }
 
   private void settle(PeerId victim, int tasks) {

@@ -42,7 +42,7 @@ final class Victim {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record Parked(OwnerId owner, boolean near, Room room, long fromMs) {}
+  private record Parked(OwnerId owner, boolean near, Room room, long idleSinceMs, long fromMs) {}
 
   private final Env env;
   private final Members members;
@@ -50,6 +50,8 @@ final class Victim {
   private final Shares shares;
   private final Crews crews;
   private final Lifelines lifelines;
+  private final WarmPeers warmPeers;
+  private final ColdLoans coldLoans;
   private final EarliestTimer earliestTimer;
 
   /** The newest, and so the likeliest to be idle still, comes last. */
@@ -72,7 +74,11 @@ final class Victim {
       Workload workload,
       Shares shares,
       Crews crews,
-      Lifelines lifelines) {
+      Lifelines lifelines,
+      WarmPeers warmPeers,
+      ColdLoans coldLoans) {
+    this.warmPeers = warmPeers;
+    this.coldLoans = coldLoans;
     this.lifelines = lifelines;
     this.crews = crews;
     this.env = env;
@@ -163,6 +169,8 @@ final class Victim {
         new Room(ask.getHeapMib(), ask.getFullForList())
             .onlyFor(ask.getOnlyForList())
             .on(thief.peer(), members);
+    long idleSinceMs = ask.hasIdleMs() ? sinceMs(ask.getIdleMs()) : Long.MIN_VALUE;
+    Predicate<Demand> isWorthIt = it -> coldLoans.allow(thief.peer(), idleSinceMs, it);
     boolean mustTakeAny =
         idle && (!ask.getAwaitsBoards() || referredThieves.hasInvited(thief.peer()));
     Set<Long> loaded = new HashSet<>(ask.getLoadedList());
@@ -173,7 +181,12 @@ final class Victim {
       Backups orBackup =
           !ask.getBackups() ? Backups.NONE : lent == 0 ? core : Backups.ON_FURTHER_CORE;
       Demand taken =
-          lend(thief, wanted.and(left::fits), loaded, orBackup, mustTakeAny && lent == 0);
+          lend(
+              thief,
+              wanted.and(left::fits).and(isWorthIt),
+              loaded,
+              orBackup,
+              mustTakeAny && lent == 0);
       if (taken == null) {
         break;
       }
@@ -189,7 +202,8 @@ final class Victim {
     }
     if (lent < ask.getTasks()) {
       if (idle) {
-        park(thief, room, hasTasksFor(workload.surplus(), room) ? REFUSED_MS : 0);
+        boolean isRefused = hasTasksFor(workload.surplus(), thief.peer(), room, idleSinceMs);
+        park(thief, room, idleSinceMs, isRefused ? REFUSED_MS : 0);
       }
       Shortfall.Builder shortfall =
           Shortfall.newBuilder().setTasks(ask.getTasks() - lent).setParked(idle);
@@ -204,10 +218,11 @@ final class Victim {
         new Room(watch.getHeapMib(), watch.getFullForList())
             .onlyFor(watch.getOnlyForList())
             .on(thief.peer(), members);
-    park(thief, room, 0);
+    long idleSinceMs = watch.hasIdleMs() ? sinceMs(watch.getIdleMs()) : Long.MIN_VALUE;
+    park(thief, room, idleSinceMs, 0);
     if (watch.getBackups()
-        && !hasTasksFor(surplus, room)
-        && surplus.stream().anyMatch(spare -> room.fits(spare.demand()))) {
+        && !hasTasksFor(surplus, thief.peer(), room, idleSinceMs)
+        && surplus.stream().anyMatch(spare -> suits(spare, thief.peer(), room, idleSinceMs))) {
       offerTo(thief.peer());
     }
   }
@@ -229,7 +244,7 @@ final class Victim {
 
   /** Serves the researcher with the fewest cores first, and says which job it lent a task of. */
   @Nullable Demand lend(Identity thief, Predicate<Demand> wanted) {
-    return lendFirst(thief, inOrder(wanted, _ -> 0), Backups.NONE, _ -> true);
+    return lendFirst(thief, inOrder(thief, wanted, _ -> 0), Backups.NONE, _ -> true);
   }
 
   /** With {@code anyJob}, the thief gets a task whatever it must fetch for that. */
@@ -241,7 +256,8 @@ final class Victim {
       boolean anyJob) {
     Predicate<Demand> isLoaded = it -> loaded.contains(it.job().id().a());
     Predicate<Demand> isWorthIt = isLoaded.or(it -> crews.isWorthFetching(it, thief.owner()));
-    List<Demand> demands = inOrder(wanted, it -> isLoaded.test(it) ? 0 : crews.costOfJoining(it));
+    List<Demand> demands =
+        inOrder(thief, wanted, it -> isLoaded.test(it) ? 0 : crews.costOfJoining(it));
     Demand lent = lendFirst(thief, demands, Backups.NONE, anyJob ? _ -> true : isWorthIt);
     return lent == null && orBackup != Backups.NONE
         ? lendFirst(thief, demands, orBackup, isWorthIt.or(it -> anyJob && hasUnheld(it)))
@@ -254,12 +270,15 @@ final class Victim {
         .anyMatch(it -> it.unheld() > 0 && it.demand().job().id().equals(demand.job().id()));
   }
 
-  private List<Demand> inOrder(Predicate<Demand> wanted, ToIntFunction<Demand> cost) {
+  private List<Demand> inOrder(
+      Identity thief, Predicate<Demand> wanted, ToIntFunction<Demand> cost) {
     return workload.surplus().stream()
         .map(Surplus::demand)
         .filter(wanted)
         .sorted(
-            Comparator.comparingInt(cost)
+            Comparator.<Demand, Boolean>comparing(
+                    it -> !warmPeers.has(thief.peer(), it.researcher()))
+                .thenComparingInt(cost)
                 .thenComparing(shares.poorestFirst())
                 .thenComparing(Demand.IN_TURN))
         .toList();
@@ -269,28 +288,38 @@ final class Victim {
       Identity thief, List<Demand> demands, Backups backups, Predicate<Demand> allowed) {
     for (Demand demand : demands) {
       if (allowed.test(demand) && workload.lend(thief, demand.job(), backups)) {
+        warmPeers.sendsTo(thief.peer(), demand.researcher());
         return demand;
       }
     }
     return null;
   }
 
-  private static boolean hasTasksFor(List<Surplus> surplus, Room room) {
+  private boolean hasTasksFor(List<Surplus> surplus, PeerId thief, Room room, long idleSinceMs) {
     for (Surplus spare : surplus) {
-      if (spare.tasks() > 0 && room.fits(spare.demand())) {
+      if (spare.tasks() > 0 && suits(spare, thief, room, idleSinceMs)) {
         return true;
       }
     }
     return false;
   }
 
-  private void park(Identity thief, Room room, long restMs) {
+  private boolean suits(Surplus spare, PeerId thief, Room room, long idleSinceMs) {
+    return room.fits(spare.demand()) && coldLoans.allow(thief, idleSinceMs, spare.demand());
+  }
+
+  private long sinceMs(int idleMs) {
+    return env.clock().nowMs() - Integer.toUnsignedLong(idleMs);
+  }
+
+  private void park(Identity thief, Room room, long idleSinceMs, long restMs) {
     parked.putLast(
         thief.peer(),
         new Parked(
             thief.owner(),
             thief.campus().equals(env.self().campus()),
             room,
+            idleSinceMs,
             env.clock().nowMs() + restMs));
     Quota.trim(parked, MAX_PARKED, Parked::owner);
   }
@@ -321,7 +350,9 @@ final class Victim {
     for (Map.Entry<PeerId, Parked> entry : parked.reversed().entrySet()) {
       Parked thief = entry.getValue();
       int merit = (thief.owner().equals(lastOffered) ? 0 : 2) + (thief.near() ? 1 : 0);
-      if (thief.fromMs() <= nowMs && merit > bestMerit && hasTasksFor(surplus, thief.room())) {
+      if (thief.fromMs() <= nowMs
+          && merit > bestMerit
+          && hasTasksFor(surplus, entry.getKey(), thief.room(), thief.idleSinceMs())) {
         best = entry;
         bestMerit = merit;
       }

@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.List;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -62,6 +63,27 @@ public interface WorkMatcher {
   default double coresOf(OwnerId researcher) {
     return 0;
   }
+
+  /** Whether the job's root should run here, rather than wait for a peer with a warm worker. */
+  default boolean isWorthHosting(Demand demand) {
+    return true;
+  }
+
+  /** The other peers that seem to have a worker for the researcher. */
+  default List<PeerId> warmFor(OwnerId researcher) {
+    return List.of();
+  }
+
+  /** The peer is being sent the researcher's work. Says for how long it may yet be starting. */
+  default long sendsTo(PeerId peer, OwnerId researcher) {
+    return 0;
+  }
+
+  /** The peer has lent this one a task that it spawned, so it has a worker for the researcher. */
+  default void hosts(PeerId peer, OwnerId researcher) {}
+
+  /** The peer has not taken the work that it was sent. */
+  default void refusedBy(PeerId peer, OwnerId researcher) {}
 
   /** Who checks the job. */
   Crew crewOf(Job job);

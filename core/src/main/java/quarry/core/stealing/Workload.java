@@ -75,6 +75,11 @@ public interface Workload {
   /** Whose step or check each busy core runs now: one entry for each core. */
   List<Demand> running();
 
+  /** Whether a job that has had so much has a worker here, or may have one now. */
+  default boolean admits(OwnerId researcher, long attainedMicros) {
+    return true;
+  }
+
   /** Whether a running step would pause now for a task of such a job. */
   boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros);
 

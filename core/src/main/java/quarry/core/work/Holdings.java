@@ -295,6 +295,7 @@ final class Holdings {
     holding.root.setDecisive(lend.getDecisive());
     if (!holding.isJobRoot()) {
       holding.root.setLenders(Guests.lenders(lend.getLendersList(), lender));
+      workMatcher.hosts(lender.peer(), share.job.owner());
     }
     borrowed.add(holding, lender, lend);
     heedUnserved(holding, lend);

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.NondeterminismTally;
 import quarry.core.checks.SelfTest;
@@ -72,7 +72,7 @@ final class KeptRoot implements LendableTask, Offering {
   private final Env env;
   private final JobQueue account;
   private final Provenance provenance;
-  private final BooleanSupplier isAccepting;
+  private final Predicate<JobQueue> isAccepting;
   private final TaskLoans lending;
   private final RootHolders holders;
   private final LendingTurn turn;
@@ -105,7 +105,7 @@ final class KeptRoot implements LendableTask, Offering {
       Provenance provenance,
       SelfTest selfTest,
       DisputeStore disputes,
-      BooleanSupplier isAccepting,
+      Predicate<JobQueue> isAccepting,
       StartupDetector startupDetector,
       Job job) {
     this.startupDetector = startupDetector;
@@ -550,7 +550,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   private boolean wouldTake() {
     return env.workers().canRun(job())
-        && isAccepting.getAsBoolean()
+        && isAccepting.test(account)
         && job().reliesOn(env.self(), env.trust());
   }
 

@@ -121,7 +121,13 @@ final class Offers implements Workload {
 
   @Override
   public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
-    return slots.yieldsTo(researcher, priority, attainedMicros);
+    return slots.yieldsTo(researcher, priority, attainedMicros)
+        && admits(researcher, attainedMicros);
+  }
+
+  @Override
+  public boolean admits(OwnerId researcher, long attainedMicros) {
+    return services.scheduler().admits(researcher, attainedMicros);
   }
 
   @Override
@@ -159,7 +165,7 @@ final class Offers implements Workload {
           job,
           source,
           hasCode -> {
-            if (hasCode) {
+            if (hasCode && services.scheduler().isWarm(job.owner())) {
               services.env().workers().prepare(job);
             }
             loadedJobs.close(job);

@@ -15,6 +15,7 @@ import quarry.core.checks.Checker;
 import quarry.core.checks.SelfTest;
 import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.InputFetcher;
+import quarry.core.cores.JobQueue;
 import quarry.core.cores.LastTries;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.NoCoreReasons;
@@ -40,6 +41,7 @@ import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.core.placement.JobContext;
+import quarry.core.stealing.Demand;
 import quarry.core.stealing.WorkMatcher;
 import quarry.core.stealing.Workload;
 import quarry.core.tiles.TilingWorkers;
@@ -141,7 +143,7 @@ public final class Work {
             env.monitor(),
             job ->
                 new KeptRoot(
-                    services, provenance, selfTest, disputes, holdings::isAccepting, arrivals, job),
+                    services, provenance, selfTest, disputes, this::wouldHost, arrivals, job),
             provenance,
             disputes,
             this::wake);
@@ -169,7 +171,7 @@ public final class Work {
     this.jobEndDiscovery = jobEndDiscovery;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
-    certifier.drawFrom(finder::crewOf);
+    certifier.drawFrom(finder);
     scheduler.slots().weighBy(finder::isRich);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
@@ -416,6 +418,11 @@ public final class Work {
         && share.job.reliesOn(env.self(), env.trust())) {
       share.placement.takeBackOverdue(!yields);
     }
+  }
+
+  private boolean wouldHost(JobQueue root) {
+    return holdings.isAccepting()
+        && finder().isWorthHosting(new Demand(root.job(), root.attainedMicros()));
   }
 
   private boolean hasCore(JobShare share) {

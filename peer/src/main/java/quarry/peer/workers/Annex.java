@@ -3,6 +3,7 @@ package quarry.peer.workers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
@@ -57,6 +58,11 @@ final class Annex {
 
   boolean isTurnOf(Job job) {
     return turnTicksLeft > 0 && worker != null && serves(job);
+  }
+
+  /** Whom it serves, if it has a worker. */
+  Optional<OwnerId> researcher() {
+    return Optional.ofNullable(worker == null ? null : researcher);
   }
 
   boolean isAnothers(Job job) {

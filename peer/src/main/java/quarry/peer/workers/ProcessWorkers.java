@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.LastTries;
 import quarry.core.job.Job;
+import quarry.core.kernel.Tenants;
 import quarry.core.kernel.Workers;
 import quarry.model.Join;
 import quarry.peer.disk.PayloadFiles;
@@ -75,6 +76,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   private final Map<String, WorkerCommand> commands;
   private final Map<String, WorkerPool> shared = new TreeMap<>();
 
+  private final Tenants tenants;
   private final Set<WorkerProcess> alive = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
   private volatile String confinement = "";
@@ -114,6 +116,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
                             launch(
                                 runtime,
                                 new Options(mib, options.jvmFlags(), options.niceness()))))));
+    tenants = new PooledTenants(shared.values().stream().distinct().toList(), annex);
   }
 
   /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
@@ -159,6 +162,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
   @Override
   public List<String> runtimes() {
     return List.copyOf(shared.keySet());
+  }
+
+  @Override
+  public Tenants tenants() {
+    return tenants;
   }
 
   /** A machine whose every worker is broken offers no cores, which says more than this could. */

@@ -2,6 +2,7 @@ package quarry.peer.workers;
 
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
@@ -75,8 +76,12 @@ final class WorkerPool {
     if (tenant == null) {
       endIdle(OVERHEAD_MIB + USUAL_HEAP_MIB, 0);
       int mib = appetites.fitsHeapOf(nextHeapMiB(), job, 0) ? nextHeapMiB() : heapMiB;
-      tenant = new Tenant(blank != null ? blank : launcher.apply(mib));
-      blank = null;
+      if (blank != null && fitsIn(blank, job)) {
+        tenant = new Tenant(blank);
+        blank = null;
+      } else {
+        tenant = new Tenant(launcher.apply(mib));
+      }
     }
     tenant.idleTicks = 0;
     tenants.putLast(job.owner(), tenant);
@@ -85,15 +90,37 @@ final class WorkerPool {
 
   /** No other worker ends for a job that may not come. */
   void prepare(Job job) {
-    if (tenants.isEmpty()
-        || tenants.containsKey(job.owner())
-        || takenMiB() + OVERHEAD_MIB + USUAL_HEAP_MIB <= heapMiB) {
+    if (tenants.isEmpty() || tenants.containsKey(job.owner()) || hasRoomForOneMore()) {
       processFor(job).prepare(job);
     }
   }
 
   List<WorkerProcess> processes() {
     return tenants.values().stream().map(tenant -> tenant.process).toList();
+  }
+
+  /** The one served longest ago is first. */
+  Set<OwnerId> researchers() {
+    return tenants.keySet();
+  }
+
+  boolean isStarting(OwnerId researcher) {
+    Tenant tenant = tenants.get(researcher);
+    return tenant != null && !tenant.process.hasStarted();
+  }
+
+  void dismiss(OwnerId researcher) {
+    Tenant tenant = tenants.get(researcher);
+    if (tenant != null && tenant.process.isIdle()) {
+      end(tenant.process);
+    }
+  }
+
+  /** Only a pool that is kept warm has one, and only if no other worker must end for it. */
+  void startSpare() {
+    if (keptWarm && blank == null && failedStarts == 0 && hasRoomForOneMore()) {
+      blank = launcher.apply(nextHeapMiB());
+    }
   }
 
   boolean has(@Nullable WorkerProcess process) {
@@ -103,10 +130,9 @@ final class WorkerPool {
   /** Whether a step that declares its need fits in its researcher's worker. */
   boolean fits(Job job) {
     Tenant tenant = tenants.get(job.owner());
-    WorkerProcess its = tenant == null ? blank : tenant.process;
     int neededMiB = processes().stream().mapToInt(it -> it.needMiB(appetites)).sum();
     return appetites.fitsHeapOf(heapMiB, job, neededMiB)
-        && (its == null || (tenant != null && its.isIdle()) || fitsIn(its, job));
+        && (tenant == null || tenant.process.isIdle() || fitsIn(tenant.process, job));
   }
 
   /** Whether the job's researcher has a worker at work, or there is memory for one more such. */
@@ -199,6 +225,10 @@ final class WorkerPool {
         end(process);
       }
     }
+  }
+
+  private boolean hasRoomForOneMore() {
+    return takenMiB() + OVERHEAD_MIB + USUAL_HEAP_MIB <= heapMiB;
   }
 
   private int takenMiB() {

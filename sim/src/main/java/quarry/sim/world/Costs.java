@@ -21,7 +21,7 @@ public record Costs(
   public static final Costs MEASURED = new Costs(450, 115, 220, 250_000, 26_000, 0);
 
   /** A real worker's start and warm-up: see journal/few-starts.md. */
-  public static final long START_US = 3_000_000;
+  public static final long START_US = 600_000;
 
   public Costs withStartUs(long micros) {
     return new Costs(messageUs, signUs, verifyUs, loadUs, loadUsPerCodeMb, micros);

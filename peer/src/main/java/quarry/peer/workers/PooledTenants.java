@@ -1,0 +1,41 @@
+package quarry.peer.workers;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import quarry.core.identity.OwnerId;
+import quarry.core.kernel.Tenants;
+
+/** The researchers in all the pools and in the annex, which ends its idle worker by itself. */
+record PooledTenants(List<WorkerPool> pools, Annex annex) implements Tenants {
+  /** See journal/few-starts.md. */
+  private static final long START_MS = 600;
+
+  @Override
+  public long startMs() {
+    return START_MS;
+  }
+
+  @Override
+  public List<OwnerId> all() {
+    Set<OwnerId> all = new LinkedHashSet<>();
+    pools.forEach(pool -> all.addAll(pool.researchers()));
+    annex.researcher().ifPresent(all::add);
+    return List.copyOf(all);
+  }
+
+  @Override
+  public boolean isStarting(OwnerId researcher) {
+    return pools.stream().anyMatch(pool -> pool.isStarting(researcher));
+  }
+
+  @Override
+  public void dismiss(OwnerId researcher) {
+    pools.forEach(pool -> pool.dismiss(researcher));
+  }
+
+  @Override
+  public void startSpare() {
+    pools.forEach(WorkerPool::startSpare);
+  }
+}

@@ -1,0 +1,157 @@
+package quarry.sim.stealing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.identity.OwnerId;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.grid.Researcher;
+import quarry.sim.history.Report;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.sim.scenarios.Chaos;
+import quarry.sim.scenarios.Settings;
+import quarry.sim.world.Costs;
+import quarry.sim.world.Engine;
+import quarry.sim.world.Machine;
+import quarry.sim.world.World;
+
+/** Each researcher needs a worker of their own on each peer, and its start takes a second. */
+class FewStartsTest {
+  private static final Costs COSTS = Costs.LIGHT.withStartUs(1_000_000);
+  private static final JobSpec TINY = JobSpec.of(Shape.WIDE, 4, 50);
+
+  @ParameterizedTest
+  @CsvSource({"12, 1", "16, 2", "100, 1"})
+  void aTinyJobStartsOnlyTheWorkersThatItsVotesNeed(int peers, int collusion) {
+    Grid grid = grid(peers);
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(TINY, collusion);
+    finish(grid);
+    assertThat(hostsOf(researcher, grid)).hasSize(collusion + 1);
+  }
+
+  @Test
+  void aResearchersNextJobsGoWhereTheirWorkersAre() {
+    Grid grid = grid(16);
+    Researcher researcher = grid.newResearcher(0);
+    for (int job = 0; job < 10; job++) {
+      researcher.submit(TINY.withSalt(job), 1);
+      assertThat(grid.finish(10_000)).isTrue();
+    }
+    assertThat(hostsOf(researcher, grid)).hasSize(2);
+    assertThat(grid.orders().getLast().tookMs()).as("less than a start").isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 100", "16, 20000", "100, 1000"})
+  void aLargeJobReachesEveryIdlePeerAndNoneWaitsTwoSeconds(int peers, int leafMs) {
+    Grid grid = grid(peers);
+    grid.measureWaits();
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(JobSpec.of(Shape.BINARY, peers * Math.max(2, 6000 / leafMs), leafMs), 1);
+    assertThat(finish(grid).spread("wait_for_work_s").max()).isLessThan(2);
+    assertThat(hostsOf(researcher, grid)).hasSize(peers);
+  }
+
+  @Test
+  void aCrowdTakesTurnsAtFourWorkersOnEachPeer() {
+    int researchers = 100;
+    Grid grid = grid(8);
+    for (int i = 0; i < researchers; i++) {
+      JobSpec spec = JobSpec.of(Shape.WIDE, 8, 50).withSalt(i);
+      grid.world().after(50L * i, () -> grid.newResearcher(0).submit(spec, 1));
+    }
+    for (int tick = 0; tick < 600; tick++) {
+      grid.world().runFor(100);
+      assertThat(grid.hosts()).allMatch(host -> tenantsOf(host).size() <= 4);
+    }
+    assertThat(grid.orders()).hasSize(researchers).allMatch(Order::isClosed);
+    assertThat(starts(grid)).isLessThan(3L * researchers);
+    finish(grid);
+  }
+
+  @Test
+  void amongMoreLargeJobsThanWorkersEachGetsItsTurnAndFewStartsAreMade() {
+    Grid grid = grid(8);
+    JobSpec endless = JobSpec.of(Shape.BINARY, 1_000_000, 100);
+    List<Order> large =
+        IntStream.range(0, 16)
+            .mapToObj(i -> grid.newResearcher(0).submit(endless.withSalt(i), 1))
+            .toList();
+    grid.world().runFor(60_000);
+    long startsBefore = starts(grid);
+    List<Long> before = large.stream().map(it -> it.books().totals().allUs()).toList();
+    Order small = grid.newResearcher(0).submit(TINY, 1);
+    grid.world().runFor(240_000);
+
+    assertThat(small.tookMs()).isLessThan(15_000);
+    assertThat(starts(grid) - startsBefore).as("an eighth of the time").isLessThan(8 * 240 / 8);
+    for (int i = 0; i < large.size(); i++) {
+      assertThat(large.get(i).books().totals().allUs() - before.get(i))
+          .as("a third of its share")
+          .isGreaterThan(240_000_000L * 8 / large.size() / 3);
+    }
+  }
+
+  /** Were they always the same two, a bug that they share would never be contradicted. */
+  @Test
+  void aLongJobOnOneHostIsCheckedBySeveralMembers() {
+    Grid grid = grid(8);
+    Set<Machine> voters = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (message.getWork().getCheck().hasVerdict()) {
+            voters.add(from);
+          }
+          return true;
+        });
+    grid.newResearcher(0).submit(JobSpec.of(Shape.CHAIN, 1000, 50), 1);
+    finish(grid);
+    assertThat(voters).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyPromiseHoldsInChaos(long seed) {
+    Report report = Chaos.run(new Settings(12, seed), true, grid -> grid.world().setCosts(COSTS));
+    assertThat(report.violations()).isEmpty();
+  }
+
+  private static Grid grid(int peers) {
+    World world = new World(1);
+    world.setCosts(COSTS);
+    return new Grid(world, Fleet.uniform(peers)).start();
+  }
+
+  private static Report finish(Grid grid) {
+    assertThat(grid.finish(600_000)).isTrue();
+    Report report = grid.report("few starts");
+    assertThat(report.violations()).isEmpty();
+    return report;
+  }
+
+  private static long starts(Grid grid) {
+    return grid.world().log().count(Engine.WORKERS_STARTED);
+  }
+
+  private static List<Host> hostsOf(Researcher researcher, Grid grid) {
+    OwnerId owner = researcher.machine().identity().owner();
+    return grid.hosts().stream().filter(host -> tenantsOf(host).contains(owner)).toList();
+  }
+
+  private static List<OwnerId> tenantsOf(Host host) {
+    return host.machine().env().workers().tenants().all();
+  }
+}
