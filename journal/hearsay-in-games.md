@@ -12,7 +12,7 @@ one holder keeps the top of the tree as a graph, and only the final proof is cer
 3. **To check an answer is to check the claims below it that nobody has checked.** A checker believes only the children that the claim names, and its own small entries. A claim that has passed stays passed. The final proof is the same check, of the root.
 4. **Each answer is checked at once with a chance of 5%, or ten times its parent's share of all the work so far if that is more.** Checks go before the search.
 5. **When a claim fails, its finder leaves this search.** Its unchecked claims go, with all that rests on them. The graph keeps its shape and is solved again from the claims that are left. Workers drop their large entries and keep their small ones, and the search goes on with no pause.
-6. **A check gets the fuel of two jobs.** A claim that needs more is treated as in 5, but is no proof of a lie: honest claims needed up to 1.6 jobs, and nothing bounds that.
+6. **A check gets the fuel of two jobs.** A claim that needs more is treated as in 5, but is no proof of a lie: with no liar, claims needed up to 1.4 jobs, and nothing bounds that.
 7. **The claims are the holder's ledger.** The graph need not be saved.
 
 **What one liar can cost.** It can never cost the answer, since the root's check covers all that the answer rests on. Each repair removes a member, so k liars cause at most k repairs.
