@@ -14,21 +14,6 @@ import quarry.runtime.oracle.Runs;
 
 /** No static generator silently gives every task the same numbers. */
 class GeneratorsTest {
-  private static final String JOB =
-      """
-      import java.util.*; import quarry.api.*; import org.apache.commons.math3.random.*; import org.apache.commons.math3.distribution.*;
-      public record Job() implements Task<Integer> {
-        static class Shift { long x = 42; long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } }
-        static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
-        @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }
-        %s;
-        static Object draw(int i) { %s; }
-        public Step<Integer> run() {
-          return Step.<String>all(8, i -> () -> Step.done("" + draw(i))).then(all -> Step.done(new HashSet<>(all).size()));
-        }
-      }
-      """;
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -85,7 +70,22 @@ class GeneratorsTest {
   }
 
   private static Runs run(String field, String draw) throws IOException {
-    Map<String, byte[]> classes = new TreeMap<>(Jobs.compile(JOB.formatted(field, draw)));
+    String job =
+        """
+        import java.util.*; import quarry.api.*; import org.apache.commons.math3.random.*; import org.apache.commons.math3.distribution.*;
+        public record Job() implements Task<Integer> {
+          static class Shift { long x = 42; long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } }
+          static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
+          @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }
+          %s;
+          static Object draw(int i) { %s; }
+          public Step<Integer> run() {
+            return Step.<String>all(8, i -> () -> Step.done("" + draw(i))).then(all -> Step.done(new HashSet<>(all).size()));
+          }
+        }
+        """
+            .formatted(field, draw);
+    Map<String, byte[]> classes = new TreeMap<>(Jobs.compile(job));
     if (field.matches(".*(Well|Mersenne).*")) {
       classes.putAll(Jobs.libraryOf(Well19937c.class));
     }

@@ -296,8 +296,9 @@ class KnownDifferencesTest {
             return Step.done("stored");
           }
         }
-        """;
-    assertThat(TestJobs.answerOf(TestJobs.source(job.formatted(store)))).isEqualTo("[null, null]");
+        """
+            .formatted(store);
+    assertThat(TestJobs.answerOf(TestJobs.source(job))).isEqualTo("[null, null]");
   }
 
   @ParameterizedTest
@@ -314,9 +315,10 @@ class KnownDifferencesTest {
       })
   void aSearchOfATextPaysForItsNearMatches(String search) throws Exception {
     String statements =
-        "String text = \"a\".repeat(20_000), part = \"a\".repeat(10_000) + 'b'; return %s;";
-    assertThat(Jobs.run(Jobs.load(statements.formatted(search), ""), "").fuel())
-        .isGreaterThan(1 << 20);
+        "String text = \"a\".repeat(20_000), part = \"a\".repeat(10_000) + 'b'; return "
+            + search
+            + ";";
+    assertThat(Jobs.run(Jobs.load(statements, ""), "").fuel()).isGreaterThan(1 << 20);
   }
 
   @Test
