@@ -94,7 +94,7 @@ class RosterTest {
     quarry(
         "invite", "a", "--campus=São Paulo", "--dir", dir.resolve("coop"), "-o", dir.resolve("a"));
     byte[] roster =
-        "name,campus\nb,north\nc,North\nd,SA\u0303O  PAULO\ne,são\u00a0paulo\n".getBytes(UTF_8);
+        "name,campus\nb,north\nc,North.\nd,SA\u0303O  PAULO\ne,são\u00a0paulo\n".getBytes(UTF_8);
     invite(roster).expect(Exit.OK);
     quarry("invite", "f", "--campus=NORTH", "--dir", dir.resolve("coop"), "-o", file("f"));
     assertThat(Stream.of(terms("b"), terms("c"), terms("d"), terms("e"), terms("f")))

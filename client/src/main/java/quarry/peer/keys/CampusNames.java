@@ -2,6 +2,7 @@ package quarry.peer.keys;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -18,10 +19,15 @@ public final class CampusNames {
 
   /** The campus as it was first written. */
   public String spell(String campus) {
-    return byFolded.computeIfAbsent(MemberNames.folded(campus), _ -> campus);
+    return byFolded.computeIfAbsent(folded(campus), _ -> campus);
   }
 
   public static boolean areOne(String one, String other) {
-    return MemberNames.folded(one).equals(MemberNames.folded(other));
+    return folded(one).equals(folded(other));
+  }
+
+  /** Capitals come first, since STRASSE is Straße. A stray full stop makes no other place. */
+  private static String folded(String campus) {
+    return MemberNames.folded(campus.toUpperCase(Locale.ROOT)).replaceFirst("\\.$", "");
   }
 }

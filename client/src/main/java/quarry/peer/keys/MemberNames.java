@@ -50,7 +50,7 @@ public final class MemberNames {
   }
 
   /** The same for spellings that differ only in case, spaces or Unicode form. */
-  public static String folded(String name) {
+  static String folded(String name) {
     String plain = Normalizer.normalize(name, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
     return UNSEEN.matcher(plain).replaceAll("");
   }
