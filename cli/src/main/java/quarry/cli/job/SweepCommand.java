@@ -32,6 +32,7 @@ import quarry.peer.client.GridException;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.PartialResult;
 import quarry.peer.client.Ticket;
+import quarry.peer.keys.WholeFiles;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.RefusedJob;
 import quarry.wire.JobRecord;
@@ -229,7 +230,7 @@ public final class SweepCommand implements Callable<Integer> {
     }
     JobStatus end = written.rest().status();
     boolean isWhole = end.hasValue() && !convicted.withholds(end);
-    if (isWhole && written.early() > 0 && Files.isRegularFile(file)) {
+    if (isWhole && written.early() > 0 && WholeFiles.isReplaceable(file)) {
       // A part that was read early may have been done again since, after a lie was proven.
       file = folder.rows;
       try (SweepOutput rows = new SweepOutput(file, table)) {

@@ -33,7 +33,7 @@ public final class WholeFiles {
   /** For a file that the user named. It keeps its permissions, and a link stays a link. */
   public static void write(Path file, Content content) throws IOException {
     boolean exists = Presence.exists(file);
-    if (exists ? !isRegular(file) || isOpenElsewhere(file) : Files.isSymbolicLink(file)) {
+    if (exists ? !isReplaceable(file) : Files.isSymbolicLink(file)) {
       // A pipe, a device or a link to no file has nothing to lose, and must not be replaced.
       try (OutputStream out = Files.newOutputStream(file, CREATE, APPEND)) {
         content.writeTo(out);
@@ -57,6 +57,11 @@ public final class WholeFiles {
           }
           content.writeTo(out);
         });
+  }
+
+  /** Whether {@link #write} would replace a file that exists, and not add to it. */
+  public static boolean isReplaceable(Path file) throws IOException {
+    return isRegular(file) && !isOpenElsewhere(file);
   }
 
   private static boolean isRegular(Path file) throws IOException {
