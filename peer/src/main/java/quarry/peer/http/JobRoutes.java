@@ -69,20 +69,20 @@ final class JobRoutes implements AutoCloseable {
             Route.get(
                 "/v1/jobs/{job}/result",
                 this::result,
+                ACCEPT_CONVICTED,
                 "wait",
                 JobJson.NOT_FINAL,
-                ACCEPT_CONVICTED,
                 "numbers"),
             Route.get(
                 "/v1/jobs/{job}/partial",
                 this::partial,
+                ACCEPT_CONVICTED,
                 "offset",
                 "limit",
                 "wait",
                 JobJson.NOT_FINAL,
-                ACCEPT_CONVICTED,
                 "numbers"),
-            Route.get("/v1/jobs/{job}/value", this::value, JobJson.NOT_FINAL, ACCEPT_CONVICTED),
+            Route.get("/v1/jobs/{job}/value", this::value, ACCEPT_CONVICTED, JobJson.NOT_FINAL),
             Route.get("/v1/jobs/{job}/profile", this::profile),
             Route.post("/v1/jobs/{job}/trace", this::trace),
             Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
