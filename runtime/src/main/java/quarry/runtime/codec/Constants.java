@@ -27,6 +27,11 @@ import quarry.model.Malformed;
 final class Constants {
   private static final int BY_FIELD = 1 << 30;
 
+  private static final int DECIMALS = 11;
+
+  /** Stands for {@code BigDecimal.valueOf}, since initialising that class takes 50 ms. */
+  private record Decimal(int value) {}
+
   /** By an object's number its name, and the other way round. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record FieldNames(int[] names, Map<Integer, Integer> numbers) {}
@@ -37,6 +42,7 @@ final class Constants {
   private final List<Object> all = new ArrayList<>();
   private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
   private final Set<Class<?>> classes = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final int firstDecimal;
 
   Constants(List<? extends @Nullable Object> frozen, Function<Object, String> fieldOf) {
     this.fieldOf = fieldOf;
@@ -49,14 +55,18 @@ final class Constants {
             MathContext.DECIMAL64,
             MathContext.DECIMAL128)
         .forEach(this::add);
-    IntStream.rangeClosed(0, 10).mapToObj(BigDecimal::valueOf).forEach(this::add);
+    firstDecimal = all.size();
+    IntStream.range(0, DECIMALS).mapToObj(Decimal::new).forEach(all::add);
+    classes.add(BigDecimal.class);
     IntStream.rangeClosed(-16, 16).mapToObj(BigInteger::valueOf).forEach(this::add);
     frozen.forEach(this::add);
     Stream.of(RoundingMode.values()).map(Enum::name).forEach(this::add);
   }
 
   private void add(@Nullable Object object) {
-    if (object != null
+    if (object instanceof BigDecimal && contains(object)) {
+      all.set(numberOf(object), object);
+    } else if (object != null
         && !Traits.hasNoIdentity(object)
         && numbers.putIfAbsent(object, all.size()) == null) {
       all.add(object);
@@ -65,7 +75,13 @@ final class Constants {
   }
 
   /** The object's number, or -1. */
+  @SuppressWarnings("ReferenceEquality") // A constant is one object.
   int numberOf(Object object) {
+    for (int i = 0; object instanceof BigDecimal && i < DECIMALS; i++) {
+      if (object == BigDecimal.valueOf(i)) {
+        return firstDecimal + i;
+      }
+    }
     // The first identity hash of an object is a call into the JVM, so most are spared it.
     return hasAny(object.getClass()) ? numbers.getOrDefault(object, -1) : -1;
   }
@@ -85,7 +101,7 @@ final class Constants {
   /** The object with that name or number, if any. */
   @Nullable Object find(int name) {
     int number = numberNamed(name);
-    return number >= 0 && number < all.size() ? all.get(number) : null;
+    return number >= 0 && number < all.size() ? at(number) : null;
   }
 
   Object named(int name) {
@@ -138,12 +154,13 @@ final class Constants {
   }
 
   Stream<Object> stream() {
-    return all.stream();
+    return IntStream.range(0, all.size()).mapToObj(this::at);
   }
 
   Object at(int number) {
     Malformed.unless(
         number >= 0 && number < all.size(), "a value names a constant that the job does not have");
-    return all.get(number);
+    Object object = all.get(number);
+    return object instanceof Decimal decimal ? BigDecimal.valueOf(decimal.value) : object;
   }
 }

@@ -90,8 +90,10 @@ public final class Confinement {
     Path jdk = Path.of(System.getProperty("java.home"));
     paths.add(jdk);
     // Linux distributions keep the JDK's configuration under /etc, behind links.
-    try (Stream<Path> files = Files.walk(jdk, 3)) {
-      files.filter(Files::isSymbolicLink).forEach(paths::add);
+    for (Path folder : Stream.of("conf", "lib").map(jdk::resolve).filter(Files::exists).toList()) {
+      try (Stream<Path> files = Files.walk(folder, 2)) {
+        files.filter(Files::isSymbolicLink).forEach(paths::add);
+      }
     }
     return paths.stream().filter(Files::exists).toList();
   }
