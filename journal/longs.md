@@ -27,15 +27,15 @@ Rust's `usize` has the same fault, and rustc has only one switch for all integer
 
 - **That a test would tell `size_t` from `unsigned long`.** For `size += other.size() + 1` clang says `unsigned long`. So in a source that never writes that type, each one counts as a `size_t`.
 - **That `long` arithmetic has the type `long`.** With 32 bits, `total += an_unsigned` is unsigned, and natively it is not. Such an expression is computed again in 64 bits where it becomes a `long`, a 64-bit integer or a real.
-- **That casts are tested.** They are not, so the type is read from the source. The debug information points at the cast in C, and at its operand in C++.
+- **That casts are tested.** They are not, so the type is read from the source. The debug information points at the cast in C, at its operand in C++, and at the name of a macro in both. So every narrowing in a macro's call is tested if that has a cast to `long`.
 - A negative `char` added to a size was first taken for a large number, which failed a right program. And a job in a folder named `c++` was taken for the library, and had no checks.
 
 ## What is not caught
 
 - A total in a `size_t`. It wraps exactly as the usual `hash_combine` does, which must keep working.
-- A cast inside a macro, and a cast from `unsigned` to `long`, which leaves no instruction.
+- A cast in a nested macro or in a header of macros only, and a cast from `unsigned` to `long`, which leaves no instruction.
 - A negative `long` that is compared with an `unsigned`, or divided by one.
 - Unsigned constants that the compiler computes, and code that asks for the width, as `LONG_MAX` does.
 - Rust's `as`.
 
-`LongsTest` compares 59 computations with gcc. Only clang 22 was tried.
+`LongsTest` compares 62 computations with gcc. Only clang 22 was tried.

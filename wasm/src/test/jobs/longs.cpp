@@ -11,6 +11,8 @@
 #include <vector>
 
 typedef long Count;
+#define AS_LONG(x) ((long)(x))
+#define TWICE(x) (2 * (x))
 
 // `one` is 1, which the compiler cannot know.
 static int64_t compute(const char *name, int one) {
@@ -35,6 +37,8 @@ static int64_t compute(const char *name, int one) {
   CASE("cast") return (long)large;
   CASE("static-cast") return static_cast<long int>(large);
   CASE("alias-cast") return Count(large);
+  CASE("cast-in-a-macro") return AS_LONG(large);
+  CASE("cast-in-an-argument") return TWICE((Count)large / 2);
   CASE("real") return (long)(5e9 * one);
   CASE("unsigned") { n = high; return n; }
   CASE("plus-unsigned") { n += high; return n; }
@@ -61,6 +65,7 @@ static int64_t compute(const char *name, int one) {
   CASE("hash") { uint32_t h = 2166136261u; for (char c : digits) h = (h ^ c) * 16777619u + (h << 13); return h; }
   CASE("wide-hash") { uint64_t h = 5381; for (char c : digits) h = h * 0x100000001B3 + c; return h >> 1; }
   CASE("size-hash") { size_t h = 17; for (char c : digits) h ^= c + 0x9e3779b9 + (h << 6), h *= 31, h += digits.size() + 1; return h & 0xFFFF; }
+  CASE("other-cast-in-a-macro") return TWICE((int)large / 2 + 0 * (int)sizeof(long));
   CASE("countdown") { for (size_t i = size; i-- > 0;) n++; return n; }
   CASE("offset") { int back = -one; return digits[digits.size() + back] + digits.substr(digits.find('x') + 1).size(); }
   CASE("size-plus-char") { signed char back = -one; return size + back; }

@@ -19,7 +19,7 @@ class ToolchainTest {
   }
 
   @Test
-  void sourcesInSubfoldersAreCompiled() throws Exception {
+  void sourcesInSubfoldersAreCompiled(@TempDir Path elsewhere) throws Exception {
     write("job.h", "#include <quarry.h>\nextern int factor;");
     write(
         "job.c",
@@ -33,7 +33,9 @@ class ToolchainTest {
     write("parts/job.c", setUp.formatted(2));
     write("parts/größer (1)/more.c", setUp.formatted(3));
     write("parts/.checkpoints/job.c", setUp.formatted(5));
-    assertThat(Tools.endOf(job)).isEqualTo("6");
+    Files.writeString(elsewhere.resolve("linked.c"), setUp.formatted(7));
+    Files.createSymbolicLink(job.resolve("link"), elsewhere);
+    assertThat(Tools.endOf(job)).isEqualTo("42");
   }
 
   @Test

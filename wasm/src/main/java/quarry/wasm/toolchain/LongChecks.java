@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quarry.wasm.toolchain.Places.Place;
 
 /**
@@ -52,6 +53,9 @@ final class LongChecks {
       Pattern.compile("typedef +" + LONG + " +(\\w+) *;|using +(\\w+) *= *" + LONG + " *;");
   private static final Pattern CAST =
       Pattern.compile("\\w[\\w ]*?(?= *\\) *$| *> *\\( *$)|\\w+(?= *\\( *$)");
+  private static final Pattern MACRO = Pattern.compile("(?m)^ *# *define +(\\w+)(.*)");
+  private static final Pattern ANY_CAST =
+      Pattern.compile("(?<!sizeof|sizeof )[(<] *([\\w ]+?) *[)>]");
   private static final Pattern WRITES_UNSIGNED_LONG =
       Pattern.compile(
           "unsigned +long(?! +long)|(?<!long )long +unsigned(?! +long)|\\bu_?long\\b|\\b\\d\\w*(?i:(?<!l)(ul|lu))\\b");
@@ -74,6 +78,7 @@ final class LongChecks {
   private final boolean isC;
   private final boolean hasUnsignedLongs;
   private final Map<String, String> aliases = new HashMap<>();
+  private final Map<String, String> macros = new HashMap<>();
   private final StringBuilder out = new StringBuilder();
 
   /** This function's results that are unsigned only in 32 bits, or that may have wrapped. */
@@ -96,6 +101,12 @@ final class LongChecks {
         file.ownPaths().flatMap(it -> places.linesOf(it).stream()).collect(joining("\n"));
     // Clang often forgets that an unsigned long is a size_t. Without this word, each one is.
     hasUnsignedLongs = WRITES_UNSIGNED_LONG.matcher(source).find();
+    Workshop.words("quarry_spawn quarry_forward quarry_then quarry_then_with quarry_bytes assert")
+        .forEach(it -> macros.put(it, ""));
+    MACRO
+        .matcher(source.replace("\\\n", " "))
+        .results()
+        .forEach(it -> macros.put(it.group(1), it.group(2)));
     for (MatchResult it : ALIAS.matcher(source).results().toList()) {
       boolean isTypedef = it.group(1) != null;
       aliases.put(it.group(isTypedef ? 2 : 3), it.group(isTypedef ? 1 : 4));
@@ -201,10 +212,16 @@ final class LongChecks {
     // In C the place is that of the cast, and in C++ that of its operand.
     int end = isC && line.startsWith("(", start) ? line.indexOf(')', start) + 1 : isC ? 0 : start;
     Matcher cast = CAST.matcher(line).region(0, end);
-    String type = cast.find() ? aliases.getOrDefault(cast.group(), cast.group()) : "";
-    if (type.matches(LONG)) {
-      same(before, extend(after, !type.contains("unsigned")), place);
-    }
+    // All that comes from a macro has the place of its name, so any cast there counts.
+    String macro = macros.get(line.substring(start).split("\\W", 2)[0]);
+    String expanded = macro == null ? "" : macro + line.substring(start);
+    Stream.concat(
+            cast.results().limit(1).map(MatchResult::group),
+            ANY_CAST.matcher(expanded).results().map(it -> it.group(1)))
+        .map(it -> aliases.getOrDefault(it, it))
+        .filter(it -> it.matches(LONG))
+        .findFirst()
+        .ifPresent(it -> same(before, extend(after, !it.contains("unsigned")), place));
   }
 
   /** The value as a 64-bit machine computes it. */

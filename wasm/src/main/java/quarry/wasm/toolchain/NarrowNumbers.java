@@ -9,7 +9,7 @@ final class NarrowNumbers {
   /** Clang's warnings about code that is right only where a {@code long} has 64 bits. */
   private static final Pattern NEEDS_LONGER_LONGS =
       Pattern.compile(
-          "(?m)^.* warning: (format specifies type %1$s but the argument has type %2$s|format specifies type %2$s but the argument has type %1$s|implicit conversion from %2$s to %1$s changes value|overflow in expression.* type 'long').*"
+          "(?m)^.* warning: (format specifies type %1$s but the argument has type %2$s|format specifies type %2$s but the argument has type %1$s|implicit conversion from %2$s to %1$s changes value|implicit conversion of out of range value from .* to %1$s|overflow in expression.* type 'long').*"
               .formatted(".*'(unsigned )?long( \\*)?'\\)?", ".*long long( \\*)?'\\)?"));
 
   /** The C library computes these in {@code double}. */

@@ -1,10 +1,15 @@
 package quarry.wasm.toolchain;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
 import quarry.runtime.sandbox.classes.Refusal;
 
 /** Picks the compiler for a file or a folder. */
@@ -15,10 +20,7 @@ public final class Toolchain {
     if (!Files.isDirectory(job)) {
       return Clang.compiles(job.toString()) || job.toString().matches(".*\\.(wasm|rs)");
     }
-    List<String> files = isCrate(job) ? List.of() : filesIn(job);
-    return isCrate(job)
-        || (files.stream().anyMatch(Clang::compiles)
-            && files.stream().noneMatch(it -> it.endsWith(".java")));
+    return isCrate(job) || !sourcesIn(job).isEmpty();
   }
 
   public static byte[] build(Path job) throws Refusal, IOException {
@@ -32,26 +34,34 @@ public final class Toolchain {
       if (isCrate(job)) {
         return Rust.buildCrate(shop);
       } else if (isFolder) {
-        return Clang.build(shop, filesIn(job).stream().filter(Clang::compiles).toList());
+        return Clang.build(shop, sourcesIn(job));
       }
       return Clang.compiles(name) ? Clang.build(shop, List.of(name)) : Rust.buildFile(shop, name);
     }
   }
 
   private static boolean isCrate(Path job) {
-    return Files.exists(job.resolve("Cargo.toml"));
+    return Files.isRegularFile(job.resolve("Cargo.toml"));
   }
 
-  /** Notebooks, editors and macOS keep hidden copies of sources, so nothing hidden counts. */
-  private static List<String> filesIn(Path folder) throws IOException {
-    Path real = folder.toRealPath();
-    try (Stream<Path> files = Files.walk(real)) {
-      return files
-          .filter(Files::isRegularFile)
-          .map(file -> real.relativize(file).toString())
-          .filter(name -> !name.matches("(.*[/\\\\])?\\..*"))
-          .sorted()
-          .toList();
+  /** Those in C and C++, or none in a Java job. Editors and macOS keep hidden copies of sources. */
+  private static List<String> sourcesIn(Path folder) throws IOException {
+    List<String> files = new ArrayList<>();
+    Deque<Path> folders = new ArrayDeque<>(List.of(folder));
+    Set<Path> seen = new HashSet<>(Set.of(folder.toRealPath()));
+    while (!folders.isEmpty()) {
+      try (DirectoryStream<Path> visible = Files.newDirectoryStream(folders.remove(), "[!.]*")) {
+        for (Path file : visible) {
+          if (file.toString().endsWith(".java")) {
+            return List.of();
+          } else if (Clang.compiles(file.toString()) && Files.isRegularFile(file)) {
+            files.add(folder.relativize(file).toString());
+          } else if (Files.isDirectory(file) && seen.add(file.toRealPath())) {
+            folders.add(file);
+          }
+        }
+      }
     }
+    return files.stream().sorted().toList();
   }
 }
