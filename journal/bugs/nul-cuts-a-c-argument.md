@@ -6,6 +6,6 @@
 
 **Cause.** A C string ends there, and nothing refused the argument.
 
-**Fix.** The root task fails before `quarry_main` runs. Rust's arguments keep their NULs.
+**Fix.** A module's job is refused with such an argument, in Rust too. The first fix failed the root task, so a sweep found the fault only after it had run its other rows.
 
 **Test.** `JobsTest.anArgumentIsNotCutAtANul`.

@@ -288,12 +288,7 @@ QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
   int argc = 1 + (int)quarry_length(args);
   char **argv = (char **)calloc(argc + 1, sizeof *argv);
   argv[0] = (char *)"job";
-  for (int i = 1; i < argc; i++) {
-    quarry_value arg = quarry_at(args, i - 1);
-    argv[i] = (char *)quarry_contents(arg);
-    if (strlen(argv[i]) != quarry_copy(arg, NULL, 0))
-      quarry_fail("an argument holds a NUL, which would end it in C: give such data with --input");
-  }
+  for (int i = 1; i < argc; i++) argv[i] = (char *)quarry_contents(quarry_at(args, i - 1));
   return quarry_end_(quarry_main(argc, argv));
 }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quarry.runtime.engine.Limits;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.MendedRun;
+import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.Replay;
 import quarry.runtime.job.SequentialRun;
 import quarry.wire.Failure;
@@ -101,8 +102,10 @@ class JobsTest {
   }
 
   @Test
-  void anArgumentIsNotCutAtANul() throws Exception {
-    assertThat(Tools.run(model, "all\0more", "3")).startsWith("failed: an argument holds a NUL");
+  void anArgumentIsNotCutAtANul() {
+    assertThatThrownBy(() -> Tools.run(model, "all\0more", "3"))
+        .isInstanceOf(RefusedJob.class)
+        .hasMessageStartingWith("an argument holds a NUL");
   }
 
   @Test

@@ -137,7 +137,11 @@ public record JobPackage(
     }
   }
 
-  private static Object foreignRoot(Class<?> bridge, List<String> args) {
+  private static Object foreignRoot(Class<?> bridge, List<String> args) throws RefusedJob {
+    if (args.stream().anyMatch(arg -> arg.contains("\0"))) {
+      throw new RefusedJob(
+          "an argument holds a NUL, which would end it in C: give such data with --input");
+    }
     try {
       return bridge.getConstructor(List.class).newInstance(new ArrayList<>(args));
     } catch (ReflectiveOperationException e) {
