@@ -19,6 +19,13 @@ public interface Clock {
     return aboutMs;
   }
 
+  /** From that Unix time to the next multiple of the period. */
+  static long untilBeat(long wallMs, long aboutMs) {
+    // A timer may fire a little early by the wall clock, and must not then fire again at once.
+    long marginMs = aboutMs / 8;
+    return aboutMs + marginMs - Math.floorMod(wallMs + marginMs, aboutMs);
+  }
+
   /** A pending action. */
   interface Timer {
     void cancel();

@@ -87,6 +87,7 @@ public final class Twin {
     if (!setup.waiting()) {
       grid.world().setCosts(Costs.MEASURED.withStartUs(Costs.START_US));
     }
+    grid.world().keepBeat();
     faults = new Faults(grid);
     grid.world().network().setGeography(sites);
     for (Host host : grid.hosts()) {

@@ -45,13 +45,7 @@ public final class Loop implements Clock, Executor, AutoCloseable {
 
   @Override
   public long period(long aboutMs) {
-    return untilBeat(wallMs(), aboutMs);
-  }
-
-  static long untilBeat(long wallMs, long aboutMs) {
-    // A timer may fire a little early by the wall clock, and must not then fire again at once.
-    long marginMs = aboutMs / 8;
-    return aboutMs + marginMs - Math.floorMod(wallMs + marginMs, aboutMs);
+    return Clock.untilBeat(wallMs(), aboutMs);
   }
 
   /** Repeats for ever. After a sleep it runs once, and does not catch up. */

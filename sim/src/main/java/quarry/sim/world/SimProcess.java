@@ -48,6 +48,11 @@ final class SimProcess implements Clock {
     return afterUs(Math.clamp(delayMs, 0, LONGEST_DELAY_MS) * 1000, action);
   }
 
+  @Override
+  public long period(long aboutMs) {
+    return machine.world().keepsBeat ? Clock.untilBeat(wallMs(), aboutMs) : aboutMs;
+  }
+
   Timer afterUs(long delayUs, Runnable action) {
     Alarm alarm = new Alarm(this, machine.clocks.monotonicUs() + delayUs, action);
     lane.schedule(alarm, lane.nowUs + delayUs);

@@ -36,6 +36,13 @@ public final class World {
   /** A check walks a peer's whole state. A prime falls on every event of a repeating pattern. */
   int eventsPerInvariantCheck = Integer.getInteger("quarry.sim.invariants", 13);
 
+  /**
+   * Whether all peers' periodic work falls together, as on real ones. It shows herds, such as that
+   * of the census. It is off by default only because some tests of the protocols then fail, and is
+   * to be the only way once they pass: see journal/ticks-in-the-simulator.md.
+   */
+  boolean keepsBeat = Boolean.getBoolean("quarry.sim.beat");
+
   private final long seed;
   private final SplittableRandom random;
   private final Cooperative cooperative;
@@ -133,6 +140,11 @@ public final class World {
   /** For the machines that boot from now on. */
   public void setCosts(Costs costs) {
     this.costs = costs;
+  }
+
+  /** Peers tick on the same Unix seconds, as real ones do. */
+  public void keepBeat() {
+    keepsBeat = true;
   }
 
   /** Each process checks its protocols' invariants after every so many of its events. */

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.Clock;
 import quarry.core.kernel.Disk;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -43,6 +44,19 @@ class WorldTest {
 
   private void ping() {
     a.env().network().send(b.id(), PING);
+  }
+
+  @Test
+  void onTheBeatAllMachinesTickOnTheSameUnixSecond() {
+    world.keepBeat();
+    List<Long> ticksMs = new ArrayList<>();
+    for (Machine machine : List.of(a, b)) {
+      world.runFor(300);
+      Clock clock = machine.env().clock();
+      clock.after(clock.period(1000), () -> ticksMs.add(clock.wallMs() - World.START_WALL_MS));
+    }
+    world.runFor(2000);
+    assertThat(ticksMs).containsExactly(1000L, 1000L);
   }
 
   @Test

@@ -48,7 +48,8 @@ public final class FleetRun {
         new Fleet(script.seats().size(), Seat.CAMPUSES, 1, Seat.MAX_CORES, Seat.SPEED_SPREAD);
     grid = Grid.unpeopled(script.seed(), fleet);
     world = grid.world();
-    world.setCosts(Costs.MEASURED);
+    world.setCosts(Costs.MEASURED.withStartUs(Costs.START_US));
+    world.keepBeat();
     faults = new Faults(grid);
     zeroMs = Grid.SETTLE_MS + 2 * options.idleMs();
     script.seats().forEach(seat -> seated.add(addHost(seat)));
