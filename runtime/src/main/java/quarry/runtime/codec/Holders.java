@@ -164,11 +164,6 @@ public final class Holders {
     return known >= 0;
   }
 
-  boolean isShared(Object object) {
-    int known = index.find(object);
-    return known >= 0 && all.get(known).shared;
-  }
-
   private static void share(Held held) {
     held.shared = true;
     while (held.scope != null && held.scope.ended) {

@@ -36,9 +36,7 @@ final class Footprints {
     callees = new Callees(reach);
     List<JobClass.Method> methods = reach.methods();
     methods.forEach(this::visit);
-    var writes = new WriteTracer(reach, ArrayWrites::makesArray, written);
-    ArrayWrites.find(reach, methods, writes);
-    writes.trace(methods);
+    ArrayWrites.find(reach, methods, written);
     written.spread();
     for (JobClass.Method method : methods) {
       if (reach.isCalledFromOutside(method) && !isForTheEngine(method)) {
