@@ -1,11 +1,12 @@
-# On two members, `list` lacks saved jobs (open)
+# On two members, `list` lacked saved jobs
 
-**How it showed.** Just after its gateway restarted, a list had 4 of 6 jobs for 1.4 s. With one peer killed, another had 2 of 3. Each was seen once.
+**How it showed.** Just after its gateway restarted, a list had 4 of 6 jobs for 1.4 s. With one peer killed, another had 2 of 3.
 
 **Found by** a model testing the clients.
 
-**Cause.** Probably `ListInquiry.answer`, which takes one holder's word if the charter allows no lying keeper.
+**Cause.** A list had b + c + 1 holders, which is one in the charter of two members. With that peer away the other became the holder, and answered with only the lines of the jobs that it kept itself.
+The first guess, that `ListInquiry` trusts one holder too soon, was wrong: there was no other holder to wait for.
 
-**Fix.** None yet.
+**Fix.** A list has at least four holders, so in a small grid everyone has it.
 
-**Test.** None yet.
+**Test.** `ListHoldersTest.eitherOfTwoMembersListsEveryJob`, which failed with the holder down.

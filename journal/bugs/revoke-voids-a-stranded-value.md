@@ -6,9 +6,8 @@
 
 **Cause.** An outcome that needs a revoked key's vote is dropped. The guard of `revoke` counts copies, but not whose votes they rest on, and stand-ins fetch a job's files only when a client asks.
 
-**Fix.** `revoke` asks every peer that may keep jobs who has certified its stranded outcomes, and refuses to revoke such a voter without `--force`.
-Keeping the value lost: a lying holder could then show any value that it signs with a revoked key.
+**First fix.** `revoke` asked every peer that may keep jobs who had certified its stranded outcomes, and refused to revoke such a voter without `--force`. That dialled up to 1,000 peers, any liar could make it take `--force`, and a holder that was off could not object.
 
-**Test.** `StrandedJobTest.theVoterOfAnOutcomeThatIsNotFinalIsRevokedOnlyByForce`.
+**Fix.** A holder hides a voided outcome and keeps it, on disk. It goes only to a client that asks with `result --voided`, so a lying holder still cannot show what it signs with a revoked key. The poll is gone.
 
-**Cost.** Each revocation dials up to 1,000 peers, and one that is listed and silent delays it by up to 14 s. Any lying peer can make it take `--force`. A holder that is off, or of 0.4.0, cannot object.
+**Test.** `StrandedJobTest.revokingAVoterHidesAnOutcomeThatIsNotFinalAndKeepsIt`, which also restarts the holder.

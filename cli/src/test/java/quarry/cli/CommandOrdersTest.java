@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Identity;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
@@ -48,6 +47,7 @@ import quarry.peer.update.Renewal;
 class CommandOrdersTest {
   private static final List<Integer> PEERS = List.of(0, 1, 2);
   private static final int STEPS = 14;
+  private static final String UNSAFE = "not yet safe";
 
   @TempDir Path dir;
   private Path folder;
@@ -193,7 +193,11 @@ class CommandOrdersTest {
         () -> running.get(0).call(peer -> peer.membership().members().offline().size()) == 2);
     assertThat(attempt("revoke", "peer1").expect(Exit.BUSY).err()).contains("does not answer");
     assertThat(Cooperative.open(folder).charter().getBody().getRevokedList()).isEmpty();
-    run("revoke", "peer1", "--force");
+    assertThat(attempt("revoke", "peer1", "--force").expect(Exit.NO_ANSWER).err()).contains(UNSAFE);
+    assertThat(Cooperative.open(folder).charter().getBody().getRevokedList()).hasSize(1);
+    runOnly(List.of(0, 2));
+    boolean _ = folder.resolve("revocation.lock").toFile().delete();
+    attempt("revoke", "peer1", "--force").expect(Exit.OK);
   }
 
   @Test
@@ -205,13 +209,13 @@ class CommandOrdersTest {
     await(
         "the others are found gone",
         () -> running.get(0).call(peer -> peer.membership().members().offline().size()) == 2);
-    run("revoke", "peer1");
+    attempt("revoke", "peer1").expect(Exit.OK);
   }
 
   @Test
   void aRenewalThatOnlyASleepingPeerKnowsOutlastsOneFromAnOldCopy() throws Exception {
     runOnly(List.of(0));
-    renew("m0", "--force");
+    renew("m0", "--few-peers");
     restore(backups.getFirst());
     runOnly(List.of(1, 2));
     renew("m1");
@@ -230,7 +234,7 @@ class CommandOrdersTest {
   @Test
   void andTheCopyLearnsItBeforeItRotates() throws Exception {
     runOnly(List.of(0));
-    renew("m0", "--force");
+    renew("m0", "--few-peers");
     restore(backups.getFirst());
     runOnly(List.of(1, 2));
     renew("m1");
@@ -324,7 +328,7 @@ class CommandOrdersTest {
     replaceReleaseKey();
     restore(backups.getLast());
     assertThat(attempt("rotate").expect(Exit.USAGE).err()).contains("stolen");
-    Shell rotated = attempt("rotate", "--force").expect(Exit.OK);
+    Shell rotated = attempt("rotate", "--drop-release-key").expect(Exit.OK);
 
     assertThat(releaseKeys).noneMatch(this::publishesWith);
     assertThat(rotated.err()).contains("is dropped");
@@ -367,16 +371,32 @@ class CommandOrdersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a rotation, a revocation by the earlier key may be a thief's",
-      withExceptions = AssertionError.class)
-  void aRotationKeepsARevocationThatOnlyASleepingPeerKnows() throws Exception {
+  void aRevocationThatOnlyOnePeerHasIsNotConfirmed() throws Exception {
     runOnly(List.of(0));
-    revoke("m0");
-    restore(backups.getFirst());
-    runOnly(List.of(1, 2));
+    assertThat(attempt("revoke", "m0", "--force").expect(Exit.NO_ANSWER).err())
+        .contains(UNSAFE, "only 1 of the 3");
+  }
+
+  @Test
+  void aRotationKeepsAConfirmedRevocationThoughTwoOfItsThreePeersSleep() throws Exception {
+    List<Integer> six = List.of(0, 1, 2, 3, 4, 5);
+    for (int peer : six.subList(3, 6)) {
+      join("peer" + peer);
+    }
+    runOnly(six);
+    awaitAgreement();
+    backUp();
+    runOnly(List.of(0, 1, 2));
+    attempt("revoke", "m0", "--force").expect(Exit.OK);
+    revoked.add("m0");
+    restore(backups.getLast());
+
+    runOnly(List.of(3, 4, 5));
+    assertThat(attempt("rotate").expect(Exit.NO_ANSWER).err()).contains("only 3 of 6");
+    runOnly(List.of(2, 3, 4, 5));
     rotate();
-    heal();
+    runOnly(six);
+    awaitAgreement();
     assertNothingIsUndone();
   }
 
@@ -498,16 +518,28 @@ class CommandOrdersTest {
   private void renew(String... whom) {
     Shell shell = attempt(Stream.concat(Stream.of("renew", "--json"), Stream.of(whom)).toArray());
     if (isDone(shell)) {
-      shell.json().get("renewed").forEach(it -> renewed.add(it.asString()));
+      if (shell.status() == Exit.OK) {
+        shell.json().get("renewed").forEach(it -> renewed.add(it.asString()));
+      } else {
+        Stream.of(whom).filter(members::containsKey).forEach(renewed::add);
+      }
     }
   }
 
   /** An old copy may not know the member, and a lone peer is too few for a renewal. */
-  private static boolean isDone(Shell shell) {
-    if (shell.status() != Exit.OK) {
-      assertThat(shell.out() + shell.err()).containsAnyOf("invited", "only 1 of 3");
+  private boolean isDone(Shell shell) {
+    if (shell.status() == Exit.OK || isUnsafe(shell)) {
+      return true;
     }
-    return shell.status() == Exit.OK;
+    assertThat(shell.out() + shell.err()).containsAnyOf("invited", "only 1 of 3");
+    return false;
+  }
+
+  /** No disk is lost here, so even such a change must hold. */
+  private boolean isUnsafe(Shell shell) {
+    return running.size() < PEERS.size()
+        && shell.status() == Exit.NO_ANSWER
+        && (shell.out() + shell.err()).contains(UNSAFE);
   }
 
   private void replaceReleaseKey() {
@@ -555,7 +587,10 @@ class CommandOrdersTest {
   }
 
   private void run(Object... words) {
-    attempt(words).expect(Exit.OK);
+    Shell shell = attempt(words);
+    if (!isUnsafe(shell)) {
+      shell.expect(Exit.OK);
+    }
   }
 
   private Shell attempt(Object... words) {

@@ -189,11 +189,25 @@ class OperatorCommandsTest {
   @Test
   void aMistypedKeyIsNotRevokedAndARevokedMemberGetsNoShares() throws Exception {
     assertThat(operator("revoke", "ab".repeat(32)).expect(Exit.USAGE).err())
-        .contains("nobody was revoked", "--force");
+        .contains("nobody was revoked", "--unknown-key");
     Cooperative.open(dir.resolve("cooperative"))
         .invite("bob", "far", true, Instant.now().plusSeconds(3600));
     operator("revoke", "bob").expect(Exit.OK);
     operator("shares", "bob", 2).expect(Exit.USAGE);
+  }
+
+  @Test
+  void inviteSaysHowManyAlwaysOnMembersAreMissing() {
+    Path large = dir.resolve("large");
+    quarry("init", "Large", "--dir", large).expect(Exit.OK);
+    for (int missing = 7; missing >= 0; missing--) {
+      String name = "lab" + missing;
+      String said =
+          quarry("invite", name, "--always-on", "--dir", large, "-o", dir.resolve(name))
+              .expect(Exit.OK)
+              .err();
+      assertThat(said.contains("are " + missing + " too few")).as(said).isEqualTo(missing > 0);
+    }
   }
 
   @Test

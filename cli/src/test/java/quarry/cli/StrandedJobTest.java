@@ -93,7 +93,7 @@ class StrandedJobTest {
   }
 
   @Test
-  void theVoterOfAnOutcomeThatIsNotFinalIsRevokedOnlyByForce() throws Exception {
+  void revokingAVoterHidesAnOutcomeThatIsNotFinalAndKeepsIt() throws Exception {
     quarry("grid", "up", "--peers", PEERS, "--dir", grid()).expect(Exit.OK);
     List<LocalGrid.Entry> peers = LocalGrid.open(grid()).peers();
     peers.forEach(peer -> quarry("pause", "--profile", peer.data()).expect(Exit.OK));
@@ -110,12 +110,25 @@ class StrandedJobTest {
     voter.setContacts(KnownPeers.gateways(Profile.open(grid().resolve("researcher"))));
     try (var _ = Daemon.start(voter.folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1))) {
       ask("result", job, "--wait").expect(Exit.RUNNING);
-      assertThat(ask("revoke", "voter", "--dir", cooperative).expect(Exit.BUSY).err())
-          .contains("has certified", "--force");
-      JsonNode kept = ask("result", job, "--json").expect(Exit.RUNNING).json();
-      assertThat(kept.at("/not_final/value").asInt()).isEqualTo(92);
-      ask("revoke", "voter", "--force", "--dir", cooperative).expect(Exit.OK);
+      ask("revoke", "voter", "--force", "--dir", cooperative);
+      assertThat(Cooperative.open(cooperative).isRevoked(voter.identity().owner().bytes()))
+          .isTrue();
     }
+    Path log = Path.of(peers.getFirst().data(), "peer.log");
+    await(
+        "the outcome is voided",
+        () -> Files.readString(log).contains("keepers_outcomes_discredited"));
+    JavaProcess.kill(ProcessHandle.of(peers.getFirst().pid()).orElseThrow());
+    quarry("grid", "start", "--dir", grid(), "--peer", 0).expect(Exit.OK);
+    await(
+        "the voided value is given",
+        () ->
+            ask("result", job, "--voided", "--json").json().at("/not_final/value").asInt(0) == 92);
+    assertThat(ask("result", job, "--json").expect(Exit.RUNNING).json().has("not_final")).isFalse();
+  }
+
+  private static void await(String what, Patience.Condition condition) throws Exception {
+    assertThat(Patience.await(Duration.ofMinutes(2), condition)).as(what).isTrue();
   }
 
   private void start(int from, int to) throws IOException {

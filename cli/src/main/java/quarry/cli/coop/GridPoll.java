@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -41,7 +39,7 @@ import quarry.wire.PeerListing;
 record GridPoll(GridOptions grid, Output output) {
   static final Duration ANSWER_TIME = Duration.ofSeconds(5);
 
-  private static final int PEERS_ASKED = 64;
+  static final int PEERS_ASKED = 64;
   private static final int LISTS_ASKED = 16;
   private static final int ASKED_AT_ONCE = 64;
   private static final Duration CONFIRMING = Duration.ofSeconds(15);
@@ -76,9 +74,6 @@ record GridPoll(GridOptions grid, Output output) {
     CLAIMED,
     /** One keeps saying that a job or a result would not outlast the promised crashes. */
     SCARCE,
-
-    /** Some peer keeps saying that one has certified the outcome of a stranded job. */
-    VOIDED,
     /** One cannot be asked, and more members are away than the grid is sure to make up for. */
     UNKNOWN
   }
@@ -91,20 +86,16 @@ record GridPoll(GridOptions grid, Output output) {
     List<PeerListing> listed = online().stream().filter(meant).toList();
     List<Keeper> peers = listed.stream().map(ArrearsPoll::keeperOf).toList();
     // A peer that falls silent has not taken its word back.
-    Map<Keeper, Arrears> said =
-        new HashMap<>(
-            arrearsOf(Stream.concat(peers.stream(), keepers().stream()).distinct().toList()));
-    Function<Keeper, Loss> claim =
-        it -> claimIn(requireNonNull(said.get(it)), peers.contains(it), meant);
+    Map<Keeper, Arrears> said = new HashMap<>(arrearsOf(peers));
     Instant until = Instant.now().plus(CONFIRMING);
-    while (said.keySet().stream().map(claim).anyMatch(it -> it != Loss.NONE)) {
+    while (said.values().stream().anyMatch(it -> it.getSole() != 0 || it.getScarce() != 0)) {
       if (Instant.now().isAfter(until)) {
-        return Collections.min(
-            said.keySet().stream().map(claim).filter(it -> it != Loss.NONE).toList());
+        return said.values().stream().anyMatch(it -> it.getSole() != 0)
+            ? Loss.CLAIMED
+            : Loss.SCARCE;
       }
       LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
-      Stream<Keeper> objecting = said.keySet().stream().filter(it -> claim.apply(it) != Loss.NONE);
-      said.putAll(arrearsOf(Stream.concat(peers.stream(), objecting).distinct().toList()));
+      said.putAll(arrearsOf(peers));
     }
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
@@ -114,20 +105,6 @@ record GridPoll(GridOptions grid, Output output) {
     return isAway || (listed.isEmpty() && isHalfForgotten(absent, survived))
         ? Loss.UNKNOWN
         : Loss.NONE;
-  }
-
-  private static Loss claimIn(Arrears said, boolean isOwn, Predicate<PeerListing> meant) {
-    if (isOwn && (said.getSole() != 0 || said.getScarce() != 0)) {
-      return said.getSole() != 0 ? Loss.CLAIMED : Loss.SCARCE;
-    }
-    Stream<PeerListing> voters =
-        said.getVotersList().stream()
-            .map(it ->
-                PeerListing.newBuilder()
-                    .setPeerKey(it.getPeerKey())
-                    .setOwnerName(it.getOwnerName())
-                    .build());
-    return voters.anyMatch(meant) ? Loss.VOIDED : Loss.NONE;
   }
 
   /** Peers that come back first from a blackout do not list the others, but this profile does. */
@@ -142,7 +119,7 @@ record GridPoll(GridOptions grid, Output output) {
     return forgotten > survived && forgotten >= online.size();
   }
 
-  private List<PeerListing> away() throws IOException {
+  List<PeerListing> away() throws IOException {
     var request =
         ClientRequest.newBuilder().setListPeers(ClientRequest.ListPeers.newBuilder().setAway(true));
     Question<Contact, ClientReply> question =

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quarry.cli.AlwaysOnShortage;
 import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
@@ -125,6 +126,10 @@ public final class InviteCommand implements Callable<Integer> {
     } else if (roster != null) {
       inviteAll(cooperative, Roster.read(roster, tableOptions, cooperative.names()), given);
     }
+    long alwaysOnMembers =
+        cooperative.certificatesInForce().stream().filter(it -> it.getBody().getAlwaysOn()).count();
+    AlwaysOnShortage.note(cooperative.charter().getBody(), alwaysOnMembers, "invited")
+        .ifPresent(output::note);
     if (cooperative.contacts().isEmpty()) {
       output.note("The invitation names no peer to dial first; --contact HOST:PORT adds one.");
     }

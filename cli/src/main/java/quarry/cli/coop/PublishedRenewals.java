@@ -52,13 +52,13 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
   record Learnt(boolean mayExist, List<Long> editionsMs) {}
 
   /** Takes the grid's latest into the folder. */
-  Learnt learn(List<Contact> peers, boolean force) throws IOException {
+  Learnt learn(List<Contact> peers, boolean mayDrop) throws IOException {
     Profile profile = grid.profile(output);
     Map<Contact, List<Edition>> held = GridPoll.ask(peers, it -> editionsAt(profile, it));
     Map<Contact, Optional<Edition>> editions = new LinkedHashMap<>();
     held.forEach((peer, its) -> editions.put(peer, its.stream().findFirst()));
     if (editions.isEmpty()) {
-      doWithout("no peer tells which renewals the grid has. Try again", force);
+      doWithout("no peer tells which renewals the grid has. Try again", mayDrop);
       return new Learnt(true, List.of());
     }
     Optional<Edition> latest =
@@ -69,7 +69,7 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
       return new Learnt(false, List.of());
     }
     Edition edition = latest.get();
-    if (!force && edition.body().getPublishedMs() > System.currentTimeMillis()) {
+    if (!mayDrop && edition.body().getPublishedMs() > System.currentTimeMillis()) {
       throw Problem.usage(
           "nothing was changed: the grid has later renewals; check this machine's date");
     }
@@ -78,7 +78,7 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
         && !takeIn(edition, List.copyOf(editions.keySet()))) {
       doWithout(
           "the grid has renewals that this folder may lack, and no peer serves them. Try again later",
-          force);
+          mayDrop);
       return new Learnt(true, List.of());
     }
     List<Edition> learnt = new ArrayList<>(List.of(edition));
@@ -112,13 +112,13 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
     cooperative.learnRenewals(edition, List.of());
   }
 
-  private static void doWithout(String lack, boolean force) {
-    if (!force) {
+  private static void doWithout(String lack, boolean mayDrop) {
+    if (!mayDrop) {
       throw new Problem(
           Exit.NO_ANSWER,
           "nothing was changed: "
               + lack
-              + ", or add --force, which may withdraw any renewal that this folder did not make");
+              + ", or add --drop-renewals, which may withdraw any renewal that this folder did not make");
     }
   }
 

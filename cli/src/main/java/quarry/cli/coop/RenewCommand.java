@@ -50,13 +50,7 @@ public final class RenewCommand implements Callable<Integer> {
       description = "Peers restart in turn during this time (default: 24h).")
   private Duration over = PublishedRenewals.USUAL_SPREAD;
 
-  // Gains a way on when most known peers, or the published renewals, are gone for good
-  // (journal/one-path-for-the-operator.md). Off, because what was not learnt is undone.
-  @Option(
-      names = "--force",
-      description = "Go on even if few peers answer, or the grid's renewals cannot be read.")
-  private boolean force;
-
+  @Mixin private Unlearnt allowed;
   @Mixin private TableOptions tableOptions;
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
@@ -74,7 +68,8 @@ public final class RenewCommand implements Callable<Integer> {
           cooperative.renew(renewed, over);
         };
     new Amendments(folder.dir, grid, output)
-        .publishWithRenewals(change, over, force, "the renewal is signed, but run this again");
+        .publishWithRenewals(
+            change, over, allowed, "the renewal is signed, but not yet safe. Run this again");
     output.answer(
         Map.of("renewed", renewed.stream().map(Terms::name).toList()),
         "Renewed %s. Their machines get that from the grid, even if they wake after their old dates."

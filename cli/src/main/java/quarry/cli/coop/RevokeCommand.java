@@ -31,9 +31,11 @@ public final class RevokeCommand implements Callable<Integer> {
 
   @Option(
       names = "--force",
-      description =
-          "Revoke even if jobs or results are lost by it, or no known machine has the key.")
+      description = "Revoke even if its machines may be needed by a job or a result.")
   private boolean force;
+
+  @Option(names = "--unknown-key", description = "Revoke a key that no known machine has.")
+  private boolean mayBeUnknown;
 
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
@@ -49,7 +51,9 @@ public final class RevokeCommand implements Callable<Integer> {
     Amendments.Change change = cooperative -> revoke(name, cooperative, poll);
     Charter charter =
         new RevocationTurn(folder.dir, poll.arrears(), InstantSource.system(), output::note)
-            .take(() -> amendments.publish(change, "the revocation is signed, but run this again"));
+            .take(() ->
+                amendments.publish(
+                    change, "the revocation is signed, but not yet safe. Run this again"));
     output.answer(
         Map.of("revoked", name, "charter", charter.getBody().getSerial()),
         "Revoked " + name + ". " + Amendments.TOLD);
@@ -69,9 +73,9 @@ public final class RevokeCommand implements Callable<Integer> {
       throw Problem.usage("a revoked profile cannot tell the grid; use another member's profile");
     }
     boolean isOfAMachine = !key.isEmpty() && owner.equals(name) && !cooperative.isRevoked(key);
-    if (!force && isOfAMachine && !poll.knowsMachine(key)) {
+    if (!mayBeUnknown && isOfAMachine && !poll.knowsMachine(key)) {
       throw Problem.usage(
-          "nobody was revoked: the grid knows no member or peer with that key. Check it, and add --force if its machine is off or runs no peer");
+          "nobody was revoked: the grid knows no member or peer with that key. Check it, and add --unknown-key if its machine is off or runs no peer");
     }
     Predicate<PeerListing> meant =
         it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner);
@@ -84,8 +88,6 @@ public final class RevokeCommand implements Callable<Integer> {
                 "says that it has the last copy of a result, or that a job would have too few keepers without it. Bring members with room online";
             case SCARCE ->
                 "says that a job or a result is short of holders already, and without it could be lost if other machines fail. Bring members with room online";
-            case VOIDED ->
-                "has certified the result of a job that has lost its keepers, and that result would be void. Its owner can still fetch it. Bring the keepers online";
             default ->
                 "does not answer, and so many members are away that a job or a result may need its machine. Bring them online";
           };

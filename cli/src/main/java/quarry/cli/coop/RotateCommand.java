@@ -22,14 +22,20 @@ import quarry.wire.Charter;
 /** {@code quarry rotate}. */
 @Command(description = "Replace the root key, and tell the grid through your profile.")
 public final class RotateCommand implements Callable<Integer> {
-  // Gains a way on when most known peers, or the published renewals, are gone for good
-  // (journal/one-path-for-the-operator.md). Off, because what was not learnt is undone.
+  // These two gain a way on after a theft or a loss (journal/one-path-for-the-operator.md). Off,
+  // because an old copy of the folder would lose the operator's own members or key by them.
   @Option(
-      names = "--force",
+      names = "--drop-members",
       description =
-          "Go on even if few peers answer, or the grid has members, renewals or a release key that this folder lacks.")
-  private boolean force;
+          "Go on though the grid has members whom this folder lacks. They can never be renewed.")
+  private boolean dropsMembers;
 
+  @Option(
+      names = "--drop-release-key",
+      description = "Drop a release key that this folder did not make.")
+  private boolean dropsReleaseKey;
+
+  @Mixin private Unlearnt allowed;
   @Mixin private ReleaseCommand.KeyOption releaseKey;
   @Mixin private CooperativeOption folder;
   @Mixin private GridOptions grid;
@@ -42,8 +48,8 @@ public final class RotateCommand implements Callable<Integer> {
             .publishWithRenewals(
                 this::rotate,
                 null,
-                force,
-                "the key is rotated, but run `quarry renew NAME`, for any member, to tell the grid");
+                allowed,
+                "the key is rotated, but that is not yet safe. Run `quarry renew NAME`, for any member, to tell the grid");
     Charter.Body body = charter.getBody();
     output.answer(
         Map.of("rotations", body.getSuccessionsCount(), "charter", body.getSerial()),
@@ -59,7 +65,7 @@ public final class RotateCommand implements Callable<Integer> {
 
   /** Only the members on record keep their keys. */
   private void rotate(Cooperative cooperative) throws IOException {
-    if (!force) {
+    if (!dropsMembers) {
       Set<String> unknown = new TreeSet<>();
       new GridPoll(grid, output).online().forEach(it -> unknown.add(it.getOwnerName()));
       unknown.add(grid.profile(output).identity().ownerName());
@@ -68,7 +74,7 @@ public final class RotateCommand implements Callable<Integer> {
           .forEach(it -> unknown.remove(it.getName()));
       if (!unknown.isEmpty()) {
         throw Problem.usage(
-            "nothing was changed: this folder does not know these members, who could never be renewed: %s. If it is an old copy, first invite again everyone whom you have invited since. If you never invited them, the root key is stolen: add --force"
+            "nothing was changed: this folder does not know these members, who could never be renewed: %s. If it is an old copy, first invite again everyone whom you have invited since. If you never invited them, the root key is stolen: add --drop-members"
                 .formatted(String.join("; ", unknown)));
       }
     }
@@ -77,9 +83,9 @@ public final class RotateCommand implements Callable<Integer> {
         && ReleaseKey.read(releaseKey.file).publicKey().bytes().equals(named)) {
       cooperative.vouchForReleaseKey(Hash.from(named));
     }
-    if (!force && !named.isEmpty() && !cooperative.vouchesForReleaseKey()) {
+    if (!dropsReleaseKey && !named.isEmpty() && !cooperative.vouchesForReleaseKey()) {
       throw Problem.usage(
-          "nothing was changed: this folder has no record of making the grid's release key, which is not in %s either. Give --key FILE to keep it. If it is lost, add --force to drop it. If you never made it, the root key is stolen: add --force"
+          "nothing was changed: this folder has no record of making the grid's release key, which is not in %s either. Give --key FILE to keep it. If it is lost, add --drop-release-key. If you never made it, the root key is stolen: add that too"
               .formatted(releaseKey.file));
     }
     if (!cooperative.rotate().getBody().getReleaseKey().equals(named)) {

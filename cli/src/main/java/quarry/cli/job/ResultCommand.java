@@ -60,6 +60,14 @@ public final class ResultCommand implements Callable<Integer> {
       description = "Give the certified values of the finished parts of the job's top join.")
   private boolean partial;
 
+  // Gains the only value of a job whose keepers and files are lost. Off, because a revoked key may
+  // have signed anything (journal/bugs/revoke-voids-a-stranded-value.md).
+  @Option(
+      names = "--voided",
+      description =
+          "Give an outcome that is not final even if a revocation or a conviction has voided it. It may be false.")
+  private boolean orVoided;
+
   @Mixin private ConvictedOption convicted;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
@@ -106,7 +114,17 @@ public final class ResultCommand implements Callable<Integer> {
   }
 
   private JobStatus ask(GridClient client) throws IOException {
-    if (!waits && !waitsForEnd && timeout == null) {
+    if (orVoided) {
+      if (waits || waitsForEnd || timeout != null) {
+        throw Problem.usage("--voided does not wait");
+      }
+      JobStatus status = client.withValue(client.statusOrVoided(job.resolve(client)));
+      if (status.notFinal() != null) {
+        output.note(
+            "If `quarry result` does not give this outcome without --voided, it may be false.");
+      }
+      return status;
+    } else if (!waits && !waitsForEnd && timeout == null) {
       JobStatus status = client.status(job.resolve(client));
       Outcome outcome = status.outcomeFinalOrNot();
       boolean comesInParts =

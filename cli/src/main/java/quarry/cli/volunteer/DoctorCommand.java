@@ -18,6 +18,7 @@ import java.util.stream.Gatherers;
 import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import quarry.cli.AlwaysOnShortage;
 import quarry.cli.Errors;
 import quarry.cli.Exit;
 import quarry.cli.Output;
@@ -25,6 +26,8 @@ import quarry.cli.ProfileOption;
 import quarry.cli.Table;
 import quarry.model.Malformed;
 import quarry.peer.DataFolder;
+import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.disk.SetAside;
 import quarry.peer.keys.Address;
@@ -37,6 +40,7 @@ import quarry.peer.volunteer.Platform;
 import quarry.peer.volunteer.Preferences;
 import quarry.peer.volunteer.Volunteer;
 import quarry.runtime.confine.SelfTest;
+import quarry.wire.PeerListing;
 import quarry.wire.VolunteerStatus;
 
 /** {@code quarry doctor}. */
@@ -176,6 +180,9 @@ public final class DoctorCommand implements Callable<Integer> {
         add(
             admitted && answer.level() == Level.PROBLEM ? Level.NOTE : answer.level(),
             answer.text()));
+    if (admitted) {
+      checkKeepers(profile);
+    }
     if (admitted && !inGrid && FolderLock.isHeld(profile.folder())) {
       add(Level.NOTE, whyAlone(Platform.current()));
     }
@@ -185,6 +192,21 @@ public final class DoctorCommand implements Callable<Integer> {
           "No first contact lets this machine in. Any running peer's address will do: add one to contacts.txt in "
               + profile.folder()
               + ".");
+    }
+  }
+
+  private void checkKeepers(Profile profile) throws IOException {
+    try (GridClient client = new GridClient(profile, profile.contacts())) {
+      long alwaysOn =
+          client.peers().stream()
+              .filter(PeerListing::getAlwaysOn)
+              .map(PeerListing::getOwnerName)
+              .distinct()
+              .count();
+      AlwaysOnShortage.note(profile.charter().getBody(), alwaysOn, "online")
+          .ifPresent(it -> add(Level.NOTE, it));
+    } catch (GridException.NoAnswer e) {
+      add(Level.NOTE, "The contacts do not list the grid's peers: " + e.getMessage());
     }
   }
 

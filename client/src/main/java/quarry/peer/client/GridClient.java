@@ -325,6 +325,11 @@ public final class GridClient implements AutoCloseable {
     return status(id, Duration.ZERO);
   }
 
+  /** As {@link #status}, but an outcome that is not final may be void, and so may be false. */
+  public JobStatus statusOrVoided(Hash id) throws IOException {
+    return answer(done -> client.statusOrVoided(id, done));
+  }
+
   /** Fetches the job's value, final or not, if it has one that is not at hand. */
   public JobStatus withValue(JobStatus status) throws IOException {
     NotFinal notFinal = status.notFinal();

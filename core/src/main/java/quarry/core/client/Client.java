@@ -252,6 +252,11 @@ public final class Client {
     result(id, 0, done);
   }
 
+  /** As {@link #status}, but an outcome that is not final may be void, and so may be false. */
+  public void statusOrVoided(Hash id, Consumer<Answer<JobStatus>> done) {
+    follow(ClientRequest.Find.newBuilder().setJobId(id.bytes()).setOrVoided(true).build(), 0, done);
+  }
+
   /** As {@link #status}, with the account of an ended job that every gateway gives. */
   public void profile(Hash id, Consumer<Answer<JobStatus>> done) {
     follow(

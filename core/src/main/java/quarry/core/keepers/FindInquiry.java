@@ -44,7 +44,7 @@ final class FindInquiry extends CommitteeQuery {
     super(context, call, Hash.from(request.getJobId()), known);
     this.request = request;
     this.courier = courier;
-    offers = new OutcomeOffers(context);
+    offers = new OutcomeOffers(context, request.getOrVoided());
   }
 
   void begin(boolean inCrowd) {
@@ -74,7 +74,9 @@ final class FindInquiry extends CommitteeQuery {
 
   @Override
   void complete(Ask.Builder ask, Chain known, PeerId peer) {
-    ask.setForResult(true).setPullUndecided(offers.isPulling(peer));
+    ask.setForResult(true)
+        .setOrVoided(request.getOrVoided())
+        .setPullUndecided(offers.isPulling(peer));
     if (request.hasCancellation() && mayCancel(known)) {
       ask.setCancellation(request.getCancellation());
     }

@@ -125,6 +125,9 @@ final class GatewayReplies {
       }
     }
     Undecided.Waiting outcome = undecided.outcome(id);
+    if (outcome == null && ask.getOrVoided()) {
+      outcome = undecided.voided(id);
+    }
     if (outcome != null) {
       tell.setUndecidedMs(keeperContext.nowMs() - outcome.sinceMs());
       if (ask.getPullUndecided()) {

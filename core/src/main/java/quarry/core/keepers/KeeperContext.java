@@ -32,6 +32,9 @@ record KeeperContext(
   /** How many of the peers closest to a job are tried, when closer ones have no room. */
   static final int REACH = 64;
 
+  /** Whoever answers for a lost holder gives a list with no sign that lines are missing. */
+  private static final int LEAST_LIST_HOLDERS = 4;
+
   PeerId self() {
     return env.self().peer();
   }
@@ -70,9 +73,9 @@ record KeeperContext(
     return members.surest(Job.keepersKey(place), count);
   }
 
-  /** The peers that hold the list of a researcher's jobs. */
+  /** The peers that hold the list of a researcher's jobs. In a small grid that is everyone. */
   List<PeerId> listHolders(OwnerId researcher) {
-    return closestToList(researcher, survivors());
+    return closestToList(researcher, Math.max(LEAST_LIST_HOLDERS, survivors()));
   }
 
   /** Those, and then the peers that take the list's lines while they are away. */

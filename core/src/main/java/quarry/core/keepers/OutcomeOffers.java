@@ -22,11 +22,13 @@ final class OutcomeOffers {
   private static final long SLOW_BYTES_PER_MS = 128;
 
   private final KeeperContext keeperContext;
+  private final boolean orVoided;
   private final Map<PeerId, Long> waitedMs = new LinkedHashMap<>();
   private final Set<PeerId> pulled = new HashSet<>();
   private @Nullable Fact outcome;
 
-  OutcomeOffers(KeeperContext keeperContext) {
+  OutcomeOffers(KeeperContext keeperContext, boolean orVoided) {
+    this.orVoided = orVoided;
     this.keeperContext = keeperContext;
   }
 
@@ -37,7 +39,7 @@ final class OutcomeOffers {
     }
     if (outcome == null && tell.hasUndecided()) {
       chain.requireEnding(Motion.newBuilder().setOutcome(tell.getUndecided()).build());
-      if (keeperContext.roots().isDiscredited(chain.job(), tell.getUndecided())) {
+      if (!orVoided && keeperContext.roots().isDiscredited(chain.job(), tell.getUndecided())) {
         return false;
       }
       outcome = tell.getUndecided();

@@ -82,15 +82,6 @@ final class RevocationReport {
         .setSole(countJobs(this::needsThisPeer) + replicaRepair.count(it -> it.lastCopy))
         .setScarce(
             countJobs(this::isShortWithoutThisPeer) + replicaRepair.count(it -> it.fewCopies))
-        .addAllVoters(
-            seatManager.strandedOutcomes.voters().map(RevocationReport::voter).distinct().toList())
-        .build();
-  }
-
-  private static ClientReply.Arrears.Voter voter(Identity who) {
-    return ClientReply.Arrears.Voter.newBuilder()
-        .setPeerKey(who.peer().bytes())
-        .setOwnerName(who.ownerName())
         .build();
   }
 

@@ -68,7 +68,7 @@ final class RunningJobs {
   /** Starts or stops the root of a job whose committee is slow to meet or to decide. */
   void review(Entry entry, CommitteeSeat committeeSeat) {
     Chain chain = committeeSeat.chain();
-    Undecided.Waiting discredited = undecided.dropDiscredited(chain.job());
+    Undecided.Waiting discredited = undecided.voidDiscredited(chain.job());
     if (discredited != null) {
       committeeSeat.withdraw(discredited.hash());
       stop(entry.id);

@@ -176,7 +176,10 @@ final class SeatManager implements CommitteeSeat.Holder {
 
   /** Whether this peer runs the job with no seat in it, or has an ending of it to show. */
   boolean standsIn(Hash id) {
-    return !isSeated(id) && (runningJobs.has(id) || undecided.overdue(id).findAny().isPresent());
+    return !isSeated(id)
+        && (runningJobs.has(id)
+            || undecided.overdue(id).findAny().isPresent()
+            || undecided.voided(id) != null);
   }
 
   /** A client asks for the job's result. */

@@ -57,7 +57,7 @@ final class StandIn {
   void consider(Entry entry, Chain chain) {
     // Dropping a job ends its fetch without a callback.
     jobs.removeIf(id -> recordStore.find(id) == null);
-    dropDiscredited(chain);
+    voidDiscredited(chain);
     if (isWanted(entry, chain)
         && undecided.outcome(entry.id) == null
         && jobs.size() < MAX_JOBS
@@ -75,9 +75,9 @@ final class StandIn {
   }
 
   /** For a job that it runs, the review does this, and also stops the root. */
-  void dropDiscredited(Chain chain) {
+  void voidDiscredited(Chain chain) {
     if (!has(chain.id())) {
-      undecided.dropDiscredited(chain.job());
+      undecided.voidDiscredited(chain.job());
     }
   }
 
@@ -105,7 +105,7 @@ final class StandIn {
   }
 
   private void review(Entry entry, Chain chain) {
-    if (isWanted(entry, chain) && undecided.dropDiscredited(chain.job()) == null) {
+    if (isWanted(entry, chain) && undecided.voidDiscredited(chain.job()) == null) {
       keeperContext.env().clock().after(REVIEW_MS, () -> review(entry, chain));
       return;
     }

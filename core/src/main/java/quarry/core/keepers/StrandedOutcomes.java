@@ -1,13 +1,9 @@
 package quarry.core.keepers;
 
 import java.util.List;
-import java.util.stream.Stream;
 import quarry.core.cache.Lru;
-import quarry.core.facts.Facts;
-import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.model.Hash;
-import quarry.wire.Fact;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Proposal;
 
@@ -43,31 +39,13 @@ final class StrandedOutcomes {
     if (chain.committee().seatOf(keeperContext.self()) >= 0 || hasQuorum(chain.committee())) {
       return false;
     }
-    standIn.dropDiscredited(chain);
+    standIn.voidDiscredited(chain);
     return undecided.outcome(entry.id) == null;
   }
 
   private boolean hasQuorum(Committee committee) {
     return committee.seatedPeers().stream().filter(keeperContext.members()::isAlive).count()
         >= committee.shape().quorum();
-  }
-
-  /** Who certified those that this peer keeps. Nobody may have the files to make them again. */
-  Stream<Identity> voters() {
-    return recordStore.entries().values().stream()
-        .flatMap(this::outcomeOf)
-        .flatMap(outcome -> outcome.getVotesList().stream())
-        .map(Facts::signerOf);
-  }
-
-  private Stream<Fact> outcomeOf(Entry entry) {
-    Chain chain = entry.chain;
-    Undecided.Waiting waiting = undecided.outcome(entry.id);
-    if (waiting == null || chain == null || entry.hasEnded() || hasQuorum(chain.committee())) {
-      return Stream.empty();
-    }
-    return Stream.of(waiting.motion().getOutcome())
-        .filter(outcome -> !keeperContext.roots().isDiscredited(chain.job(), outcome));
   }
 
   void send(PeerId to, Entry entry) {

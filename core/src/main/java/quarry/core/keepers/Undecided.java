@@ -17,7 +17,8 @@ import quarry.wire.UndecidedEnds;
 /**
  * Each running job's certified outcome and its owner's cancellation, while no committee has decided
  * on them. Both prove themselves, so they are no votes, and any old copy of them is true. Those
- * that wait for long go to disk, and outlast restarts and hand-overs.
+ * that wait for long go to disk, and outlast restarts and hand-overs. An outcome that is voided
+ * later is hidden and kept, since nobody may have the files to make it again.
  */
 final class Undecided {
   private static final String TABLE = "keeper_undecided_1";
@@ -32,6 +33,7 @@ final class Undecided {
   private final RecordStore recordStore;
   private final ValuePins valuePins;
   private final Map<Hash, Map<KindCase, Waiting>> byJob = new HashMap<>();
+  private final Map<Hash, Waiting> voided = new HashMap<>();
 
   Undecided(KeeperContext keeperContext, RecordStore recordStore, ValuePins valuePins) {
     this.keeperContext = keeperContext;
@@ -49,6 +51,9 @@ final class Undecided {
         write(id);
       } else {
         row.getMotionsList().forEach(motion -> put(id, waiting(motion, true)));
+        if (row.hasVoided()) {
+          voided.put(id, waiting(row.getVoided(), true));
+        }
       }
     }
   }
@@ -75,7 +80,15 @@ final class Undecided {
 
   /** The overdue outcome, if the bytes of its value are on this disk. */
   @Nullable Waiting outcome(Hash id) {
-    Waiting waiting = of(id).get(KindCase.OUTCOME);
+    return ifWhole(id, of(id).get(KindCase.OUTCOME));
+  }
+
+  /** The same of the outcome that was voided last. */
+  @Nullable Waiting voided(Hash id) {
+    return ifWhole(id, voided.get(id));
+  }
+
+  private @Nullable Waiting ifWhole(Hash id, @Nullable Waiting waiting) {
     return waiting != null
             && waiting.isOverdue()
             && valuePins.has(id, ValuePins.payloadsOf(waiting.motion()))
@@ -96,8 +109,8 @@ final class Undecided {
                 > keeperContext.charter().getRetentionMs());
   }
 
-  /** Drops the overdue outcome, and returns it, if it may rest on convicted members alone. */
-  @Nullable Waiting dropDiscredited(Job job) {
+  /** Voids the overdue outcome, and returns it, if it needs a revoked or a convicted voter. */
+  @Nullable Waiting voidDiscredited(Job job) {
     Waiting waiting = of(job.id()).get(KindCase.OUTCOME);
     if (waiting == null
         || !waiting.isOverdue()
@@ -105,6 +118,7 @@ final class Undecided {
       return null;
     }
     of(job.id()).remove(KindCase.OUTCOME);
+    voided.put(job.id(), waiting);
     write(job.id());
     keeperContext.env().monitor().event("keepers_outcomes_discredited", job.id().toString());
     return waiting;
@@ -112,7 +126,7 @@ final class Undecided {
 
   /** For when the job's end is on disk, or the job is dropped. */
   void forget(Hash id) {
-    boolean isOnDisk = overdue(id).findAny().isPresent();
+    boolean isOnDisk = voided.remove(id) != null || overdue(id).findAny().isPresent();
     byJob.remove(id);
     if (isOnDisk) {
       write(id);
@@ -148,11 +162,13 @@ final class Undecided {
 
   /** If the write fails, a restart costs the work again, or the owner has to cancel again. */
   private void write(Hash id) {
-    List<Motion> motions = overdue(id).map(Waiting::motion).toList();
+    UndecidedEnds.Builder ends = UndecidedEnds.newBuilder();
+    overdue(id).map(Waiting::motion).forEach(ends::addMotions);
+    if (voided.containsKey(id)) {
+      ends.setVoided(voided.get(id).motion());
+    }
     ByteString row =
-        motions.isEmpty()
-            ? null
-            : UndecidedEnds.newBuilder().addAllMotions(motions).build().toByteString();
+        ends.getMotionsCount() > 0 || ends.hasVoided() ? ends.build().toByteString() : null;
     keeperContext.env().disk().write(List.of(new Disk.Change(TABLE, id.bytes(), row)), _ -> {});
   }
 }

@@ -36,6 +36,8 @@ public final class OperatorRequests {
       away.addListingsBuilder()
           .setPeerKey(peer.peer().bytes())
           .setOwnerName(peer.identity().ownerName())
+          .setAddress(peer.presence().address())
+          .setAlwaysOn(peer.isAlwaysOn())
           .setGone(gone.contains(peer));
     }
     return ClientReply.newBuilder().setPeers(away).build();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.keepers.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
@@ -43,6 +45,20 @@ class ListHoldersTest {
     List<JobListing> jobs =
         Bench.got(bench.await(bench.laptop.client(bench.stations)::list, 10_000));
     assertThat(jobs).extracting(JobListing::getState).containsExactly(JobListing.State.RUNNING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eitherOfTwoMembersListsEveryJob(int lost) {
+    Bench pair = new Bench(1, 2).start();
+    List<Hash> saved = List.of(pair.save().id(), pair.save().id(), pair.save().id());
+    pair.world.runFor(1_000);
+    pair.stations.get(lost).machine.crash();
+    pair.world.runFor(15_000);
+
+    assertThat(Bench.got(pair.await(pair.laptop.client(pair.up())::list, 10_000)))
+        .extracting(it -> Hash.from(it.getCard().getBody().getJobId()))
+        .containsExactlyInAnyOrderElementsOf(saved);
   }
 
   private void takeTurns(long asleepMs) {
