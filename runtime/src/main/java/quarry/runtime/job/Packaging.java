@@ -25,6 +25,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import quarry.model.inputs.InputData;
 import quarry.runtime.confine.Confinement;
+import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.HeapTrimmer;
@@ -80,6 +81,7 @@ public final class Packaging {
   private static void serve(Stage stage) throws IOException {
     System.setOut(System.err);
     HeapTrimmer.start();
+    var rewritings = ScopedValue.where(Rewritten.CACHE, new RecentRewritings());
     DataInputStream in = new DataInputStream(new FileInputStream(FileDescriptor.in));
 
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> {
@@ -94,7 +96,7 @@ public final class Packaging {
           CHUNKS.add(request.getChunk());
         } else {
           // On another thread, so that this one sees at once if the caller is killed.
-          Thread.ofPlatform().start(() -> reply(stage, request));
+          Thread.ofPlatform().start(() -> rewritings.run(() -> reply(stage, request)));
         }
       }
     } catch (EOFException callerIsGone) {
