@@ -3,6 +3,7 @@ package quarry.core.keepers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,6 +46,7 @@ final class AntiEntropy {
   private final Consumer<Hash> declined;
 
   private final Lru<Hash, Pull> pulls = new Lru<>(4 * MAX_ITEMS);
+  private final PullQueue queue;
   private final Set<PeerId> restarted = new HashSet<>();
 
   /**
@@ -66,6 +68,7 @@ final class AntiEntropy {
     this.jobListIndex = jobListIndex;
     this.seatManager = seatManager;
     this.listed = listed;
+    queue = new PullQueue(keeperContext.env().clock(), this::request, (to, items) -> send(to, items, true));
   }
 
   Item recordItem(Entry entry) {
@@ -117,6 +120,7 @@ final class AntiEntropy {
     if (answer != null) {
       send(peer, List.of(answer), answer.getWanted());
     }
+    queue.goOn(peer);
   }
 
   void receive(PeerId from, Inventory inventory) {
@@ -150,7 +154,7 @@ final class AntiEntropy {
       } else if (!isListing) {
         answer = answerRecord(from, item, pulledKibibytes <= MAX_PULLED_KIBIBYTES, isFresh);
       } else if (!inventory.getIsReply()) {
-        answer = answerListing(item);
+        answer = answerListing(from, item);
       } else {
         listed.accept(from, Hash.from(item.getJobId()));
         if (entry != null && item.getRank() >= listingRank(entry)) {
@@ -165,6 +169,7 @@ final class AntiEntropy {
     if (!answers.isEmpty()) {
       send(from, answers, true, inventory.getChallenge());
     }
+    queue.goOn(from);
   }
 
   void receive(PeerId from, KeepersMessage.Copy copy) {
@@ -174,6 +179,7 @@ final class AntiEntropy {
     if (recordStore.find(id) == null) {
       send(from, List.of(refusal(id, Chain.rank(record))), true);
     }
+    queue.arrived(from, id.bytes(), false);
   }
 
   void receive(PeerId from, JobListing listing) {
@@ -188,6 +194,7 @@ final class AntiEntropy {
                   .build();
           send(from, List.of(stored), true);
         });
+    queue.arrived(from, listing.getCard().getBody().getJobId(), true);
   }
 
   private @Nullable Item answerRecord(PeerId from, Item theirs, boolean mayPull, boolean isFresh) {
@@ -214,6 +221,9 @@ final class AntiEntropy {
     if (theirs.getRank() > recordStore.rank(id)) {
       if (entry == null && (!recordStore.isWritable() || admission.isLeaving())) {
         return theirs.getHolding() == Holding.SAVING ? null : refusal(id, theirs.getRank());
+      } else if (entry == null && theirs.getRank() == Chain.ENDED) {
+        queue.add(from, theirs);
+        return null;
       }
       return mayPull && !seatManager.hasDropped(id, theirs.getRank()) ? pull(from, theirs) : null;
     }
@@ -282,12 +292,34 @@ final class AntiEntropy {
         && nowMs < last.untilMs() + (last.from().equals(from) ? 5 * PULL_MS : 0)) {
       return null;
     }
-    long carryMs = Math.min(MAX_PULL_MS, Integer.toUnsignedLong(theirs.getKibibytes()));
-    pulls.put(id, new Pull(from, recordStore.rank(id), nowMs + PULL_MS + carryMs));
+    long untilMs = nowMs + patienceMs(Integer.toUnsignedLong(theirs.getKibibytes()));
+    pulls.put(id, new Pull(from, recordStore.rank(id), untilMs));
     return Item.newBuilder().setJobId(theirs.getJobId()).setWanted(true).build();
   }
 
-  private Item answerListing(Item theirs) {
+  static long patienceMs(long kibibytes) {
+    return PULL_MS + Math.min(MAX_PULL_MS, kibibytes);
+  }
+
+  /** For an item whose turn in the queue has come. */
+  private @Nullable Item request(PeerId from, Item offered) {
+    if (!offered.getOwnerKey().isEmpty()) {
+      return Optional.of(compareListing(offered)).filter(Item::getWanted).orElse(null);
+    }
+    Hash id = Hash.from(offered.getJobId());
+    return recordStore.rank(id) < Chain.ENDED && !seatManager.hasDropped(id, Chain.ENDED) ? pull(from, offered) : null;
+  }
+
+  private @Nullable Item answerListing(PeerId from, Item theirs) {
+    Item answer = compareListing(theirs);
+    if (answer.getWanted() && theirs.getRank() == Chain.ENDED) {
+      queue.add(from, theirs);
+      return null;
+    }
+    return answer;
+  }
+
+  private Item compareListing(Item theirs) {
     int rank = jobListIndex.rank(OwnerId.from(theirs.getOwnerKey()), Hash.from(theirs.getJobId()));
     return theirs.toBuilder().setRank(rank).setWanted(rank < theirs.getRank()).build();
   }
