@@ -78,7 +78,11 @@ class OperatingTest {
     DataFolder.stopPeer(data(2));
     DataFolder.stopPeer(data(3));
 
-    assertThat(quarry("rotate", "--dir", cooperative, "--profile", researcher).expect(Exit.NO_ANSWER).err()).contains("not yet safe", "only 2 of the 3");
+    assertThat(
+            quarry("rotate", "--dir", cooperative, "--profile", researcher)
+                .expect(Exit.NO_ANSWER)
+                .err())
+        .contains("not yet safe", "only 2 of the 3");
     Charter rotated = charterOf(researcher);
     assertThat(rotated.getBody().getSuccessionsCount()).isEqualTo(1);
     assertThat(charterOf(data(2))).isNotEqualTo(rotated);

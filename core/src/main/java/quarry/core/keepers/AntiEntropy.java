@@ -68,7 +68,9 @@ final class AntiEntropy {
     this.jobListIndex = jobListIndex;
     this.seatManager = seatManager;
     this.listed = listed;
-    queue = new PullQueue(keeperContext.env().clock(), this::request, (to, items) -> send(to, items, true));
+    queue =
+        new PullQueue(
+            keeperContext.env().clock(), this::request, (to, items) -> send(to, items, true));
   }
 
   Item recordItem(Entry entry) {
@@ -307,7 +309,9 @@ final class AntiEntropy {
       return Optional.of(compareListing(offered)).filter(Item::getWanted).orElse(null);
     }
     Hash id = Hash.from(offered.getJobId());
-    return recordStore.rank(id) < Chain.ENDED && !seatManager.hasDropped(id, Chain.ENDED) ? pull(from, offered) : null;
+    return recordStore.rank(id) < Chain.ENDED && !seatManager.hasDropped(id, Chain.ENDED)
+        ? pull(from, offered)
+        : null;
   }
 
   private @Nullable Item answerListing(PeerId from, Item theirs) {
