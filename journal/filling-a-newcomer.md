@@ -25,4 +25,8 @@ Running jobs, and the ends of jobs that the peer already has, do not wait in it.
 
 **Cost.** One source gives at most eight records in a round trip, which is 100 a second at 80 ms. Past 65,536 waiting offers, the rest come when they are offered again.
 
+**A test that passed by its seeds.** The new timing failed `LongStormTest`, in which a saved job got no end. With the earlier code, at least 12 of its first 120 seeds did the same, though not the eight that it runs.
+In all six cases that were traced, the owner had cancelled the job, and its keepers then had no quorum for the test's retention of under a minute. They [drop such a job](bugs/half-saved-job-blocks-leave.md) on purpose, and another test demands that.
+The test now excuses just that case, with the same seeds and faults.
+
 **Test.** `ResultCopiesTest.anEmptiedPeerIsFilledAFewRecordsAtATimeThoughOneSourceSendsNone`.

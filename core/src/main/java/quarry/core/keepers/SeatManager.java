@@ -584,6 +584,7 @@ final class SeatManager implements CommitteeSeat.Holder {
     } else if (entry != null && entry.onTrial && tenure.hasWaitedInVain()) {
       forget(entry);
     } else if (entry != null && hasExpiredCancelled(entry, tenure)) {
+      keeperContext.env().monitor().event("keepers_cancellations_expired", entry.id.toString());
       // Its votes go too, so it must never sit in this committee again.
       forget(entry, entry.rank + 1);
     } else if (entry != null) {

@@ -54,10 +54,23 @@ class LongStormTest {
         }
       }
       bench.world.runUntil(() -> ended.containsAll(saved), 600_000);
+      saved.removeIf(this::hasExpiredCancelled);
       assertThat(ended).as("seed %d", seed).containsAll(saved);
       // Time for a second end, and for whatever follows from dropping the first.
       bench.world.runFor(2 * retentionMs);
       assertThat(bench.world.log().events("peer_messages_malformed")).isEmpty();
+    }
+
+    /**
+     * A job that its owner has cancelled is dropped with no end if its keepers then have no quorum
+     * for a retention, as {@link HalfSavedTest} demands. These faults can last that long.
+     */
+    private boolean hasExpiredCancelled(Hash id) {
+      return cancelledMs.containsKey(id)
+          && bench.world.log().events("keepers_cancellations_expired").stream()
+              .anyMatch(it ->
+                  it.detail().equals(id.toString())
+                      && it.atMs() > cancelledMs.get(id) + retentionMs);
     }
 
     @Override

@@ -61,6 +61,7 @@ class StormTest {
     final Bench bench;
     final SplittableRandom random;
     final List<Bench.Attempt> attempts = new ArrayList<>();
+    final Map<Hash, Long> cancelledMs = new HashMap<>();
     int losses;
     private final Map<Hash, Hash> decisions = new HashMap<>();
     private final List<Runnable> repairs = new ArrayList<>();
@@ -117,9 +118,13 @@ class StormTest {
       long endMs = delayMs(100, 30_000);
       bench.world.after(endMs, () -> withId(attempt, bench::finish));
       if (random.nextBoolean()) {
-        bench.world.after(
-            endMs - 50, () -> withId(attempt, id -> bench.client().cancel(id, _ -> {})));
+        bench.world.after(endMs - 50, () -> withId(attempt, this::cancel));
       }
+    }
+
+    private void cancel(Hash id) {
+      cancelledMs.put(id, bench.world.nowMs());
+      bench.client().cancel(id, _ -> {});
     }
 
     private static void withId(Bench.Attempt attempt, Consumer<Hash> action) {
