@@ -43,6 +43,7 @@ message only to cancel or pause it. [goodput.md](goodput.md) has what waiting fo
 The slowest one-task jobs on a new grid were those that met a worker which had never loaded a job, as host and then
 as checker. A worker now loads a tiny job of its own as it starts. On 16 Zen 3 cores the command line's 90th percentile
 went from 1.28 s to 0.99 s, and its median stayed at 0.80 s. A later run, beside other work, gave 1.16 s and 0.88 s. A volunteer's worker starts with its first step, and gains nothing.
+That went when each researcher got a worker: see [cheap starts](cheap-starts.md).
 
 ## Inputs
 

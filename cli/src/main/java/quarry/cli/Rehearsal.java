@@ -97,7 +97,10 @@ public final class Rehearsal {
         new Hooks() {
           @Override
           public List<String> workerFlags() {
-            return List.of("-XX:DumpLoadedClassList=" + folder.resolveSibling("worker-%p.classes"));
+            // The rewriter shares their archive, so they rewrite one job themselves.
+            return List.of(
+                "-D" + WarmUp.PROPERTY + "=true",
+                "-XX:DumpLoadedClassList=" + folder.resolveSibling("worker-%p.classes"));
           }
         };
     return Daemon.start(

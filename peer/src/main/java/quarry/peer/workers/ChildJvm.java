@@ -48,8 +48,8 @@ public final class ChildJvm {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 
-  private static final List<String> QUICK_COMPILER =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
+  private static final List<String> REWRITER_FLAGS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1", "--add-modules=java.instrument");
 
   private ChildJvm() {}
 
@@ -86,9 +86,11 @@ public final class ChildJvm {
     return builder;
   }
 
-  /** It runs no job code, so its own is compiled once, early and quickly. */
+  /** It runs no job code, so the quick compiler is enough. */
   static ProcessBuilder rewriter(ProcessWorkers.Options options) {
-    return builder(InstalledRuntime.Role.REWRITER, options, QUICK_COMPILER);
+    ProcessBuilder builder = builder(InstalledRuntime.Role.REWRITER, options, REWRITER_FLAGS);
+    builder.command().replaceAll(ChildJvm::withWorkersArchive);
+    return builder;
   }
 
   /** With the runtime's agent, which makes hash tables repeatable. */
@@ -104,11 +106,13 @@ public final class ChildJvm {
     if (Platform.current() == Platform.LINUX) {
       // The heap grows and shrinks with large arrays, and would take a fault for each 4 KB of them.
       builder.command().add(1, "-XX:+UseTransparentHugePages");
+      // Each segment would begin with a huge page of its own.
+      builder.command().add(1, "-XX:-SegmentedCodeCache");
     }
     return builder.directory(agent.resolveSibling("").toFile());
   }
 
-  /** A build puts it beside the peer's. It fits only a JVM that has the agent. */
+  /** A build puts it beside the peer's. It fits only a JVM with the agent's module. */
   private static String withWorkersArchive(String flag) {
     return flag.startsWith(ARCHIVE) ? flag.replaceFirst("quarry\\.jsa$", "worker.jsa") : flag;
   }

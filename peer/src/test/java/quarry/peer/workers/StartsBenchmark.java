@@ -93,7 +93,7 @@ public final class StartsBenchmark {
     long rewriterMegabytes = 0;
     for (ProcessHandle rewriter : Children.with(".SharedRewriter")) {
       rewriterMillis += LonePeer.cpuTime(rewriter).toMillis();
-      rewriterMegabytes += megabytes(Path.of("/proc/" + rewriter.pid()), "Anonymous:");
+      rewriterMegabytes += megabytes(Path.of("/proc/" + rewriter.pid()), "Rss:");
     }
     note(phase + ": CPU ms, rewriter", rewriterMillis - rewriterBefore);
     for (String name : Stream.concat(Stream.of("worker"), THREADS.stream()).toList()) {
@@ -103,7 +103,7 @@ public final class StartsBenchmark {
     }
     note(phase + ": resident MB", megabytes(process, "Rss:"));
     note(phase + ": private MB", megabytes(process, "Anonymous:"));
-    note(phase + ": rewriter's private MB", rewriterMegabytes);
+    note(phase + ": rewriter's resident MB", rewriterMegabytes);
     return millis;
   }
 

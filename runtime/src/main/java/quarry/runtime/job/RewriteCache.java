@@ -75,11 +75,7 @@ public final class RewriteCache implements Rewritten.Cache {
     if (!Arrays.equals(sum, checksum(body).bytes().toByteArray())) {
       return null;
     }
-    try {
-      return Rewritten.parse(ByteBuffer.wrap(body));
-    } catch (RuntimeException unreadable) {
-      return null;
-    }
+    return Rewritten.parse(ByteBuffer.wrap(body)).orElse(null);
   }
 
   private static Hash checksum(byte[] body) {

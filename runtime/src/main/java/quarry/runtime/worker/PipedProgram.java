@@ -2,7 +2,6 @@ package quarry.runtime.worker;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
@@ -132,8 +131,8 @@ final class PipedProgram {
             order.setLeftOut(ByteString.copyFrom(Rewritten.termsOf(leftOut)));
             order.setBridge(
                 Arrays.equals(jar, bytes) ? ByteString.EMPTY : ByteString.copyFrom(jar));
-            Optional<ByteBuffer> made = code.rewritten(order);
-            return made.isPresent() ? Rewritten.parse(made.get()) : anew.call();
+            Optional<Rewritten> made = code.rewritten(order).flatMap(Rewritten::parse);
+            return made.isPresent() ? made.get() : anew.call();
           };
       return ScopedValue.where(Rewritten.CACHE, shared)
           .where(Translated.ELSEWHERE, this::translated)

@@ -8,8 +8,11 @@ import quarry.runtime.sandbox.classes.Refusal;
 import quarry.warmup.Practice;
 import quarry.wire.Task;
 
-/** Loads and runs a tiny job, since the first that a JVM loads takes a third of a second more. */
+/** Rewrites, loads and runs a tiny job, to show that this JVM can or to list what that takes. */
 public final class WarmUp {
+  /** Has a worker do so as it starts. */
+  public static final String PROPERTY = "quarry.warmUp";
+
   private WarmUp() {}
 
   /** Call it on a step thread. */

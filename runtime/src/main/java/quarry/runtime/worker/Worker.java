@@ -49,7 +49,7 @@ public final class Worker {
         Optional.ofNullable(System.getenv(ChildProtocol.PAYLOADS_VARIABLE)).map(Path::of);
     Worker worker = new Worker(new PeerFiles(folder.orElse(Path.of(""))));
     String confinement = ChildStart.confine(folder.stream().toArray(Path[]::new));
-    if (Confinement.isOnTrial()) {
+    if (Confinement.isOnTrial() || Boolean.getBoolean(WarmUp.PROPERTY)) {
       // The first message tells the peer that a job can run so confined.
       CompletableFuture.runAsync(WarmUp::run, worker.threads).join();
     }

@@ -21,7 +21,7 @@ class RewrittenTest {
 
     Rewritten made =
         Jobs.onStepThread(() -> Rewritten.of(jar, ByteBuffer.wrap(Rewritten.termsOf(Map.of()))));
-    Rewritten read = Rewritten.parse(ByteBuffer.wrap(made.toBytes()));
+    Rewritten read = Rewritten.parse(ByteBuffer.wrap(made.toBytes())).orElseThrow();
 
     for (var field : Rewritten.class.getDeclaredFields()) {
       field.setAccessible(true);
