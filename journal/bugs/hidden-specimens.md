@@ -19,4 +19,4 @@ A machine that has passed the first outbreak's test, and then agrees with anothe
 
 **Cost.** Voters run a specimen for each convict of the job. One with 16 convicts is done again. Two plotters can triple a job's work, where they could double it.
 
-**Still open.** After an outbreak, absent voters bring no second one, and there is never a third. A large job has a liar and an absent voter each time, and would never end.
+**Left open then.** After an outbreak, absent voters brought no second one, and there was never a third. [Recalls](../recalls.md) are cheap, so each convict can now have one. `RecallTest.aBugThatShowsOnlyDuringARepairIsUndoneToo` has the case.

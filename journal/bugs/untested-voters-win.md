@@ -13,3 +13,5 @@
 **Test.** `OutbreakTest.alsoIfTheyLeaveItAlone` and `alsoInALargeOrOldJobOrIfNobodyRemembersThem`.
 
 **Cost.** High. One conviction and one lost voter double a job, as does one conviction in a job with 256 voting machines. `CostOfAConvictionTest` demanded under 1% with a lost peer, which is exactly the unsafe case. It now demands that with no lost peer, and one redo with one. Its old demand is expected to fail.
+
+**Later.** [Recalls](../recalls.md) keep the rule and redo only the steps in doubt. The old demand of under 1% with a lost peer holds again.

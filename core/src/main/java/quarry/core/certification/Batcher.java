@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.Certifier;
 import quarry.core.checks.PendingClaim;
@@ -20,11 +19,13 @@ import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Hints;
 import quarry.core.facts.OwnEvidence;
+import quarry.core.facts.Provenance;
 import quarry.core.facts.SignedNotes;
 import quarry.core.graph.Folding;
 import quarry.core.graph.Node;
 import quarry.core.graph.Prover;
 import quarry.core.graph.TaskGraph;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.model.TopJoins;
@@ -66,7 +67,7 @@ public final class Batcher implements Prover {
   private final TaskGraph graph;
   private final Certifier certifier;
   private final SelfTest selfTest;
-  private final BiFunction<Certified, OwnEvidence, Certified> stamp;
+  private final Provenance provenance;
   private final BiConsumer<Node, String> unproven;
 
   /** In the order in which they finished. */
@@ -89,24 +90,21 @@ public final class Batcher implements Prover {
   private boolean stale;
   private boolean due;
 
-  /**
-   * @param stamp adds to a new certificate whose word it rests on
-   * @param unproven hears of a node whose evidence no checker could repeat, and why
-   */
+  /** {@code unproven} hears of a node whose evidence no checker could repeat, and why. */
   public Batcher(
       Env env,
       JobQueue jobQueue,
       TaskGraph graph,
       Certifier certifier,
       SelfTest selfTest,
-      BiFunction<Certified, OwnEvidence, Certified> stamp,
+      Provenance provenance,
       BiConsumer<Node, String> unproven) {
     this.env = env;
     this.jobQueue = jobQueue;
     this.graph = graph;
     this.certifier = certifier;
     this.selfTest = selfTest;
-    this.stamp = stamp;
+    this.provenance = provenance;
     this.unproven = unproven;
   }
 
@@ -332,7 +330,17 @@ public final class Batcher implements Prover {
 
   private PendingClaim claimOf(Node node, OwnEvidence evidence, PendingClaim.Listener listener) {
     return PendingClaim.of(
-        jobQueue.job(), evidence, node.root().node().id(), env.clock().wallMs(), listener);
+        jobQueue.job(),
+        evidence,
+        node.root().node().id(),
+        recallsSparing(evidence),
+        env.clock().wallMs(),
+        listener);
+  }
+
+  private List<Long> recallsSparing(OwnEvidence evidence) {
+    return provenance.recallsSparing(
+        jobQueue.job(), evidence.facts().stream().map(Certified::fact).toList());
   }
 
   private void settled(
@@ -363,16 +371,16 @@ public final class Batcher implements Prover {
         lastLinks.put(node, lastLink);
       }
     } else {
-      graph.acceptProof(node, ownEvidence, stamp.apply(fact, ownEvidence));
+      graph.acceptProof(node, ownEvidence, provenance.stamp(jobQueue.job(), fact, ownEvidence));
     }
   }
 
-  /** Its votes came before the news of an outbreak, or a checker says that they did. */
+  /** Its votes came before the news of a recall, or a checker says that they did. */
   private boolean lacksOnlyScreenedVotes(Certified fact, OwnEvidence evidence) {
-    int outbreaks = selfTest.outbreaksIn(jobQueue.job());
-    return SignedNotes.areRequiredIn(jobQueue.job())
-        && !SignedNotes.isScreened(jobQueue.job(), fact.fact(), outbreaks)
-        && SignedNotes.areScreened(
-            jobQueue.job(), evidence.facts().stream().map(Certified::fact).toList(), outbreaks);
+    Job job = jobQueue.job();
+    return SignedNotes.areRequiredIn(job)
+        && !provenance
+            .recallsSparing(job, List.of(fact.fact()))
+            .containsAll(recallsSparing(evidence));
   }
 }

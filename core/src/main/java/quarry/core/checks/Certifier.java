@@ -1,5 +1,6 @@
 package quarry.core.checks;
 
+import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,13 +37,16 @@ import quarry.wire.Vote;
 
 /** Turns this peer's own answers into certified facts, a batch at a time. */
 public final class Certifier {
-  /** Where this peer stands with the specimens of a job's outbreaks. */
+  /** Where this peer stands with a job's specimens. */
   interface Screening {
-    int outbreaksIn(Job job);
-
     boolean admit(Job job);
 
-    void tellOfOutbreaks(Job job, PeerId peer);
+    /** Whether this peer may sign that the item's fact is screened as its host asks. */
+    boolean vouchesFor(Job job, CheckItem item);
+
+    boolean isSpecimen(Job job, Hash basis);
+
+    void tellOfRecalls(Job job, PeerId peer);
   }
 
   /** In one batch. */
@@ -73,6 +77,7 @@ public final class Certifier {
   final Scheduler scheduler;
   final LoadedJobs library;
   final UncomparedRuns uncomparedRuns;
+  private final FoldedItems foldedItems;
   private final Map<Long, VoteCollector> inquiries = new LinkedHashMap<>();
   private Consumer<Specimen> onProof = _ -> {};
   private Optional<Screening> screening = Optional.empty();
@@ -102,6 +107,7 @@ public final class Certifier {
             basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     reach = new GridReach(env, standing.members());
     uncomparedRuns = new UncomparedRuns(env, standing.members());
+    foldedItems = new FoldedItems(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, standing.members());
     env.monitor().watchInvariants(this::checkInvariants, inquiries::size);
@@ -116,30 +122,23 @@ public final class Certifier {
     this.screening = Optional.of(screening);
   }
 
+  public FoldedItems foldedItems() {
+    return foldedItems;
+  }
+
   /** The peer's votes count for nothing until it knows of them. */
-  void tellOfOutbreaks(Job job, PeerId peer) {
-    screening.ifPresent(it -> it.tellOfOutbreaks(job, peer));
-  }
-
-  private int outbreaksIn(Job job) {
-    return screening.map(it -> it.outbreaksIn(job)).orElse(0);
-  }
-
-  private boolean isScreeningDue(Job job) {
-    return outbreaksIn(job) > 0 && !screening.orElseThrow().admit(job);
+  void tellOfRecalls(Job job, PeerId peer) {
+    screening.ifPresent(it -> it.tellOfRecalls(job, peer));
   }
 
   /** Whether this peer's votes would certify nothing in the job, until it has passed a specimen. */
   public boolean awaitsScreening(Job job) {
-    return SignedNotes.areRequiredIn(job) && isScreeningDue(job);
+    return SignedNotes.areRequiredIn(job) && screening.filter(it -> !it.admit(job)).isPresent();
   }
 
   /** What this peer signs beside its answer to a verified item. */
-  Hash notesOn(Job job, CheckItem item) {
-    int outbreaks = outbreaksIn(job);
-    boolean isScreened =
-        !isScreeningDue(job) && SignedNotes.areScreened(job, item.getFactsList(), outbreaks);
-    return SignedNotes.of(item).digest(isScreened ? outbreaks : 0);
+  ByteString notesOn(Job job, CheckItem item) {
+    return SignedNotes.of(item).path(screening.filter(it -> it.vouchesFor(job, item)).isPresent());
   }
 
   public void tick() {
@@ -253,6 +252,7 @@ public final class Certifier {
 
   public void unreachable(PeerId peer) {
     List.copyOf(inquiries.values()).forEach(inquiry -> inquiry.unreachable(peer));
+    foldedItems.unreachable(peer);
   }
 
   /**
@@ -296,6 +296,11 @@ public final class Certifier {
    * Notes a verified vote that differs from this peer's own, in case the keepers want it judged.
    */
   void differed(Job job, CheckItem item, Fact found, Vote own, Hash mask, Vote vote) {
+    // Each machine with the bug differs on a specimen, and the keepers test the voters on it
+    // anyway.
+    if (screening.filter(it -> it.isSpecimen(job, Hash.from(own.getBasis()))).isPresent()) {
+      return;
+    }
     LieProof votes =
         LieProof.newBuilder()
             .setBasis(Facts.basis(job, item))
@@ -373,6 +378,7 @@ public final class Certifier {
         return;
       }
     }
+    foldedItems.keep(job, pendingClaim.basis, pendingClaim.item, pendingClaim.microsBelow);
     pendingClaim.settle(Certified.verify(job, fact.build(), env.trust().signatures()));
   }
 

@@ -1,5 +1,6 @@
 package quarry.core.checks;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -213,7 +214,7 @@ public final class Checker {
         count > 0 && count <= Certifier.MAX_ITEMS, "a check has no items, or too many");
     Job job = loadedJobs.admit(request.getSubmission());
     if (job != null) {
-      certifier.tellOfOutbreaks(job, from.peer());
+      certifier.tellOfRecalls(job, from.peer());
     }
     long bytes = Weight.of(request);
     if (job == null
@@ -662,7 +663,7 @@ public final class Checker {
 
     private void vote(List<Optional<Fact>> facts) {
       List<Facts.Claim> own = new ArrayList<>();
-      List<Hash> notes = new ArrayList<>();
+      List<ByteString> notes = new ArrayList<>();
       for (int i = 0; i < facts.size(); i++) {
         Fact fact = facts.get(i).orElse(null);
         if (fact != null) {
@@ -688,6 +689,7 @@ public final class Checker {
         Hash mask = claims.get(i).mask();
         if (mask.equals(Facts.mask(Facts.answer(fact), key.requester()))) {
           agreed++;
+          certifier.foldedItems().keep(job, claims.get(i).basis(), evaluation.item, 0);
           Fact.Builder both = fact.toBuilder().addVotes(request.getEntries(i).getVote());
           listener.agreed(
               job, key.requester(), evaluation.item, both.addVotes(entry.getVote()).build());

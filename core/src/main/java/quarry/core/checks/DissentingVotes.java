@@ -3,8 +3,6 @@ package quarry.core.checks;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
@@ -74,7 +72,6 @@ public final class DissentingVotes {
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
   private final StoredDissents stored;
   private final Predicate<Hash> isAsked;
-  private ToIntFunction<Job> outbreaks = _ -> 0;
 
   /** {@code isAsked} says whether this peer is collecting votes on a basis. */
   DissentingVotes(Env env, Members members, Predicate<Hash> isAsked) {
@@ -84,22 +81,11 @@ public final class DissentingVotes {
     stored = new StoredDissents(env);
   }
 
-  void silenceBy(ToIntFunction<Job> outbreaks) {
-    this.outbreaks = outbreaks;
-  }
-
-  /** An outbreak brings thousands of disputes, and only those of screened voters can show more. */
-  private boolean mayShowMore(Dissent dissent) {
-    int known = outbreaks.applyAsInt(dissent.job);
-    return Stream.of(dissent.votes.getLie(), dissent.votes.getPanel(0))
-        .allMatch(vote -> Specimens.mayShowMore(dissent.job, known, dissent.item, vote));
-  }
-
   /** {@code votes} has this peer's as its panel of one, and the other's as the lie. */
   void add(Job job, LieProof votes, CheckItem item, Panel panel) {
     Hash basis = Facts.hash(votes.getBasis());
     Dissent dissent = new Dissent(job, votes, item, panel, env.clock().nowMs());
-    if (mayShowMore(dissent) && isOpen(dissent) && byBasis.putIfAbsent(basis, dissent) == null) {
+    if (isOpen(dissent) && byBasis.putIfAbsent(basis, dissent) == null) {
       if (item.getSerializedSize() > MAX_ITEM_BYTES) {
         SpecimenMessage.Builder whole = noticeOf(job, votes, null);
         whole.getDisputeBuilder().setItem(item);
@@ -118,7 +104,7 @@ public final class DissentingVotes {
     if (ageMs >= Timings.SPECIMEN_MS || !isOpen(dissent)) {
       forget(basis);
       return;
-    } else if (!(dissent.stage instanceof Fruitless) && mayShowMore(dissent)) {
+    } else if (!(dissent.stage instanceof Fruitless)) {
       SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
       for (Member keeper : NondeterminismReports.likelyKeepers(members, dissent.job)) {
         WorkMessages.send(env, keeper.peer(), notice);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
+import quarry.core.facts.Recall;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -33,6 +34,7 @@ public final class Items {
         item.getFuel() >= 0 && item.getCpuMicros() >= 0, "a check has a negative bound");
     // Or a liar could date its lies so early that their shunning is over before it begins.
     Malformed.unless(item.getDatedMs() >= job.body().getCreatedMs(), "a check predates its job");
+    Malformed.unless(item.getScreenedForCount() <= Recall.MAX_PER_JOB, "a check is padded");
     return item.getFactsList().stream()
         .map(fact -> Certified.verify(job, fact, signatures))
         .toList();

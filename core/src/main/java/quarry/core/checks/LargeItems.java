@@ -25,10 +25,8 @@ import quarry.wire.SpecimenMessage;
  * time, and sends the rest to those whom it has served, so its load does not grow with the crowd.
  */
 final class LargeItems {
-  /** The rest of a bulletin is for the votes that may come to prove an outbreak. */
-  private static final int MAX_SPECIMEN_BYTES = Bulletins.MAX_NEWS_BYTES - (64 << 10);
 
-  private static final int MAX_HELD = 2;
+  private static final int MAX_HELD = 4;
   private static final int SERVED_PER_ROUND = 3;
   private static final long ROUND_MS = 2 * Timings.TICK_MS;
   private static final int MAX_SERVED = 64;
@@ -62,10 +60,10 @@ final class LargeItems {
 
   /** The specimen as it fits in a bulletin. If the item does not, it stays here. */
   Specimen fitted(Specimen whole) {
-    return whole.getSerializedSize() <= MAX_SPECIMEN_BYTES ? whole : withoutItem(whole);
+    return whole.getSerializedSize() <= Bulletins.MAX_NEWS_BYTES ? whole : withoutItem(whole);
   }
 
-  /** The same for a message that goes to many, and for a keeper's disk. */
+  /** The same for a message that goes to many, and for the disk. */
   Specimen shortened(Specimen whole) {
     return whole.getItem().getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES
         ? whole

@@ -66,6 +66,9 @@ public final class PendingClaim {
   final List<Payload> payloads;
   final Progress.Builder cost = Progress.newBuilder();
 
+  /** The work that its item's facts stand for. */
+  long microsBelow;
+
   /** Every machine with the same bug asks about it, so some panel will split by chance. */
   boolean isSpecimen;
 
@@ -89,15 +92,23 @@ public final class PendingClaim {
   private Runnable settled = () -> {};
   private boolean open = true;
 
-  /** Only own evidence can be put to a vote. {@code under} is the task that this peer holds. */
+  /**
+   * Only own evidence can be put to a vote.
+   *
+   * @param under the task that this peer holds
+   * @param recalls the names of those that spare its facts
+   */
   public static PendingClaim of(
-      Job job, OwnEvidence own, Hash under, long wallMs, Listener listener) {
-    CheckItem item =
-        own.cpuMicros() < Timings.SALVAGED_MICROS
-            ? own.item()
-            : own.item().toBuilder().setUnder(under.bytes()).build();
-    return new PendingClaim(
-        job, Facts.dated(item, job, wallMs), own.fact(), own.payloads(), listener);
+      Job job, OwnEvidence own, Hash under, List<Long> recalls, long wallMs, Listener listener) {
+    CheckItem.Builder item = own.item().toBuilder().addAllScreenedFor(recalls);
+    if (own.cpuMicros() >= Timings.SALVAGED_MICROS) {
+      item.setUnder(under.bytes());
+    }
+    PendingClaim claim =
+        new PendingClaim(
+            job, Facts.dated(item.build(), job, wallMs), own.fact(), own.payloads(), listener);
+    claim.microsBelow = own.facts().stream().mapToLong(it -> it.cost().cpuMicros()).sum();
+    return claim;
   }
 
   static PendingClaim ofDispute(Job job, CheckItem item, Fact found, Consumer<Unheard> over) {
@@ -185,7 +196,11 @@ public final class PendingClaim {
   void addAnswer(Hash answer, Fact fact) {
     answers.add(answer);
     if (!facts.containsKey(answer) && support(answer, _ -> true).size() > Math.max(1, collusion)) {
-      facts.put(answer, fact.toBuilder().clearVotes().clearSources().clearVotersBelow().build());
+      Fact.Builder bare = Fact.newBuilder().setTaskId(fact.getTaskId());
+      facts.put(
+          answer,
+          (fact.hasGraph() ? bare.setGraph(fact.getGraph()) : bare.setOutcome(fact.getOutcome()))
+              .build());
     }
   }
 

@@ -1,12 +1,10 @@
 package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -16,7 +14,7 @@ import quarry.core.checks.Specimens.Case;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Provenance;
-import quarry.core.facts.SignedNotes;
+import quarry.core.facts.Recall;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -27,6 +25,7 @@ import quarry.core.members.Bulletins;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
+import quarry.wire.Alarm;
 import quarry.wire.CheckItem;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
@@ -36,18 +35,15 @@ import quarry.wire.SpecimenMessage;
 import quarry.wire.Vote;
 
 /**
- * Tests this machine on {@link Specimens}, in the jobs whose data it has anyway. After an outbreak
- * a peer must pass the job's specimen before its votes count, so that no fact rests on machines
- * with the bug alone, wherever those are by then. journal/bugs-in-large-jobs.md has the odds.
+ * Tests this machine on {@link Specimens}, in the jobs whose data it has anyway. After a {@link
+ * Recall} a peer must pass its specimen before it votes again. journal/bugs-in-large-jobs.md has
+ * the odds.
  */
 public final class SelfTest implements Certifier.Screening {
   /** A peer that has no part in a job fetches no more for its specimen than the news may take. */
   private static final long MAX_FETCHED_BYTES = Bulletins.MAX_NEWS_BYTES;
 
-  /**
-   * About so many such peers run it. They find a bug that 2% share nine times in ten. If all did,
-   * any two liars in the grid who happen to agree would have the job done again.
-   */
+  /** About so many such peers run it. They find a bug that 2% share nine times in ten. */
   private static final int OUTSIDERS = 128;
 
   /** In the long run, the specimens that no fact waits for get one part in so many of a slot. */
@@ -59,13 +55,13 @@ public final class SelfTest implements Certifier.Screening {
   /** A peer waits for a step to end, and then runs the item. */
   private static final int RUNS_PER_QUARANTINE = 2;
 
-  private static final int REMEMBERED = 256;
+  private static final int REMEMBERED = 1024;
 
   /** Passes reach a job's keepers this far apart on average, even if the whole grid has the job. */
   private static final long PASS_GAP_MS = 10;
 
-  /** In the long run, those of all jobs of a large grid are this far apart. */
-  private static final long SUSTAINED_PASS_GAP_MS = 50;
+  /** But within one part in so many of the job's age, which is before the roll call ends. */
+  private static final int AGE_PER_PASS = 8;
 
   /** What has come of an item here. */
   private enum Result {
@@ -73,24 +69,37 @@ public final class SelfTest implements Certifier.Screening {
     SKIPPED,
     /** Its item is large, and nobody served it. */
     UNFETCHED,
-    /** The panel's answer, or none: an item that cannot be run must not stall its job. */
+    /** No answer, in a recall. It may vote, since an item that cannot be run must stall no job. */
+    EXCUSED,
+    /** The panel's answer. */
     PASSED,
     /** A wrong answer of its own, which shows that it lacks the convict's bug. */
     DIFFERED,
     /** The convict's answer. */
-    FAILED
+    FAILED;
+
+    boolean isAnswer() {
+      return this == PASSED || this == DIFFERED || this == FAILED;
+    }
   }
 
   /**
    * A lie that may be a shared bug.
    *
    * @param name of its specimen
+   * @param isLarge whether its item passes from peer to peer
    * @param foundMs when it was proven, in Unix time
    * @param testMs how long a peer needs from then to have run the specimen
    * @param longestMs a run that takes longer is of an item that a liar made up
    */
   public record Suspicion(
-      Hash name, Conviction conviction, long foundMs, long testMs, long longestMs) {}
+      Hash name,
+      Conviction conviction,
+      boolean isRecalled,
+      boolean isLarge,
+      long foundMs,
+      long testMs,
+      long longestMs) {}
 
   private record Tried(Result result, long atMs, long tookMs) {}
 
@@ -99,8 +108,8 @@ public final class SelfTest implements Certifier.Screening {
   private final Specimens specimens;
   private final LargeItems largeItems;
   private final SpecimenCouriers couriers;
-  private final Runnable onOutbreak;
-  private long nextPassMs = Long.MIN_VALUE;
+  private final Provenance provenance;
+  private final Runnable onRecall;
 
   /** By the specimen's name. */
   private final Lru<Hash, Tried> tried = new Lru<>(REMEMBERED);
@@ -118,38 +127,57 @@ public final class SelfTest implements Certifier.Screening {
 
   private boolean polling;
 
-  /** {@code onOutbreak} runs when some job's facts may have lost their worth. */
+  /** {@code onRecall} runs when some job's facts may have lost their worth. */
   public SelfTest(
-      Bulletins bulletins, Certifier certifier, Provenance provenance, Runnable onOutbreak) {
+      Bulletins bulletins, Certifier certifier, Provenance provenance, Runnable onRecall) {
     this.certifier = certifier;
-    this.onOutbreak = onOutbreak;
+    this.provenance = provenance;
+    this.onRecall = onRecall;
     env = certifier.env;
     paidMs = env.clock().nowMs();
     largeItems = new LargeItems(env);
-    specimens =
-        new Specimens(
-            env, bulletins, certifier.lies, largeItems, certifier.library::has, this::heard);
+    specimens = new Specimens(env, bulletins, certifier.lies, largeItems, this::heard);
     couriers = new SpecimenCouriers(env, certifier.standing.members(), specimens, largeItems);
-    certifier.dissents.silenceBy(this::outbreaksIn);
+
     certifier.screenBy(this);
-    provenance.screenBy(this::outbreaksIn, couriers::tellVoters);
+    provenance.screenBy(specimens::recallsIn, couriers::tellVoters);
   }
 
-  /** For a keeper of the job, which must close it. */
-  public JobSpecimens keep(Job job, Runnable onChange) {
-    JobSpecimens seat = new JobSpecimens(job, specimens, largeItems, onChange);
-    specimens.keep(job, seat);
-    return seat;
+  /** For a keeper of the job. Its specimens stay until {@link #drop}. */
+  public void keep(Job job) {
+    specimens.archive.pin(job);
   }
 
-  /** Takes one from a keeper's disk, or from another keeper. Throws on a forgery. */
+  public void drop(Job job) {
+    specimens.archive.unpin(job);
+  }
+
+  public List<Specimen> specimensOf(Job job) {
+    return specimens.of(job).stream().map(Case::specimen).toList();
+  }
+
+  /** Whether the job may have had more convicts than there was room for. */
+  public boolean mayLackSpecimens(Job job) {
+    return specimens.isFull(job);
+  }
+
+  public List<Recall> recallsIn(Job job) {
+    return specimens.recallsIn(job);
+  }
+
+  /** Takes one from another keeper. Throws on a forgery. */
   public void take(ByteString specimen) {
     specimens.take(specimen);
   }
 
   @Override
-  public void tellOfOutbreaks(Job job, PeerId peer) {
-    couriers.tellOfOutbreaks(job, () -> List.of(peer));
+  public void tellOfRecalls(Job job, PeerId peer) {
+    couriers.tellOfRecalls(job, () -> List.of(peer));
+  }
+
+  @Override
+  public boolean isSpecimen(Job job, Hash basis) {
+    return specimens.of(job).stream().anyMatch(it -> it.basis().equals(basis));
   }
 
   /** Spreads a lie that this peer has proven. */
@@ -176,14 +204,13 @@ public final class SelfTest implements Certifier.Screening {
     Hash name = Hash.from(message.getBasis());
     Tried done = tried.get(name);
     SpecimenRun trial = running.get(name);
-    if ((done != null && (done.result() == Result.PASSED || done.result() == Result.DIFFERED))
-        || (trial != null && trial.hasOutlasted(message.getRollCall().getLongestMs()))) {
-      var passed =
-          SpecimenMessage.Passed.newBuilder()
-              .setJobId(Hash.from(message.getRollCall().getJobId()).bytes())
-              .setIsAnswer(true);
-      WorkMessages.send(env, from.peer(), message.toBuilder().setPassed(passed));
+    ByteString jobId = Hash.from(message.getRollCall().getJobId()).bytes();
+    if (done != null && done.result().isAnswer()) {
+      WorkMessages.send(env, from.peer(), tested(jobId, name, done.result()));
+    } else if (trial != null && trial.hasOutlasted(message.getRollCall().getLongestMs())) {
+      WorkMessages.send(env, from.peer(), tested(jobId, name, Result.PASSED));
     } else {
+
       specimens
           .named(name)
           .ifPresentOrElse(
@@ -204,33 +231,29 @@ public final class SelfTest implements Certifier.Screening {
     }
   }
 
-  /** This peer may be gone by the roll call, and the job would wait for it and be done again. */
-  private void tellKeepersOfPass(Case given) {
+  private static SpecimenMessage.Builder tested(ByteString jobId, Hash name, Result result) {
+    var message = SpecimenMessage.newBuilder().setBasis(name.bytes());
+    message.getTestedBuilder().setJobId(jobId).setFailed(result == Result.FAILED);
+    return message;
+  }
+
+  /** This peer may be gone by the roll call, or be one of more voters than a fact lists. */
+  private void tellKeepers(Case given, Result result) {
     Members members = certifier.standing.members();
-    Runnable tell =
-        () -> {
-          if (members.mayOmitPeers() && !isWorthTellingInLargeGrid(given)) {
-            return;
-          }
-          nextPassMs = env.clock().nowMs() + SUSTAINED_PASS_GAP_MS * members.size();
-          var pass = SpecimenMessage.newBuilder().setBasis(given.name().bytes());
-          pass.getPassedBuilder().setJobId(given.job().id().bytes());
-          NondeterminismReports.likelyKeepers(members, given.job())
-              .forEach(keeper -> WorkMessages.send(env, keeper.peer(), pass));
-        };
-    long gapMs = members.mayOmitPeers() ? SUSTAINED_PASS_GAP_MS : PASS_GAP_MS;
-    env.clock().after(env.random().nextLong(1 + gapMs * members.size()), tell);
-  }
-
-  /** Each pass costs every keeper a new link, and the always-on machines keep every job. */
-  private boolean isWorthTellingInLargeGrid(Case given) {
-    return env.clock().nowMs() >= nextPassMs
-        && latestIn(given.job()).filter(it -> it.name().equals(given.name())).isPresent();
-  }
-
-  @Override
-  public int outbreaksIn(Job job) {
-    return specimens.countOutbreaks(job);
+    Job job = given.job();
+    long ageMs = Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
+    long spreadMs =
+        result == Result.FAILED ? 0 : Math.min(PASS_GAP_MS * members.size(), ageMs / AGE_PER_PASS);
+    // In a large grid each costs a new link, and the other keepers believe f + 1.
+    int keepers = members.mayOmitPeers() ? 2 * job.collusion() + 2 : Integer.MAX_VALUE;
+    var message = tested(job.id().bytes(), given.name(), result);
+    env.clock()
+        .after(
+            env.random().nextLong(1 + spreadMs),
+            () ->
+                NondeterminismReports.likelyKeepers(members, job).stream()
+                    .limit(keepers)
+                    .forEach(keeper -> WorkMessages.send(env, keeper.peer(), message)));
   }
 
   /**
@@ -238,60 +261,63 @@ public final class SelfTest implements Certifier.Screening {
    */
   @Override
   public boolean admit(Job job) {
-    if (!specimens.outbreaksIn(job).stream().allMatch(outbreak -> hasPassed(job, outbreak))) {
+    List<Case> cases = specimens.of(job);
+    if (!cases.stream().filter(Case::isRecalled).allMatch(recalled -> hasPassed(job, recalled))) {
       return false;
     }
-    // A machine with the convict's bug may come back to the job after days.
-    latestIn(job).filter(it -> !tried.containsKey(it.name())).ifPresent(this::tryIfAffordable);
+    // A machine with the convict's bug may come to the job after days.
+    cases.stream().filter(it -> !tried.containsKey(it.name())).forEach(this::tryIfAffordable);
     return true;
   }
 
-  /** Its proof may have been lifted as false, so it bars nobody once that is out of force. */
-  private boolean isPast(Case outbreak) {
-    Tried before = tried.get(outbreak.name());
-    return (before != null && before.result() == Result.PASSED) || !specimens.isInForce(outbreak);
+  @Override
+  public boolean vouchesFor(Job job, CheckItem item) {
+    return item.getScreenedForCount() > 0
+        && admit(job)
+        && provenance
+            .recallsSparing(job, item.getFactsList())
+            .containsAll(item.getScreenedForList());
   }
 
-  private boolean hasPassed(Job job, Case outbreak) {
-    if (isPast(outbreak)) {
+  private boolean hasPassed(Job job, Case recalled) {
+    Tried before = tried.get(recalled.name());
+    // Its proof may have been lifted as false, so it bars nobody once that is out of force.
+    if ((before != null && (before.result() == Result.PASSED || before.result() == Result.EXCUSED))
+        || !specimens.isInForce(recalled)) {
       return true;
     }
-    Tried before = tried.get(outbreak.name());
     // A machine may have been mended, and its shunning lifted.
     boolean isDue =
         before == null
-            || before.result() == Result.SKIPPED
-            || before.result() == Result.UNFETCHED
+            || !before.result().isAnswer()
             || env.clock().nowMs() - before.atMs() > Timings.SPECIMEN_RETRY_MS;
-    if (isDue && job.reliesOn(env.self(), env.trust()) && mayRun(outbreak)) {
-      start(outbreak, true);
+    if (isDue && job.reliesOn(env.self(), env.trust()) && mayRun(recalled)) {
+      start(recalled, true);
     }
     return false;
   }
 
   /**
-   * The job's latest lie, unless it has had none lately, or its outbreaks account for it.
+   * One for each of the job's convicts.
    *
    * @param longestStepMs of the job's steps, as far as they are known. A liar can make up a longer
    *     item
    */
-  public Optional<Suspicion> suspicionIn(Job job, long longestStepMs) {
-    return latestIn(job).map(it -> suspicionOf(it, job, longestStepMs));
-  }
-
-  /** The same of each of the job's convicts, the latest first. */
-  public List<Suspicion> suspicionsIn(Job job, JobSpecimens kept, long longestStepMs) {
-    return kept.cases()
-        .filter(specimens::mayShowMore)
-        .sorted(Comparator.comparingLong(Case::rank).reversed())
-        .map(it -> suspicionOf(it, job, longestStepMs))
-        .toList();
+  public List<Suspicion> suspicionsIn(Job job, long longestStepMs) {
+    return specimens.of(job).stream().map(it -> suspicionOf(it, job, longestStepMs)).toList();
   }
 
   private Suspicion suspicionOf(Case lie, Job job, long longestStepMs) {
     long mostMs = Math.max(certifier.itemTimes.longestMs(job), longestStepMs);
     long testMs = 2 * Timings.BULLETIN_MS + RUNS_PER_QUARANTINE * lengthMs(lie, mostMs);
-    return new Suspicion(lie.name(), lie.conviction(), lie.foundMs(), testMs, 2 * mostMs);
+    return new Suspicion(
+        lie.name(),
+        lie.conviction(),
+        lie.isRecalled(),
+        lie.isLarge(),
+        lie.foundMs(),
+        testMs,
+        2 * mostMs);
   }
 
   /**
@@ -325,7 +351,6 @@ public final class SelfTest implements Certifier.Screening {
     List<Case> known = specimens.of(job);
     var specimen = Specimen.newBuilder().setSubmission(job.submission()).setItem(item);
     proofsOn(job, item)
-        .filter(proof -> Specimens.mayShowMore(job, outbreaksIn(job), item, proof.getLie()))
         .filter(
             proof -> known.stream().noneMatch(it -> it.isAgainst(Facts.signerOf(proof.getLie()))))
         .findFirst()
@@ -340,25 +365,18 @@ public final class SelfTest implements Certifier.Screening {
         .filter(proof -> proof.getBasis().equals(Facts.basis(job, item)));
   }
 
-  /**
-   * Declares an outbreak of the job's latest lie, on enough of the keepers' {@link
-   * UntestedVoterAlarms}.
-   */
-  public void raise(Job job, List<Vote> alarms) {
-    latestIn(job)
-        .filter(_ -> outbreaksIn(job) == 0)
-        .ifPresent(it -> specimens.publish(it.specimen().toBuilder().addAllAlarms(alarms).build()));
+  /** On enough of the keepers' alarms. */
+  public void recall(Job job, Hash name, List<Alarm> alarms) {
+    specimens.of(job).stream()
+        .filter(it -> it.name().equals(name))
+        .findFirst()
+        .ifPresent(it -> specimens.publishRecall(it, alarms));
+    couriers.tellKeepersOfRecalls(job);
   }
 
-  private Optional<Case> latestIn(Job job) {
-    return specimens.of(job).stream()
-        .filter(specimens::mayShowMore)
-        .max(Comparator.comparingLong(Case::rank));
-  }
-
-  private void heard() {
-    if (specimens.all().stream().anyMatch(Case::isOutbreak)) {
-      onOutbreak.run();
+  private void heard(Case news) {
+    if (news.isRecalled()) {
+      onRecall.run();
     }
     review();
   }
@@ -366,8 +384,9 @@ public final class SelfTest implements Certifier.Screening {
   /** A job's data may come later, so the fresh specimens are looked at now and then. */
   private void review() {
     List<Case> untried =
-        specimens.all().stream()
+        specimens.archive.loaded().stream()
             .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.name()))
+            .filter(specimens::isInForce)
             .toList();
     for (Case next : untried) {
       if ((isSmall(next) && isSampled(next)) || certifier.library.has(next.job())) {
@@ -440,7 +459,7 @@ public final class SelfTest implements Certifier.Screening {
                 running.remove(given.name());
                 charge(Math.max(0, micros / 1000 - claimedMs));
                 if (fact == null) {
-                  record(given, isAwaited ? Result.PASSED : Result.SKIPPED, 0);
+                  record(given, isAwaited ? Result.EXCUSED : Result.SKIPPED, 0);
                 } else {
                   answered(given, ran.withTrueBounds(), rival, fact, 1 + micros / 1000);
                 }
@@ -452,7 +471,7 @@ public final class SelfTest implements Certifier.Screening {
         };
     if (given.isLarge()) {
       largeItems.fetch(
-          given, run, () -> record(given, isAwaited ? Result.PASSED : Result.UNFETCHED, 0));
+          given, run, () -> record(given, isAwaited ? Result.EXCUSED : Result.UNFETCHED, 0));
     } else {
       run.accept(given.item());
     }
@@ -471,11 +490,15 @@ public final class SelfTest implements Certifier.Screening {
     }
     env.monitor().event("checks_specimens_failed", "a task of job " + given.job().id());
     boolean agrees = given.isLie(Facts.answer(fact));
+    if (agrees) {
+      env.monitor().event("checks_outbreaks", "job " + given.job().id());
+    }
     if (!specimens.isInForce(given)) {
       record(given, agrees ? Result.FAILED : Result.DIFFERED, tookMs);
       return;
     } else if (agrees) {
-      declareOutbreak(given, Facts.answer(fact));
+      // Its panel may take longer than the job.
+      tellKeepers(given, Result.FAILED);
     }
 
     Hash mask = Facts.mask(answer, Facts.signerOf(rival).peer());
@@ -490,19 +513,6 @@ public final class SelfTest implements Certifier.Screening {
           reportOpposedProof(given, item);
           judged(given, rival, agrees, tookMs);
         });
-  }
-
-  /** An earlier outbreak whose specimen this machine has passed was of another bug, or of none. */
-  private void declareOutbreak(Case given, Hash answer) {
-    Job job = given.job();
-    boolean hasSlippedThrough =
-        SignedNotes.areRequiredIn(job)
-            && outbreaksIn(job) == 1
-            && specimens.outbreaksIn(job).stream().allMatch(this::isPast);
-    if (outbreaksIn(job) == 0 || hasSlippedThrough) {
-      specimens.publishOutbreak(given, answer, hasSlippedThrough);
-      couriers.tellKeepersOfOutbreaks(job);
-    }
   }
 
   /** If another panel has proven the opposite, passing the specimen may mean having the bug. */
@@ -549,8 +559,8 @@ public final class SelfTest implements Certifier.Screening {
 
   private void record(Case given, Result result, long tookMs) {
     tried.put(given.name(), new Tried(result, env.clock().nowMs(), tookMs));
-    if ((result == Result.PASSED || result == Result.DIFFERED) && specimens.mayShowMore(given)) {
-      tellKeepersOfPass(given);
+    if (result.isAnswer() && !given.isRecalled()) {
+      tellKeepers(given, result);
     }
     busy.remove(given.job().scope());
     if (busy.isEmpty()) {

@@ -2,13 +2,12 @@ package quarry.core.checks;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
@@ -43,6 +42,10 @@ final class SpecimenArchive {
   private final Function<Specimen, Case> verifier;
   private final Map<Hash, Row> rows = new LinkedHashMap<>(0);
   private final Lru<Hash, List<Case>> loaded = new Lru<>(MAX_LOADED);
+
+  /** The scope of each job of which this peer is a keeper. Their rows stay. */
+  private final List<Hash> pinned = new ArrayList<>(0);
+
   private final Repeater sweeps;
 
   SpecimenArchive(Env env, Function<Specimen, Case> verifier) {
@@ -57,61 +60,61 @@ final class SpecimenArchive {
     sweeps.keepGoing();
   }
 
-  boolean has(Job job) {
-    return !rows.isEmpty() && rows.containsKey(job.scope());
-  }
-
   List<Case> of(Job job) {
-    return has(job) ? loaded.computeIfAbsent(job.scope(), this::load) : List.of();
+    return !rows.isEmpty() && rows.containsKey(job.scope())
+        ? loaded.computeIfAbsent(job.scope(), this::load)
+        : List.of();
   }
 
-  Stream<Case> loaded() {
-    return loaded.values().stream().flatMap(List::stream);
+  /** Those of the jobs that have lately had news, or been asked about. */
+  List<Case> loaded() {
+    return loaded.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Keeps the first of each convict, and of each outbreak. */
-  void add(Case next, UnaryOperator<Specimen> shorten) {
-    List<Case> known = of(next.job());
-    List<Case> alike = known.stream().filter(it -> it.outbreak() == next.outbreak()).toList();
-    if (alike.size() < (next.isOutbreak() ? 1 : JobSpecimens.MAX_LIES)
-        && alike.stream().noneMatch(it -> it.convict().equals(next.convict()))) {
-      Case shortened = next.with(shorten.apply(next.specimen()));
-      store(next.job().scope(), Stream.concat(known.stream(), Stream.of(shortened)).toList());
-    }
+  void pin(Job job) {
+    pinned.add(job.scope());
   }
 
   /** The job's facts may have been written until now. */
-  void renew(Job job) {
-    if (has(job)) {
-      store(job.scope(), of(job));
+  void unpin(Job job) {
+    pinned.remove(job.scope());
+    if (rows.containsKey(job.scope())) {
+      put(job, of(job));
     }
   }
 
-  private void store(Hash scope, List<Case> cases) {
+  void put(Job job, List<Case> cases) {
     StoredSpecimens stored =
         StoredSpecimens.newBuilder()
             .setSeenMs(env.clock().wallMs())
             .addAllSpecimens(cases.stream().map(Case::specimen).toList())
             .build();
-    loaded.put(scope, cases);
-    rows.put(scope, new Row(stored.getSeenMs(), stored.getSerializedSize()));
-    write(scope, stored.toByteString());
-    while (rows.values().stream().mapToLong(Row::bytes).sum() > MAX_BYTES) {
-      remove(
-          Collections.min(rows.entrySet(), Comparator.comparingLong(it -> it.getValue().seenMs()))
-              .getKey());
+    loaded.put(job.scope(), List.copyOf(cases));
+    rows.remove(job.scope());
+    rows.put(job.scope(), new Row(stored.getSeenMs(), stored.getSerializedSize()));
+    write(job.scope(), stored.toByteString());
+    long excess = rows.values().stream().mapToLong(Row::bytes).sum() - MAX_BYTES;
+    for (var oldest = unpinned().iterator(); excess > 0 && oldest.hasNext(); ) {
+      Map.Entry<Hash, Row> row = oldest.next();
+      excess -= row.getValue().bytes();
+      remove(row.getKey());
     }
     sweeps.keepGoing();
+  }
+
+  /** The oldest first. */
+  private Stream<Map.Entry<Hash, Row>> unpinned() {
+    return List.copyOf(rows.entrySet()).stream()
+        .filter(it -> !pinned.contains(it.getKey()))
+        .sorted(Comparator.comparingLong(it -> it.getValue().seenMs()));
   }
 
   private void sweep() {
     Charter.Body charter = env.trust().inForce();
     long oldestMs = env.clock().wallMs() - charter.getShunMs() - charter.getRetentionMs();
-    rows.entrySet().stream()
-        .filter(it -> it.getValue().seenMs() < oldestMs)
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::remove);
+    unpinned()
+        .takeWhile(it -> it.getValue().seenMs() < oldestMs)
+        .forEach(it -> remove(it.getKey()));
   }
 
   private void remove(Hash scope) {

@@ -14,6 +14,7 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.wire.Fact;
 import quarry.wire.Specimen;
 import quarry.wire.SpecimenMessage;
@@ -40,20 +41,17 @@ final class SpecimenCouriers {
 
   void tellKeepersOfLie(Specimen lie) {
     Job job = Job.verify(lie.getSubmission(), env.trust().signatures());
-    int outbreaks = specimens.countOutbreaks(job);
-    if (Specimens.mayShowMore(job, outbreaks, lie.getItem(), lie.getProof().getLie())) {
-      Specimen shortened = largeItems.shortened(lie);
-      keepersOf(job).forEach(keeper -> hand(keeper, shortened));
-    }
+    Specimen shortened = largeItems.shortened(lie);
+    keepersOf(job).forEach(keeper -> hand(keeper, shortened));
   }
 
-  void tellKeepersOfOutbreaks(Job job) {
-    tellOfOutbreaks(job, () -> keepersOf(job));
+  void tellKeepersOfRecalls(Job job) {
+    tellOfRecalls(job, () -> keepersOf(job));
   }
 
-  /** Those of a fact that is not screened, and of the facts below it. */
+  /** Those of a fact that a recall has voided, and of the facts below it. */
   void tellVoters(Job job, Fact fact) {
-    tellOfOutbreaks(
+    tellOfRecalls(
         job,
         () ->
             FactSources.voters(List.of(fact)).stream()
@@ -61,13 +59,13 @@ final class SpecimenCouriers {
                 .toList());
   }
 
-  void tellOfOutbreaks(Job job, Supplier<List<PeerId>> peers) {
-    for (Case outbreak : specimens.outbreaksIn(job)) {
-      if (!specimens.isOnBoard(outbreak)) {
-        Hash name = outbreak.name();
+  void tellOfRecalls(Job job, Supplier<List<PeerId>> peers) {
+    for (Case given : specimens.of(job)) {
+      if (given.isRecalled() && !specimens.isOnBoard(given)) {
+        Hash version = Hasher.of("recall 1").add(given.name()).add(given.rank()).hash();
         peers.get().stream()
-            .filter(peer -> isDue(new Errand(peer, name), RETELL_MS))
-            .forEach(peer -> hand(peer, outbreak.specimen()));
+            .filter(peer -> isDue(new Errand(peer, version), RETELL_MS))
+            .forEach(peer -> hand(peer, given.specimen()));
       }
     }
   }
@@ -82,9 +80,7 @@ final class SpecimenCouriers {
 
   void serve(Identity asker, Hash name) {
     if (isDue(new Errand(asker.peer(), name), Timings.TICK_MS)) {
-      specimens
-          .named(name)
-          .ifPresent(it -> hand(asker.peer(), largeItems.shortened(it.specimen())));
+      specimens.named(name).ifPresent(it -> hand(asker.peer(), it.specimen()));
     }
   }
 

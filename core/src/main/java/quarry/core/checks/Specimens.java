@@ -3,19 +3,17 @@ package quarry.core.checks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cache.Lru;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
-import quarry.core.facts.SignedNotes;
+import quarry.core.facts.Recall;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
@@ -26,39 +24,30 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
+import quarry.wire.Alarm;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
-import quarry.wire.Vote;
 
 /**
- * Spreads the items on which liars were caught. Machines with one bug all fail on an item where one
- * has, so a second member's vote for the same false answer proves an outbreak: the job's
- * certificates may be false. Only the item spreads, never the job's code or data.
- *
- * <p>Lies and jobs take each other's places on the board. So a job's keepers hold its {@link
- * JobSpecimens}, and other peers are handed those that they need. The {@link SpecimenArchive}
- * outlasts the board.
+ * Spreads and keeps the items on which liars were caught, each with its {@link Recall} if it has
+ * one. Machines with one bug all fail on an item where one has. Only the item spreads, never the
+ * job's code or data. Specimens take each other's places on the board, so peers that need one are
+ * also handed it.
  */
 final class Specimens {
+  /** Every voter must run them all, so in a job with so many a test costs as much as a redo. */
+  private static final int MAX_LIES = 16;
+
   /** Named after the protocol, since peers of another could not read the items. */
   private static final String TOPIC = "specimens 6";
 
-  // Jobs share places on the board, which must keep its room for proofs. These take 16 MiB at most.
+  // They share places on the board, which must keep its room for proofs. These take 16 MiB at most.
   private static final int SMALL_BYTES = 32 << 10;
   private static final int SMALL_PLACES = 128;
   private static final int LARGE_PLACES = 4;
 
-  /** Second outbreaks are rare, and have one place for each so many of those. */
-  private static final int PLACES_PER_SECOND_OUTBREAK = 4;
-
-  /** Of the lies, and of the outbreaks, that this peer needs and the board lacks. */
-  private static final int MAX_ASIDE = 8;
-
-  /** The notes of the second vote in a second outbreak. */
-  private static final Hash SECOND_OUTBREAK = Hasher.of("second outbreak 1").hash();
-
-  /** Of the lies that are told in a job within so long, only the first spreads. */
+  /** Of the lies that are told within so long and have one place, only the first spreads. */
   private static final long PERIOD_MS = 10_000;
 
   /** A lie that is dated further ahead would hold its place against all others. */
@@ -67,18 +56,17 @@ final class Specimens {
   /**
    * A verified specimen. The times are Unix milliseconds.
    *
+   * @param name of the item with its panel's answer, since two panels may differ on one item
    * @param basis names the item
-   * @param staleMs from then on a peer runs it only when it hosts a task of the job
    */
   record Case(
       Job job,
       Specimen specimen,
       Conviction conviction,
+      Hash name,
       Hash basis,
-      long rank,
       long foundMs,
-      long staleMs,
-      long untilMs) {
+      @Nullable Recall recall) {
     CheckItem item() {
       return specimen.getItem();
     }
@@ -87,22 +75,31 @@ final class Specimens {
       return specimen.getProof();
     }
 
-    /** Names the item with its panel's answer, since two panels may differ on one item. */
-    Hash name() {
-      return Hasher.of("specimen name 1").add(basis).add(proof().getAnswer()).hash();
+    boolean isRecalled() {
+      return recall != null;
     }
 
-    boolean isOutbreak() {
-      return specimen.hasSecondVote() || specimen.getAlarmsCount() > 0;
+    /** Ties go by the item, or each further machine that is caught on it would spread it again. */
+    long rank() {
+      return recall == null
+          ? (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff)
+          : (conviction.toldMs() / PERIOD_MS) << 32 | recall.rank();
     }
 
-    /** Which of its job's outbreaks it is, or 0 if it is none. */
-    int outbreak() {
-      return !isOutbreak() ? 0 : specimen.getSecondOutbreak() ? 2 : 1;
+    /** From then on a peer runs it only when it works on the job. */
+    long staleMs() {
+      // Not from the lie: with long steps, its panel can take hours.
+      return foundMs + Timings.SPECIMEN_MS;
     }
 
     Case with(Specimen changed) {
-      return new Case(job, changed, conviction, basis, rank, foundMs, staleMs, untilMs);
+      return new Case(job, changed, conviction, name, basis, foundMs, recall);
+    }
+
+    Case withRecallOf(Case other) {
+      Specimen both =
+          specimen.toBuilder().clearAlarms().addAllAlarms(other.specimen.getAlarmsList()).build();
+      return new Case(job, both, conviction, name, basis, foundMs, other.recall);
     }
 
     /** Whether {@link #item} has only the item's time, and the rest must be fetched. */
@@ -115,248 +112,162 @@ final class Specimens {
     }
 
     Person convict() {
-      return Facts.signerOf(proof().getLie()).person();
+      return conviction.liar().person();
     }
 
     /** Whether the convict gave this answer. */
     boolean isLie(Hash answer) {
-      Identity liar = Facts.signerOf(proof().getLie());
-      return Facts.mask(answer, liar.peer()).bytes().equals(proof().getLieMask());
+      return Facts.mask(answer, conviction.liar().peer()).bytes().equals(proof().getLieMask());
     }
   }
 
+  private record Posting(Hash name, long rank) {}
+
+  final SpecimenArchive archive;
   private final Env env;
   private final Bulletins bulletins;
   private final LieProofs lies;
   private final LargeItems largeItems;
-  private final SpecimenArchive archive;
-  private final Predicate<Job> isWorkedOn;
-  private final Runnable onNews;
+  private final Consumer<Case> onNews;
 
-  /** Every fact is held against the outbreaks, and most peers never see one. */
-  private boolean hasSeenOutbreak;
-
-  /** By place, as on the board, so that all peers know of the same outbreaks. */
-  private final Map<Hash, Case> cases = new LinkedHashMap<>();
-
-  private final Lru<Hash, Case> liesAside = new Lru<>(MAX_ASIDE);
-  private final Lru<Hash, Case> outbreaksAside = new Lru<>(MAX_ASIDE);
-
-  /** By scope, which a resumed job shares with its ancestor. */
-  private final Map<Hash, List<JobSpecimens>> kept = new LinkedHashMap<>();
+  /** By place. */
+  private final Map<Hash, Posting> board = new HashMap<>();
 
   Specimens(
-      Env env,
-      Bulletins bulletins,
-      LieProofs lies,
-      LargeItems largeItems,
-      Predicate<Job> isWorkedOn,
-      Runnable onNews) {
-    this.largeItems = largeItems;
-    archive = new SpecimenArchive(env, this::verify);
-    this.isWorkedOn = isWorkedOn;
+      Env env, Bulletins bulletins, LieProofs lies, LargeItems largeItems, Consumer<Case> onNews) {
     this.env = env;
     this.bulletins = bulletins;
     this.lies = lies;
+    this.largeItems = largeItems;
     this.onNews = onNews;
+    archive = new SpecimenArchive(env, this::verify);
     bulletins.subscribe(TOPIC, this::read);
   }
 
-  void publish(Specimen specimen) {
-    // Only one that a liar has padded leaves no room for the votes that prove an outbreak.
-    if (specimen.getSerializedSize() > Bulletins.MAX_NEWS_BYTES) {
-      return;
-    } else if (isInForce(verify(specimen))) {
-      bulletins.publish(TOPIC, specimen.toByteString());
-    } else {
-      take(specimen.toByteString());
-    }
-  }
-
-  /** This peer has found the convict's answer too. */
-  void publishOutbreak(Case given, Hash answer, boolean isSecond) {
-    Hash taskId = Hash.from(given.proof().getTaskId());
-    var claims =
-        List.of(new Facts.Claim(taskId, given.basis(), Facts.mask(answer, env.self().peer())));
-    List<Vote> votes =
-        isSecond
-            ? Facts.sign(claims, List.of(SECOND_OUTBREAK), env.signer())
-            : Facts.sign(claims, env.signer());
-    Specimen outbreak =
-        given.specimen().toBuilder()
-            .setItemHolder(given.isLarge() ? env.self().peer().bytes() : ByteString.EMPTY)
-            .setFalseAnswer(answer.bytes())
-            .setSecondVote(votes.getFirst())
-            .setSecondOutbreak(isSecond)
-            .build();
-    publish(outbreak);
-  }
-
-  /**
-   * Whether a false vote on the item could be of a bug that the known outbreaks have let through.
-   */
-  static boolean mayShowMore(Job job, int outbreaks, @Nullable CheckItem item, Vote vote) {
-    return outbreaks == 0
-        || (outbreaks < SignedNotes.MAX_OUTBREAKS
-            && SignedNotes.areRequiredIn(job)
-            && (item == null || SignedNotes.of(item).areIn(vote, outbreaks)));
-  }
-
-  boolean mayShowMore(Case lie) {
-    CheckItem item = lie.isLarge() ? null : lie.item();
-    return !lie.isOutbreak()
-        && mayShowMore(lie.job(), countOutbreaks(lie.job()), item, lie.proof().getLie());
-  }
-
-  /** But for those that only a keeper's seat or the archive holds. */
-  List<Case> all() {
-    cases.values().removeIf(it -> it.untilMs() <= env.clock().wallMs());
-    liesAside.values().removeIf(it -> !isInForce(it));
-    outbreaksAside.values().removeIf(it -> !isInForce(it));
-    return Stream.of(cases, outbreaksAside, liesAside).flatMap(it -> it.values().stream()).toList();
-  }
-
-  /** A resumed job shares its ancestor's facts, and so its specimens. The board's come first. */
+  /** A resumed job shares its ancestor's facts, and so its specimens. */
   List<Case> of(Job job) {
-    if (cases.isEmpty() && liesAside.isEmpty() && outbreaksAside.isEmpty()) {
-      return keptOf(job).toList();
-    }
-    return Stream.concat(
-            all().stream().filter(it -> it.job().scope().equals(job.scope())), keptOf(job))
-        .toList();
+    return archive.of(job);
   }
 
-  private Stream<Case> keptOf(Job job) {
-    return Stream.concat(
-        kept.getOrDefault(job.scope(), List.of()).stream().flatMap(JobSpecimens::cases),
-        archive.of(job).stream());
+  List<Recall> recallsIn(Job job) {
+    List<Case> cases = of(job);
+    return cases.isEmpty()
+        ? List.of()
+        : cases.stream().map(Case::recall).filter(Objects::nonNull).toList();
+  }
+
+  /** Whether a further lie in the job would find no room. */
+  boolean isFull(Job job) {
+    List<Case> cases = of(job);
+    return cases.size() >= Recall.MAX_PER_JOB
+        || cases.stream().filter(it -> !it.isRecalled()).count() >= MAX_LIES;
   }
 
   Optional<Case> named(Hash name) {
-    return Stream.of(
-            all().stream(),
-            kept.values().stream().flatMap(List::stream).flatMap(JobSpecimens::cases),
-            archive.loaded())
-        .flatMap(it -> it)
-        .filter(it -> it.name().equals(name))
-        .findFirst();
-  }
-
-  /** One specimen of each of the job's outbreaks. */
-  List<Case> outbreaksIn(Job job) {
-    if (!hasSeenOutbreak && !archive.has(job)) {
-      return List.of();
-    }
-    Map<Integer, Case> first = new TreeMap<>();
-    of(job).stream().filter(Case::isOutbreak).forEach(it -> first.putIfAbsent(it.outbreak(), it));
-    return List.copyOf(first.values());
-  }
-
-  int countOutbreaks(Job job) {
-    List<Case> outbreaks = outbreaksIn(job);
-    return outbreaks.isEmpty() ? 0 : outbreaks.getLast().outbreak();
+    return archive.loaded().stream().filter(it -> it.name().equals(name)).findFirst();
   }
 
   boolean isOnBoard(Case given) {
-    return cases.values().stream().anyMatch(it -> it.rank() == given.rank() && it.equals(given));
+    return isInForce(given) && board.containsValue(new Posting(given.name(), given.rank()));
   }
 
-  /** Whether the job's facts are still in doubt, which the end of a shunning does not change. */
-  boolean stands(Case given) {
-    return isInForce(given)
-        || given.conviction().foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS;
-  }
-
-  /** Whether its convict is still shunned for it. */
+  /** Whether its convict is still shunned for it. The doubt on the job's facts outlasts that. */
   boolean isInForce(Case given) {
-    return given.untilMs() > env.clock().wallMs() && lies.isInForce(given.conviction());
+    return lies.isInForce(given.conviction()) && !isDatedAhead(given);
   }
 
-  void keep(Job job, JobSpecimens seat) {
-    of(job).forEach(seat::add);
-    kept.computeIfAbsent(job.scope(), _ -> new ArrayList<>(1)).add(seat);
+  private boolean isDatedAhead(Case given) {
+    return given.conviction().foundMs() > env.clock().wallMs() + MAX_CLOCK_ERROR_MS;
   }
 
-  void drop(Job job, JobSpecimens seat) {
-    seat.cases().toList().forEach(this::archive);
-    archive.renew(job);
-    kept.computeIfPresent(
-        job.scope(), (_, seats) -> seats.remove(seat) && seats.isEmpty() ? null : seats);
+  void publish(Specimen specimen) {
+    Case next = verify(specimen);
+    if (isInForce(next) && specimen.getSerializedSize() <= Bulletins.MAX_NEWS_BYTES) {
+      bulletins.publish(TOPIC, specimen.toByteString());
+    } else {
+      add(next);
+    }
+  }
+
+  /** Unless one is known that lists as many passes. */
+  void publishRecall(Case given, List<Alarm> alarms) {
+    Specimen recalled = given.specimen().toBuilder().clearAlarms().addAllAlarms(alarms).build();
+    Recall known = given.recall();
+    if (known == null || known.size() < Objects.requireNonNull(verify(recalled).recall()).size()) {
+      publish(recalled);
+    }
   }
 
   /** Takes one that has not come by the board. Throws {@link Malformed} on a forgery. */
   void take(ByteString encoded) {
-    Malformed.unless(encoded.size() <= Bulletins.MAX_NEWS_BYTES, "a specimen is padded");
-    Case next = verify(parse(encoded));
-    if (stands(next)) {
-      setAside(next);
-      remember(next);
-    }
+    Malformed.unless(encoded.size() <= 2 * Bulletins.MAX_NEWS_BYTES, "a specimen is padded");
+    add(verify(parse(encoded)));
   }
 
   private Bulletins.Verdict read(ByteString news) {
     Case next = verify(parse(news));
     Malformed.unless(next.conviction().hasPanel(env.trust()), "a specimen's panel is revoked");
-    Hash place = placeOf(next, news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES);
-    all();
-    Case known = cases.get(place);
-    if (next.untilMs() <= env.clock().wallMs()) {
-      // The operator may have lifted its proof.
-      cases.values().removeIf(it -> it.specimen().equals(next.specimen()));
-    } else {
-      boolean wins = known == null || known.rank() < next.rank();
-      if (wins) {
-        noteNews(next);
-        cases.put(place, next);
+    int places = news.size() <= SMALL_BYTES ? SMALL_PLACES : LARGE_PLACES;
+    Hash place =
+        Hasher.of(next.isRecalled() ? "recall 1" : "specimen 3")
+            .add(places)
+            .add(Math.floorMod(next.name().b(), places))
+            .hash();
+    if (!isInForce(next)) {
+      return new Bulletins.Verdict(place, next.rank(), 0);
+    }
+    board.merge(
+        place,
+        new Posting(next.name(), next.rank()),
+        (known, offered) -> known.rank() < offered.rank() ? offered : known);
+    add(next);
+    return new Bulletins.Verdict(place, next.rank(), next.conviction().untilMs());
+  }
+
+  /**
+   * A job has one for each name, and one for each convict but for those that are recalled. So a
+   * liar can take the place of no lie but its own. Peers keep the same whatever the order.
+   */
+  private void add(Case next) {
+    List<Case> cases = new ArrayList<>(of(next.job()));
+    Case known =
+        cases.stream()
+            .filter(it -> it.name().equals(next.name()))
+            .findFirst()
+            .or(() ->
+                cases.stream()
+                    .filter(it -> !next.isRecalled() && it.convict().equals(next.convict()))
+                    .findFirst())
+            .orElse(null);
+    boolean hasRoom = next.isRecalled() ? cases.size() < Recall.MAX_PER_JOB : !isFull(next.job());
+    if (isDatedAhead(next) || (known == null && !hasRoom)) {
+      return;
+    }
+    Case shortened = next.with(largeItems.shortened(next.specimen()));
+    Case kept = known == null ? shortened : better(known, shortened, !next.isLarge());
+    if (known == null || !kept.specimen().equals(known.specimen())) {
+      cases.remove(known);
+      cases.add(kept);
+      archive.put(next.job(), cases);
+      if (kept.isRecalled() && (known == null || !known.isRecalled())) {
+        env.monitor().event("checks_recalls", "job " + next.job().id());
       }
-      Case loser = wins ? known : next;
-      if (loser != null && loser.isOutbreak() && isWorkedOn.test(loser.job())) {
-        setAside(loser);
-      }
-      remember(next);
-    }
-    return new Bulletins.Verdict(place, next.rank(), next.untilMs());
-  }
-
-  private static Hash placeOf(Case given, int usualPlaces) {
-    int places = given.outbreak() > 1 ? usualPlaces / PLACES_PER_SECOND_OUTBREAK : usualPlaces;
-    return Hasher.of(given.isOutbreak() ? "outbreak 1" : "specimen 2")
-        .add(places)
-        .add(Math.floorMod(given.job().scope().b(), places))
-        .hash();
-  }
-
-  private void setAside(Case next) {
-    Hash key =
-        next.isOutbreak()
-            ? Hasher.of("outbreak 1").add(next.job().scope()).add(next.outbreak()).hash()
-            : next.name();
-    boolean isKnown =
-        all().stream()
-            .filter(it -> it.job().scope().equals(next.job().scope()))
-            .anyMatch(
-                it -> next.isOutbreak() ? it.outbreak() == next.outbreak() : it.name().equals(key));
-    if (!isKnown) {
-      noteNews(next);
-      (next.isOutbreak() ? outbreaksAside : liesAside).put(key, next);
+      env.clock().after(0, () -> onNews.accept(kept));
     }
   }
 
-  private void noteNews(Case next) {
-    if (next.outbreak() > countOutbreaks(next.job())) {
-      env.monitor().event("checks_outbreaks", "job " + next.job().id());
+  /** Anyone can take the item out of one. */
+  private static Case better(Case known, Case next, boolean cameWhole) {
+    if (!known.name().equals(next.name())) {
+      return known.isRecalled() || known.rank() >= next.rank() ? known : next;
     }
-    env.clock().after(0, onNews);
+    return (known.isLarge() && cameWhole ? next : known)
+        .withRecallOf(recallRank(next) > recallRank(known) ? next : known);
   }
 
-  private void remember(Case next) {
-    hasSeenOutbreak |= next.isOutbreak();
-    archive(next);
-    kept.getOrDefault(next.job().scope(), List.of()).forEach(seat -> seat.hear(next));
-  }
-
-  private void archive(Case next) {
-    archive.add(next, largeItems::shortened);
+  private static int recallRank(Case given) {
+    Recall recall = given.recall();
+    return recall == null ? -1 : recall.rank();
   }
 
   private Case verify(Specimen specimen) {
@@ -365,54 +276,21 @@ final class Specimens {
     if (specimen.getItemHolder().isEmpty()) {
       Items.verifyAgainst(job, proof, specimen.getItem(), env);
     } else {
-      verifyLarge(job, specimen);
+      Malformed.unless(
+          Facts.isOf(job, proof.getBasis())
+              && specimen.getItem().getCpuMicros() >= 0
+              && specimen.getItemHolder().size() == Hash.BYTES,
+          "a specimen is of another job than its proof");
     }
     Conviction conviction = Conviction.verifyIn(job, proof.toByteString(), env.trust());
-    long wallMs = env.clock().wallMs();
-    // Not from the lie: with long steps, its panel can take hours.
-    long staleMs = conviction.foundMs() + Timings.SPECIMEN_MS;
-    long untilMs =
-        conviction.foundMs() > wallMs + MAX_CLOCK_ERROR_MS || !lies.isInForce(conviction)
-            ? 0
-            : conviction.untilMs();
     Hash basis = Facts.hash(proof.getBasis());
-    // Ties go by the item, or each further machine that is caught on it would spread it again.
-    long rank = (conviction.rank(PERIOD_MS) & ~0xffffL) | (basis.a() & 0xffff);
-    long foundMs = Math.min(conviction.foundMs(), wallMs);
-    Case verified = new Case(job, specimen, conviction, basis, rank, foundMs, staleMs, untilMs);
-    Malformed.unless(
-        !specimen.getSecondOutbreak()
-            || (SignedNotes.areRequiredIn(job)
-                && specimen.getSecondVote().getPath().startsWith(SECOND_OUTBREAK.bytes())),
-        "nobody has signed for a second outbreak");
-    if (specimen.hasSecondVote()) {
-      verifySecondVote(verified, conviction);
-    } else if (verified.isOutbreak()) {
-      Malformed.unless(
-          UntestedVoterAlarms.areEnough(job, specimen.getAlarmsList(), env),
-          "an alarm needs two members");
-    }
-    return verified;
-  }
-
-  private static void verifyLarge(Job job, Specimen specimen) {
-    Malformed.unless(
-        Facts.isOf(job, specimen.getProof().getBasis())
-            && specimen.getItem().getCpuMicros() >= 0
-            && specimen.getItemHolder().size() == Hash.BYTES,
-        "a specimen is of another job than its proof");
-  }
-
-  private void verifySecondVote(Case given, Conviction first) {
-    Hash answer = Hash.from(given.specimen().getFalseAnswer());
-    var vote = given.specimen().getSecondVote();
-    Identity second =
-        Facts.voters(first.taskId(), answer, List.of(vote), env.trust().signatures()).getFirst();
-    Malformed.unless(
-        given.isLie(answer)
-            && vote.getBasis().equals(given.basis().bytes())
-            && given.job().electorate().count(List.of(first.liar(), second)) == 2,
-        "an outbreak needs two members who gave one false answer");
+    Hash name = Hasher.of("specimen name 1").add(basis).add(proof.getAnswer()).hash();
+    Recall recall =
+        specimen.getAlarmsCount() == 0
+            ? null
+            : Recall.of(job, name, specimen.getAlarmsList(), env.trust().signatures());
+    long foundMs = Math.min(conviction.foundMs(), env.clock().wallMs());
+    return new Case(job, specimen, conviction, name, basis, foundMs, recall);
   }
 
   private static Specimen parse(ByteString news) {

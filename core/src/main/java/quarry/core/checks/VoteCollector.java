@@ -173,7 +173,7 @@ final class VoteCollector {
         questions.stream()
             .map(q -> new Facts.Claim(q.taskId, q.basis, Facts.mask(q.ownAnswer, self)))
             .toList();
-    List<Hash> notes = questions.stream().map(q -> certifier.notesOn(job, q.item)).toList();
+    List<ByteString> notes = questions.stream().map(q -> certifier.notesOn(job, q.item)).toList();
     List<Vote> votes = Facts.sign(claims, notes, env.signer());
     for (int i = 0; i < claims.size(); i++) {
       questions.get(i).record(env.self(), claims.get(i).mask(), votes.get(i));
@@ -617,7 +617,7 @@ final class VoteCollector {
   private void engage(CheckerSearch.Bid bid, List<PendingClaim> open) {
     PeerId checker = bid.card().member().peer();
     voterRounds.contacted(checker);
-    certifier.tellOfOutbreaks(job, checker);
+    certifier.tellOfRecalls(job, checker);
     long waitMs = bid.waitMs();
     var request =
         CheckMessage.Request.newBuilder()

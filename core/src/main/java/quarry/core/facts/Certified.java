@@ -26,8 +26,7 @@ public final class Certified implements Evidence.Sound {
   public static Certified verify(Job job, Fact fact, Signatures signatures) {
     List<Identity> voters = Facts.requireVotes(job, job.electorate(), fact, signatures);
     Malformed.unless(
-        !SignedNotes.areRequiredIn(job)
-            || new SignedNotes(fact.getVotersBelowList()).areSignedOn(job, fact),
+        !SignedNotes.areRequiredIn(job) || SignedNotes.of(fact).areSignedOn(job, fact),
         "a fact's voters did not sign its notes");
     return new Certified(fact, voters, Cost.NONE);
   }
@@ -57,7 +56,13 @@ public final class Certified implements Evidence.Sound {
   /** {@code notes} takes the place of the fact's own, and must repeat those that are signed. */
   Certified annotated(Fact notes) {
     Fact.Builder signed =
-        fact.toBuilder().clearSources().clearVotersBelow().clearScreened().clearContested();
+        fact.toBuilder()
+            .clearSources()
+            .clearVotersBelow()
+            .clearScreened()
+            .clearScreenedFor()
+            .clearContested()
+            .clearCut();
     return new Certified(signed.mergeFrom(notes).build(), voters, cost);
   }
 }

@@ -1,14 +1,25 @@
 package quarry.core.facts;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.wire.Fact;
+import quarry.wire.Origin;
+import quarry.wire.Vote;
 
 /**
  * Whose word a fact rests on. At f = 0 it lists every host of an unchecked part below it, since
@@ -17,8 +28,11 @@ import quarry.wire.Fact;
  * journal/cost-of-a-conviction.md.
  */
 public final class FactSources {
-  /** Of more, some would nearly always be away, and a job with a lie is done again anyway. */
+  /** A fact with more is taken apart in a recall, until its parts can list all of theirs. */
   public static final int MAX_VOTERS = 256;
+
+  /** Each may cost a dial to a peer of a lender's choice. */
+  public static final int MAX_ORIGIN_VOTERS = 8;
 
   /** More than any cooperative has, so only a liar's padding is cut off. */
   private static final int MAX_HOSTS = 1 << 17;
@@ -27,12 +41,7 @@ public final class FactSources {
 
   /** The machines that voted on these facts, and then those below them, as far as there is room. */
   public static List<Fact.Voter> voters(List<Fact> facts) {
-    Stream<Fact.Voter> signers =
-        facts.stream()
-            .flatMap(fact -> fact.getVotesList().stream())
-            .filter(vote -> !Facts.isWitness(vote))
-            .map(Facts::signerOf)
-            .map(FactSources::entryOf);
+    Stream<Fact.Voter> signers = facts.stream().flatMap(FactSources::ownVoters);
     return Stream.concat(signers, facts.stream().flatMap(it -> it.getVotersBelowList().stream()))
         .filter(it -> it.getMachine().size() == Hash.BYTES)
         .distinct()
@@ -40,13 +49,62 @@ public final class FactSources {
         .toList();
   }
 
-  /** Whether no host can have cut these {@link #voters} short for lack of room. */
-  public static boolean areAll(List<Fact.Voter> voters) {
-    return voters.size() < MAX_VOTERS;
+  /** Whether no host can have cut its list of voters short for lack of room. */
+  public static boolean listsAll(Fact fact) {
+    return fact.getVotersBelowCount() < MAX_VOTERS;
   }
 
-  public static boolean areTooFewToCertify(Job job, Stream<Fact.Voter> voters) {
-    return voters.map(Fact.Voter::getMember).distinct().count() <= job.collusion();
+  /** Whether each step at or below a verified fact has a voter who has passed the specimen. */
+  public static boolean isClear(Job job, Fact fact, Hash specimen, Predicate<PeerId> hasPassed) {
+    return fact.getScreenedForList().contains(specimen.a())
+        || (job.collusion() > 0
+            && listsAll(fact)
+            && areFewUntested(job, ownVoters(fact), hasPassed)
+            && areFewUntested(job, fact.getVotersBelowList().stream(), hasPassed));
+  }
+
+  private static boolean areFewUntested(
+      Job job, Stream<Fact.Voter> voters, Predicate<PeerId> hasPassed) {
+    return voters
+            .filter(it ->
+                it.getMachine().size() != Hash.BYTES
+                    || !hasPassed.test(PeerId.from(it.getMachine())))
+            .map(Fact.Voter::getMember)
+            .distinct()
+            .limit(job.collusion() + 1L)
+            .count()
+        <= job.collusion();
+  }
+
+  /** Where the item of a verified fact is, or null if that has no other facts in it. */
+  public static @Nullable Origin originOf(Fact fact) {
+    if (fact.getVotersBelowCount() == 0) {
+      return null;
+    }
+    // Whoever has passed the fact on may have added a vote on another basis.
+    List<Vote> votes =
+        Collections.max(
+            fact.getVotesList().stream()
+                .collect(groupingBy(Vote::getBasis, LinkedHashMap::new, toList()))
+                .values(),
+            Comparator.comparingInt(List::size));
+    return Origin.newBuilder()
+        .setBasis(votes.getFirst().getBasis())
+        .addAllVoters(
+            votes.stream()
+                .map(it -> Facts.signerOf(it).peer().bytes())
+                .distinct()
+                .limit(MAX_ORIGIN_VOTERS)
+                .toList())
+        .setIsOfGraph(fact.hasGraph())
+        .build();
+  }
+
+  private static Stream<Fact.Voter> ownVoters(Fact fact) {
+    return fact.getVotesList().stream()
+        .filter(vote -> !Facts.isWitness(vote))
+        .map(Facts::signerOf)
+        .map(FactSources::entryOf);
   }
 
   static Fact.Voter entryOf(Identity voter) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
@@ -17,6 +18,7 @@ import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Weight;
 import quarry.wire.Graph;
+import quarry.wire.Origin;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
@@ -66,6 +68,9 @@ public final class FactStore {
     private @Nullable Certified fact;
     private @Nullable ByteString cut;
     private @Nullable Trouble trouble;
+
+    /** Of a void fact of the task, whose parts may still be good. */
+    private @Nullable Origin origin;
 
     /** How credible the fact's graph or the cut is. Two hosts may have cut one task differently. */
     private int rank;
@@ -126,7 +131,9 @@ public final class FactStore {
    */
   public void add(Certified fact, int rank) {
     Known task = open(fact.taskId().a());
-    if (isUsable(fact)
+    if (provenance.isDiscredited(job, fact.fact())) {
+      salvage(fact, rank);
+    } else if (isUsable(fact)
         && !task.hasOutcome()
         && (fact.fact().hasOutcome() || outranks(fact, rank, task))) {
       task.factBytes = recount(task, task.factBytes, Weight.of(fact.fact()));
@@ -134,6 +141,44 @@ public final class FactStore {
       task.cut = null;
       task.rank = Math.max(task.rank, rank);
     }
+  }
+
+  private void salvage(Certified voided, int rank) {
+    Origin origin = FactSources.originOf(voided.fact());
+    if (origin != null) {
+      addOrigin(voided.taskId(), origin);
+    } else if (!voided.fact().getCut().isEmpty()) {
+      addCut(voided.taskId().a(), voided.fact().getCut(), rank);
+    }
+  }
+
+  /** That of an outcome is kept before that of a graph, to which it leads. */
+  public void addOrigin(Hash taskId, Origin origin) {
+    Known task = open(taskId.a());
+    if (task.origin == null || task.origin.getIsOfGraph() || !origin.getIsOfGraph()) {
+      addNote(task, origin.getSerializedSize());
+      task.origin = origin;
+    }
+  }
+
+  /** Where the parts of the task's void fact are, unless a good outcome is known. */
+  public @Nullable Origin originOf(Hash taskId) {
+    Known task = known.isEmpty() ? null : peek(taskId);
+    Certified fact = task == null ? null : task.fact;
+    if (task != null && fact != null && provenance.isDiscredited(job, fact.fact())) {
+      task.fact = null;
+      salvage(fact, task.rank);
+    }
+    return task == null || task.hasOutcome() ? null : task.origin;
+  }
+
+  /** The same, once. */
+  public @Nullable Origin takeOrigin(Hash taskId) {
+    Origin origin = originOf(taskId);
+    if (origin != null) {
+      Objects.requireNonNull(peek(taskId)).origin = null;
+    }
+    return origin;
   }
 
   private static boolean outranks(Certified spawn, int rank, Known task) {

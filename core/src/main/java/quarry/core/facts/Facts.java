@@ -40,6 +40,7 @@ public final class Facts {
   private static final int MAX_VOTE_BYTES = 2048;
 
   private static final int MAX_UNKNOWN_BYTES = 256;
+  static final int MAX_CUT_BYTES = 256;
 
   /**
    * What a vote says. The answer appears only as a mask, which differs for each signer: a checker
@@ -179,12 +180,12 @@ public final class Facts {
     return sign(claims, Collections.nCopies(claims.size(), SignedNotes.NONE), signer);
   }
 
-  /** With the digest of each claim's {@link SignedNotes}. */
-  public static List<Vote> sign(List<Claim> claims, List<Hash> notes, Signer signer) {
+  /** With the {@linkplain SignedNotes#path path} of each claim's notes. */
+  public static List<Vote> sign(List<Claim> claims, List<ByteString> notes, Signer signer) {
     MerkleTree tree =
         new MerkleTree(
             IntStream.range(0, claims.size())
-                .mapToObj(i -> MerkleTree.pair(claims.get(i).leaf(), notes.get(i)))
+                .mapToObj(i -> MerkleTree.root(claims.get(i).leaf(), notes.get(i)))
                 .toList());
     Signature signature = signer.sign(batchDigest(tree.root()));
     List<Vote> votes = new ArrayList<>();
@@ -192,7 +193,7 @@ public final class Facts {
       votes.add(
           Vote.newBuilder()
               .setSignature(signature)
-              .setPath(notes.get(i).bytes().concat(tree.path(i)))
+              .setPath(notes.get(i).concat(tree.path(i)))
               .setBasis(claims.get(i).basis().bytes())
               .build());
     }
@@ -209,7 +210,10 @@ public final class Facts {
   /** Who voted for the fact, in order. Throws {@link Malformed} if any vote is forged. */
   public static List<Identity> voters(Fact fact, Signatures signatures) {
     Malformed.unless(
-        fact.getUnknownFields().getSerializedSize() <= MAX_UNKNOWN_BYTES, "a fact is padded");
+        fact.getUnknownFields().getSerializedSize() <= MAX_UNKNOWN_BYTES
+            && fact.getCut().size() <= MAX_CUT_BYTES
+            && fact.getScreenedForCount() <= Recall.MAX_PER_JOB,
+        "a fact is padded");
     return voters(Hash.from(fact.getTaskId()), answer(fact), fact.getVotesList(), signatures);
   }
 

@@ -1,11 +1,12 @@
 package quarry.core.facts;
 
+import com.google.protobuf.ByteString;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.ToIntFunction;
 import quarry.core.identity.Identity;
 import quarry.core.job.Job;
 import quarry.core.members.Eligibility;
@@ -13,14 +14,14 @@ import quarry.wire.Fact;
 import quarry.wire.Motion;
 
 /**
- * Says which certified facts no longer count: those that convicts alone have signed, and after an
- * outbreak those that are not screened. This goes beyond the promise.
+ * Says which certified facts no longer count: those that convicts alone have signed, and those that
+ * a {@link Recall} does not spare. This goes beyond the promise.
  */
 public final class Provenance {
   private final LieProofs lies;
   private final Eligibility eligibility;
   private final boolean redo;
-  private ToIntFunction<Job> outbreaks = _ -> 0;
+  private Function<Job, List<Recall>> recalls = _ -> List.of();
   private BiConsumer<Job, Fact> onUnscreened = (_, _) -> {};
 
   public Provenance(Eligibility eligibility, LieProofs lies, Defences defences) {
@@ -29,38 +30,60 @@ public final class Provenance {
     this.lies = lies;
   }
 
-  /** Only facts that are screened for all of a job's outbreaks count. */
-  public void screenBy(ToIntFunction<Job> outbreaks, BiConsumer<Job, Fact> onUnscreened) {
-    this.outbreaks = outbreaks;
+  public void screenBy(Function<Job, List<Recall>> recalls, BiConsumer<Job, Fact> onUnscreened) {
+    this.recalls = recalls;
     this.onUnscreened = onUnscreened;
+  }
+
+  /** The names of the job's recalls that spare all of these verified facts. */
+  public List<Long> recallsSparing(Job job, List<Fact> facts) {
+    return recalls.apply(job).stream()
+        .filter(recall -> facts.stream().allMatch(it -> recall.spares(job, it)))
+        .map(Recall::name)
+        .toList();
+  }
+
+  /** This peer's new certificate, with what is unsigned. It must have passed the job's recalls. */
+  public Certified stamp(Job job, Certified fact, OwnEvidence evidence) {
+    ByteString cut = evidence.cuts().getOrDefault(fact.taskId(), ByteString.EMPTY);
+    boolean isOfOneStep = fact.fact().hasGraph() && evidence.facts().isEmpty();
+    return stamp(
+        job,
+        fact,
+        evidence.facts(),
+        isOfOneStep && cut.size() <= Facts.MAX_CUT_BYTES ? cut : ByteString.EMPTY);
   }
 
   /**
    * The fact with the {@link FactSources} and marks of those that it was built on, in place of any
-   * unsigned ones that it had. In an outbreak, its host must have passed the specimen.
+   * unsigned ones that it had.
    */
   public Certified stamp(Job job, Certified fact, Collection<Certified> builtOn) {
+    return stamp(job, fact, builtOn, ByteString.EMPTY);
+  }
+
+  private Certified stamp(Job job, Certified fact, Collection<Certified> builtOn, ByteString cut) {
     List<Fact> parts = builtOn.stream().map(Certified::fact).toList();
     Fact.Builder notes =
         Fact.newBuilder()
-            .setScreened(
-                outbreaks.applyAsInt(job) > 0 && parts.stream().allMatch(Fact::getScreened))
+            .setCut(cut)
             .setContested(
                 fact.fact().getContested() || parts.stream().anyMatch(Fact::getContested));
     if (job.collusion() == 0) {
-      notes.addAllSources(FactSources.uncheckedHosts(job, parts));
+      notes
+          .addAllSources(FactSources.uncheckedHosts(job, parts))
+          .addAllScreenedFor(recallsSparing(job, parts));
     } else {
       notes
           .addAllVotersBelow(fact.fact().getVotersBelowList())
-          .setScreened(fact.fact().getScreened());
+          .addAllScreenedFor(fact.fact().getScreenedForList());
     }
     return fact.annotated(notes.build());
   }
 
   /**
    * Whether a verified fact was kept from witnesses, rests on shunned members alone, has another
-   * job's lack of memory, or may have a part with no voter who is known to be free of a bug that
-   * has broken out.
+   * job's lack of memory, or may have a step with no voter who has passed a recalled specimen.
    */
   public boolean isDiscredited(Job job, Fact fact) {
     return (!Facts.isSeconded(job, fact) && !eligibility.isAlone())
@@ -111,7 +134,7 @@ public final class Provenance {
   }
 
   private boolean isUnscreened(Job job, Fact fact) {
-    if (SignedNotes.isScreened(job, fact, outbreaks.applyAsInt(job))) {
+    if (recalls.apply(job).stream().allMatch(it -> it.spares(job, fact))) {
       return false;
     }
     onUnscreened.accept(job, fact);

@@ -5,6 +5,7 @@ import quarry.wire.AuditNotice;
 import quarry.wire.CheckMessage;
 import quarry.wire.Discord;
 import quarry.wire.HomeMessage;
+import quarry.wire.ItemMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Message;
 import quarry.wire.SpecimenMessage;
@@ -36,6 +37,10 @@ public final class WorkMessages {
 
   public static void send(Env env, PeerId to, SpecimenMessage.Builder message) {
     send(env, to, WorkMessage.newBuilder().setSpecimen(message));
+  }
+
+  public static void send(Env env, PeerId to, ItemMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setItem(message));
   }
 
   private static void send(Env env, PeerId to, WorkMessage.Builder message) {

@@ -1,6 +1,7 @@
 package quarry.core.placement;
 
 import java.util.function.IntSupplier;
+import quarry.core.checks.FoldedItems;
 import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.Scheduler;
@@ -28,6 +29,7 @@ public record JobContext(
       Payloads payloads,
       Lender lender,
       LedgerLookups readings,
+      FoldedItems foldedItems,
       VoteThreshold scrutiny,
       IntSupplier thievesWaiting,
       IntSupplier pledgingPeers) {}

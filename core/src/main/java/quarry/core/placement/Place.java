@@ -18,6 +18,7 @@ import quarry.core.payloads.Payloads;
 import quarry.core.tiles.Tiling;
 import quarry.wire.Graph;
 import quarry.wire.LoanMessage;
+import quarry.wire.Origin;
 import quarry.wire.Progress;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -61,6 +62,9 @@ final class Place implements QueuedStep.Errand {
 
   /** Its loans that were lost. While there are any, its homes have not been read. */
   List<LoanMessage.Ticket> unread = List.of();
+
+  /** Of its void fact, whose parts each of its holders is to take up. */
+  @Nullable Origin origin;
 
   /** Other peers could not get its payloads, or have got nowhere with it. */
   boolean staysHere;
@@ -110,10 +114,31 @@ final class Place implements QueuedStep.Errand {
 
   /** Settles it by what is known, leaves it with its holder, or makes it ready. */
   void find() {
+    if (isToBeUnfolded()) {
+      // With no ticket it only has the task read, here or by a thief.
+      var own = LoanMessage.Ticket.newBuilder().setHolder(site.env().self().peer().bytes());
+      unread = unread.isEmpty() ? List.of(own.build()) : unread;
+
+      makeReady();
+      return;
+    }
     FactStore.Known known = node.kind() == Vertex.Kind.CHECK ? null : site.store().take(node.id());
     if (known == null || !use(known)) {
       makeReady();
     }
+  }
+
+  /** A holder that it is left to does that. */
+  private boolean isToBeUnfolded() {
+    Origin next = node.kind() == Vertex.Kind.CHECK ? null : site.store().originOf(node.id());
+    if (next == null) {
+      return false;
+    }
+    origin = next;
+    FactStore.Known known = Objects.requireNonNull(site.store().peek(node.id()));
+    // What lies below its graph is known here.
+    staysHere |= next.getIsOfGraph() || known.fact() != null || known.cut() != null;
+    return known.holders().isEmpty() || node.isRoot();
   }
 
   /** Says whether that has given it a place, or a result. */

@@ -225,6 +225,9 @@ final class PlaceLoans implements LendableTask {
             .addAllSuspects(site.suspects().toTell())
             .addAllLeads(site.account().leads().toTell())
             .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));
+    if (place.origin != null) {
+      lend.setOrigin(place.origin);
+    }
     // A successor that cut these tasks elsewhere might never come to this one.
     Node above = node.isRoot() ? null : node.parent();
     for (;
@@ -300,6 +303,7 @@ final class PlaceLoans implements LendableTask {
     boolean mayExist = site.store().markOffered(payloads);
     if (!site.store().isUsable(fact)) {
       place.staysHere |= !mayExist;
+      site.store().add(fact, 0);
       return false;
     }
     // The stock is only the holder's word, and could hide its checkers.

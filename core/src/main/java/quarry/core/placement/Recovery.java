@@ -31,6 +31,7 @@ import quarry.wire.Graph;
 import quarry.wire.Lead;
 import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
+import quarry.wire.Origin;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 import quarry.wire.Vertex;
@@ -164,7 +165,13 @@ final class Recovery {
 
           @Override
           public void over(@Nullable Ledger last, List<PeerId> silentHolders) {
-            readRivals(node, List.copyOf(graphs), ageMs, () -> end(last, silentHolders));
+            Runnable end = () -> end(last, silentHolders);
+            readRivals(
+                node,
+                List.copyOf(graphs),
+                ageMs,
+                isAwaited && place != null ? () -> unfold(place, end) : end);
+
             graphs.clear();
           }
 
@@ -188,6 +195,19 @@ final class Recovery {
           }
         };
     lookUp(node.id(), earlier, ageMs, listener);
+  }
+
+  private void unfold(Place place, Runnable done) {
+    Node node = place.node;
+    if (place.origin != null) {
+      site.store().addOrigin(node.id(), place.origin);
+    }
+    Origin origin = site.store().takeOrigin(node.id());
+    if (origin == null) {
+      done.run();
+    } else {
+      new Unfolding(site, node, done).follow(origin);
+    }
   }
 
   /**
@@ -249,7 +269,7 @@ final class Recovery {
     services.readings().start(lookup, earlier);
   }
 
-  /** Does again whatever rests on the word of proven liars alone. */
+  /** Does again whatever rests on proven liars alone, or is recalled. */
   void doubt(Root root) {
     redo(root, node -> factsOf(node).anyMatch(fact -> !site.store().isUsable(fact)))
         .forEach(node -> site.env().monitor().discredited(site.job(), node.task()));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.checks.FoldedItems;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -113,6 +114,9 @@ final class Holdings {
     Malformed.unless(lend.getEarlierCount() <= MAX_EARLIER, "a loan backs up too many others");
     lend.getEarlierList().forEach(ticket -> PeerId.from(ticket.getHolder()));
     checkTerms(lend.getTerms());
+    if (lend.hasOrigin()) {
+      FoldedItems.check(lend.getOrigin());
+    }
     JobShare share = job == null ? null : shares.get(job.id().a());
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
@@ -330,6 +334,9 @@ final class Holdings {
               .setLacksPayloads(true)
               .setTrouble("its code or inputs could not be fetched or stored"));
       return;
+    } else if (lend.hasOrigin()) {
+      share.site.store().addOrigin(holding.node().id(), lend.getOrigin());
+      share.placement.resume(holding.node(), earlier, holding.depositor.ageMs());
     } else if (lend.getAgeMs() != 0 || !earlier.isEmpty()) {
       share.placement.resume(holding.node(), earlier, holding.depositor.ageMs());
     } else {

@@ -69,13 +69,7 @@ final class JobShare {
             (root, back) -> Objects.requireNonNull(holdings.get(root.id())).fail(back));
     batcher =
         new Batcher(
-            env,
-            site.account(),
-            graph,
-            certifier,
-            selfTest,
-            (fact, own) -> provenance.stamp(job, fact, own.facts()),
-            placement::unproven);
+            env, site.account(), graph, certifier, selfTest, provenance, placement::unproven);
     graph.start(placement, batcher);
     site.account().weighBy(graph::openBytes, graph::heapBytes);
     guests = new Guests(this, env.clock());

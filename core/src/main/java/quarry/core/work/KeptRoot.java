@@ -12,6 +12,7 @@ import quarry.core.checks.SelfTest;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.Slots;
 import quarry.core.facts.Certified;
+import quarry.core.facts.FactSources;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.Provenance;
 import quarry.core.graph.Tally;
@@ -37,6 +38,7 @@ import quarry.model.Hash;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
+import quarry.wire.Origin;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
 
@@ -86,6 +88,13 @@ final class KeptRoot implements LendableTask, Offering {
   private State state = new Lending();
   private List<LoanMessage.Ticket> lost = List.of();
   private List<Payload> unserved = List.of();
+
+  /** Of the last outcome that was voided. */
+  private @Nullable Origin origin;
+
+  /** What had been done for it. Its parts come back with no account of their own. */
+  private @Nullable Progress voided;
+
   private Progress last = Progress.getDefaultInstance();
   private BackupDeadline.Due due = BackupDeadline.Due.NOTHING;
   private boolean onOffer;
@@ -115,7 +124,8 @@ final class KeptRoot implements LendableTask, Offering {
     env = services.env();
     account = services.scheduler().open(job);
     discords = new NondeterminismTally(env, services.standing().members(), job);
-    quarantine = new Quarantine(env, job, selfTest, disputes, () -> committee, this::released);
+    quarantine =
+        new Quarantine(env, job, selfTest, provenance, disputes, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     lending = services.lender().lending(this);
@@ -177,11 +187,18 @@ final class KeptRoot implements LendableTask, Offering {
       status.explain(
           sum, isRenewedSeldom(), () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
     }
+    if (voided != null) {
+      long againMicros = sum.getCpuMicros();
+      Tally.add(
+          sum.clearTasksDone().clearWorkDone().clearWorkRegained().setReworkCpuMicros(againMicros),
+          voided);
+    }
     sum.setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()));
     if (state instanceof Lending) {
       status.keepSpentTime(sum);
     }
-    return sum.setSpanMicros(last.getSpanMicros())
+    return sum.setSpanMicros(
+            Math.max(last.getSpanMicros(), voided == null ? 0 : voided.getSpanMicros()))
         .setRecoveries(sum.getRecoveries() + holdersLost)
         .setWaits(last.getWaits())
         // A peer that has moved on may not have said so yet.
@@ -332,7 +349,9 @@ final class KeptRoot implements LendableTask, Offering {
 
   @Override
   public LoanMessage.Lend.Builder offer() {
-    return LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
+    var lend =
+        LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
+    return origin == null ? lend : lend.setOrigin(origin);
   }
 
   @Override
@@ -369,14 +388,20 @@ final class KeptRoot implements LendableTask, Offering {
 
   @Override
   public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
-    if (!fact.fact().hasOutcome() || !provenance.isFitForUse(job(), fact)) {
+    if (!fact.fact().hasOutcome()) {
+      return false;
+    } else if (!provenance.isFitForUse(job(), fact)) {
+      origin = FactSources.originOf(fact.fact());
       return false;
     }
     last = loan.progress();
     List<Payload> named = fact.fact().getOutcome().getPayloadsList();
     fact.voters().forEach(voter -> services.payloads().heldBy(job(), named, voter.peer()));
     services.payloads().heard(job(), named, loan.holder(), result.getStockList());
-    quarantine.hold(fact.fact(), last);
+    // A repair may have run none of the job's long steps.
+    long stepMicros =
+        Math.max(last.getLongestStepMicros(), voided == null ? 0 : voided.getLongestStepMicros());
+    quarantine.hold(fact.fact(), last.toBuilder().setLongestStepMicros(stepMicros).build());
     end(fact, loan.holder());
     return true;
   }
@@ -471,6 +496,11 @@ final class KeptRoot implements LendableTask, Offering {
     } else if (finished.roomless.isEmpty() && provenance.isDiscredited(job(), finished.outcome)) {
       env.monitor().discredited(job(), job().body().getRoot());
       env.monitor().event("audits_outcomes_dropped", "job " + job().id());
+      origin = FactSources.originOf(finished.outcome);
+      if (origin != null) {
+        voided = progress();
+        last = Progress.newBuilder().setLongestStepMicros(voided.getLongestStepMicros()).build();
+      }
       dropOutcome(finished.payloads);
     } else {
       tellKeeper();

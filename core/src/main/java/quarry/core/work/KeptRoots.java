@@ -89,7 +89,9 @@ final class KeptRoots implements Roots {
         .setJobId(jobId.bytes())
         .setAnyOpen(disputes.hasOpen(jobId))
         .addAllNotices(
-            root != null && root.quarantine.isKeeper(asker) ? disputes.of(jobId) : List.of());
+            root != null && root.quarantine.isKeeper(asker)
+                ? root.quarantine.notices()
+                : List.of());
     return answer;
   }
 

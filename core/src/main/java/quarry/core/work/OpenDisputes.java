@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.checks.Items;
-import quarry.core.checks.JobSpecimens;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
@@ -33,7 +32,7 @@ import quarry.wire.SpecimenMessage;
  * The items of one job on which a keeper has seen two members' votes differ, and neither is
  * shunned. Each is open until one is, or all who told of it have dropped it. A run whose check is
  * late or overtaken counts as a dispute with one party. The specimens of the settled ones are
- * stored and passed on with them.
+ * passed on with them.
  */
 final class OpenDisputes {
   private static final int MAX_OPEN = 64;
@@ -87,8 +86,6 @@ final class OpenDisputes {
     }
   }
 
-  final JobSpecimens specimens;
-
   private final Env env;
   private final Job job;
   private final SelfTest selfTest;
@@ -102,17 +99,18 @@ final class OpenDisputes {
     this.selfTest = selfTest;
     this.env = env;
     this.job = job;
-    specimens = selfTest.keep(job, this::save);
   }
 
   void restore() {
     learn(store.of(job.id()));
   }
 
-  void close() {
-    specimens.close();
-    store.set(
-        job.id(), store.of(job.id()).stream().filter(it -> it.getSpecimen().isEmpty()).toList());
+  /** For another keeper. */
+  List<SpecimenMessage.Dispute> notices() {
+    var settled =
+        selfTest.specimensOf(job).stream()
+            .map(it -> SpecimenMessage.Dispute.newBuilder().setSpecimen(it.toByteString()).build());
+    return Stream.concat(store.of(job.id()).stream(), settled).toList();
   }
 
   void hear(Identity from, SpecimenMessage.Dispute notice) {
@@ -153,12 +151,7 @@ final class OpenDisputes {
   }
 
   private void save() {
-    var settled =
-        specimens.all().stream()
-            .map(it -> SpecimenMessage.Dispute.newBuilder().setSpecimen(it.toByteString()).build());
-    store.set(
-        job.id(),
-        Stream.concat(open.values().stream().flatMap(it -> it.notices.stream()), settled).toList());
+    store.set(job.id(), open.values().stream().flatMap(it -> it.notices.stream()).toList());
   }
 
   private void take(ByteString specimen) {
@@ -308,7 +301,7 @@ final class OpenDisputes {
   }
 
   boolean mayLackASpecimen() {
-    return specimens.all().stream()
+    return selfTest.specimensOf(job).stream()
         .map(it -> Facts.signerOf(it.getProof().getLie()))
         .noneMatch(lastSettled::contains);
   }

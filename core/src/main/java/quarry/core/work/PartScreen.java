@@ -3,7 +3,6 @@ package quarry.core.work;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.cache.Lru;
@@ -22,7 +21,7 @@ import quarry.wire.SpecimenMessage;
 
 /**
  * The {@link Quarantine} of finished parts, at a gateway. None is shown while the job's keepers
- * know of a dispute. After a proven lie, all but f of a part's voters must have passed the
+ * know of a dispute. After a proven lie, all but f of a part's voters must have passed each
  * specimen.
  */
 final class PartScreen implements LedgerPeeks.Screen {
@@ -30,11 +29,7 @@ final class PartScreen implements LedgerPeeks.Screen {
   private static final int KEEPERS_ASKED = 8;
   private static final int MAX_PASSES = 4096;
 
-  private record Pass(PeerId voter, Hash specimen) {
-    static Pass of(Fact.Voter voter, Hash specimen) {
-      return new Pass(PeerId.from(voter.getMachine()), specimen);
-    }
-  }
+  private record Pass(PeerId voter, Hash specimen) {}
 
   private final Env env;
   private final Members members;
@@ -58,7 +53,7 @@ final class PartScreen implements LedgerPeeks.Screen {
   }
 
   void hear(PeerId from, SpecimenMessage message) {
-    if (message.hasPassed()) {
+    if (message.hasTested() && !message.getTested().getFailed()) {
       // One that comes late serves the next read.
       Pass pass = new Pass(from, Hash.from(message.getBasis()));
       passes.put(pass, true);
@@ -69,11 +64,11 @@ final class PartScreen implements LedgerPeeks.Screen {
   }
 
   /** At f = 0 the convict's parts are void already, and nothing stands behind the others. */
-  private Optional<Hash> specimenOf(Job job) {
-    return selfTest
-        .suspicionIn(job, 0)
-        .filter(_ -> job.collusion() > 0)
-        .map(SelfTest.Suspicion::name);
+  private List<Hash> specimensOf(Job job) {
+    return selfTest.suspicionsIn(job, 0).stream()
+        .filter(it -> job.collusion() > 0 && !it.isRecalled())
+        .map(SelfTest.Suspicion::name)
+        .toList();
   }
 
   private final class Sifting {
@@ -99,21 +94,25 @@ final class PartScreen implements LedgerPeeks.Screen {
       asked = unheardKeepers.size();
       var question = SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes());
       unheardKeepers.forEach(keeper -> WorkMessages.send(env, keeper, question));
-      specimenOf(job).ifPresent(this::callRoll);
+      specimensOf(job).forEach(this::callRoll);
       endIfAllAreHeard();
     }
 
     private void callRoll(Hash specimen) {
-      facts.stream()
-          .flatMap(fact -> FactSources.voters(List.of(fact)).stream())
-          .map(voter -> Pass.of(voter, specimen))
-          .filter(pass -> !passes.containsKey(pass))
-          .distinct()
-          .limit(FactSources.MAX_VOTERS)
-          .forEach(awaited::add);
+      List<Pass> missing =
+          facts.stream()
+              .filter(fact -> !isTested(fact, specimen))
+              .flatMap(fact -> FactSources.voters(List.of(fact)).stream())
+              .map(voter -> new Pass(PeerId.from(voter.getMachine()), specimen))
+              .filter(pass -> !passes.containsKey(pass))
+              .distinct()
+              .limit(FactSources.MAX_VOTERS)
+              .toList();
+      awaited.addAll(missing);
+
       var call = SpecimenMessage.newBuilder().setBasis(specimen.bytes());
       call.getRollCallBuilder().setJobId(job.id().bytes()).setLongestMs(Long.MAX_VALUE);
-      awaited.forEach(pass -> WorkMessages.send(env, pass.voter(), call));
+      missing.forEach(pass -> WorkMessages.send(env, pass.voter(), call));
     }
 
     void hear(Pass pass) {
@@ -142,19 +141,18 @@ final class PartScreen implements LedgerPeeks.Screen {
 
     private void end(boolean isUndisputed) {
       if (open.remove(this)) {
-        Optional<Hash> specimen = specimenOf(job);
+        List<Hash> specimens = specimensOf(job);
         done.accept(
             facts.stream()
-                .filter(fact -> isUndisputed && specimen.map(it -> isTested(fact, it)).orElse(true))
+                .filter(
+                    fact -> isUndisputed && specimens.stream().allMatch(it -> isTested(fact, it)))
                 .toList());
       }
     }
 
     private boolean isTested(Fact fact, Hash specimen) {
-      List<Fact.Voter> voters = FactSources.voters(List.of(fact));
-      return FactSources.areAll(voters)
-          && FactSources.areTooFewToCertify(
-              job, voters.stream().filter(it -> !passes.containsKey(Pass.of(it, specimen))));
+      return FactSources.isClear(
+          job, fact, specimen, it -> passes.containsKey(new Pass(it, specimen)));
     }
   }
 }

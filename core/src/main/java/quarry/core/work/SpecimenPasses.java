@@ -1,108 +1,77 @@
 package quarry.core.work;
 
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import quarry.core.cache.Lru;
+import java.util.Set;
+import quarry.core.facts.Recall;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
-import quarry.core.job.Job;
-import quarry.core.kernel.Env;
-import quarry.core.kernel.WorkMessages;
+import quarry.core.identity.Person;
 import quarry.model.Hash;
-import quarry.model.Hasher;
-import quarry.wire.SpecimenMessage;
 
 /**
- * Who has passed a job's specimens, as far as one keeper knows. Many of those peers have left by
- * the job's end, and a keeper that is new or has restarted never heard from them. So it asks the
- * other keepers, and believes what more than f of them say.
+ * Who has passed one specimen, as far as one keeper knows. Many of those peers have left by the
+ * job's end, and a keeper that is new or has restarted never heard from them. So it also believes
+ * what more than f keepers say.
  */
 final class SpecimenPasses {
-  private static final int MAX_PASSES = 4096;
-  private static final int MAX_SHARED = 1024;
-  private static final int MAX_PER_PEER = 32;
+  /** Of one member's machines, who could otherwise fill the list with new keys. */
+  private static final int MAX_PER_MEMBER = 1024;
 
-  private final Env env;
-  private final Job job;
-  private final Supplier<List<PeerId>> keepers;
+  /** The machines that have said that they give the convict's answer. */
+  final Set<PeerId> failures = new HashSet<>(0);
 
-  /** The digests of the last passes that each peer has told of itself. */
-  private final Lru<PeerId, Lru<Long, Boolean>> firstHand = new Lru<>(MAX_PASSES);
+  private final Hash specimen;
+  private final int collusion;
+  private final Set<Integer> digests = new LinkedHashSet<>();
+  private final Map<Person, Integer> told = new HashMap<>();
 
-  /** Each keeper's last answer, sorted. */
-  private final Map<PeerId, long[]> answers = new HashMap<>();
+  /** Each keeper's last answer, until they have been counted. */
+  private final Map<PeerId, Set<Integer>> answers = new HashMap<>(0);
 
-  /** What enough keepers have said, sorted. */
-  private long[] vouched = {};
-
-  SpecimenPasses(Env env, Job job, Supplier<List<PeerId>> keepers) {
-    this.env = env;
-    this.job = job;
-    this.keepers = keepers;
+  SpecimenPasses(Hash specimen, int collusion) {
+    this.specimen = specimen;
+    this.collusion = collusion;
   }
 
-  void add(PeerId peer, Hash specimen) {
-    firstHand.computeIfAbsent(peer, _ -> new Lru<>(MAX_PER_PEER)).put(digest(peer, specimen), true);
-  }
-
-  boolean has(PeerId peer, Hash specimen) {
-    long digest = digest(peer, specimen);
-    Map<Long, Boolean> own = firstHand.get(peer);
-    return (own != null && own.containsKey(digest)) || contains(vouched, digest);
-  }
-
-  void askOtherKeepers() {
-    var message = SpecimenMessage.newBuilder().setWantPasses(job.id().bytes());
-    keepers.get().stream()
-        .filter(keeper -> !keeper.equals(env.self().peer()))
-        .forEach(keeper -> WorkMessages.send(env, keeper, message));
-  }
-
-  void answer(PeerId asker) {
-    if (!keepers.get().contains(asker) || (firstHand.isEmpty() && vouched.length == 0)) {
+  void add(Identity from, boolean hasFailed) {
+    if (has(from.peer())
+        || failures.contains(from.peer())
+        || told.merge(from.person(), 1, Integer::sum) > MAX_PER_MEMBER) {
       return;
+    } else if (hasFailed) {
+      failures.add(from.peer());
+    } else {
+      add(Recall.digest(specimen, from.peer()));
     }
-    var message = SpecimenMessage.newBuilder();
-    message.getPassesBuilder().setJobId(job.id().bytes());
-    Stream.concat(
-            Arrays.stream(vouched).boxed(),
-            firstHand.values().stream().flatMap(it -> it.keySet().stream()))
-        .distinct()
-        .limit(MAX_SHARED)
-        .forEach(message.getPassesBuilder()::addDigests);
-    WorkMessages.send(env, asker, message);
   }
 
-  void hear(PeerId from, SpecimenMessage.Passes passes) {
-    if (!keepers.get().contains(from)) {
-      return;
+  /** {@code from} is one of the {@code keepers}. A member may have had another machine's seat. */
+  void hear(PeerId from, List<Integer> passes, List<PeerId> keepers) {
+    answers.keySet().retainAll(keepers);
+    answers.put(from, new HashSet<>(passes.subList(0, Math.min(passes.size(), Recall.MAX_PASSES))));
+    passes.stream()
+        .limit(Recall.MAX_PASSES)
+        .filter(
+            pass -> answers.values().stream().filter(it -> it.contains(pass)).count() > collusion)
+        .forEach(this::add);
+    answers.values().forEach(it -> it.removeIf(digests::contains));
+  }
+
+  private void add(int digest) {
+    if (digests.size() < Recall.MAX_PASSES) {
+      digests.add(digest);
     }
-    long[] told =
-        passes.getDigestsList().stream().limit(MAX_SHARED).mapToLong(it -> it).sorted().toArray();
-    // A member has one seat at a time, but may have had another machine in it.
-    answers.keySet().retainAll(keepers.get());
-    answers.put(from, told);
-    vouched =
-        LongStream.concat(Arrays.stream(told).filter(this::isSeconded), Arrays.stream(vouched))
-            .distinct()
-            .limit(MAX_SHARED)
-            .sorted()
-            .toArray();
   }
 
-  private boolean isSeconded(long digest) {
-    return answers.values().stream().filter(it -> contains(it, digest)).count() > job.collusion();
+  boolean has(PeerId machine) {
+    return digests.contains(Recall.digest(specimen, machine));
   }
 
-  private static boolean contains(long[] sorted, long digest) {
-    return Arrays.binarySearch(sorted, digest) >= 0;
-  }
-
-  private static long digest(PeerId peer, Hash specimen) {
-    return Hasher.of("pass 1").add(peer.bytes()).add(specimen).hash().a();
+  List<Integer> all() {
+    return List.copyOf(digests);
   }
 }

@@ -129,6 +129,7 @@ public final class Work {
             payloads,
             lender,
             ledgerLookups,
+            certifier.foldedItems(),
             scrutiny,
             () -> finder().thievesWaiting(),
             () -> finder().pledgingPeers());
@@ -209,6 +210,7 @@ public final class Work {
             Optional.ofNullable(roots.of(Hash.from(message.getAuditNotice().getJobId())))
                 .ifPresent(root -> root.quarantine.hear(from, message.getAuditNotice()));
         case SPECIMEN -> receive(from, message.getSpecimen());
+        case ITEM -> certifier.foldedItems().receive(from, message.getItem());
         case KIND_NOT_SET -> ignoreUnknown();
       }
     } finally {

@@ -61,8 +61,8 @@ class SourcesTest {
 
   @Test
   void aFullListMayLackVoters() {
-    assertThat(FactSources.areAll(FactSources.voters(List.of(padded(fact(), 255))))).isTrue();
-    assertThat(FactSources.areAll(FactSources.voters(List.of(padded(fact(), 256))))).isFalse();
+    assertThat(FactSources.listsAll(padded(fact(), 255))).isTrue();
+    assertThat(FactSources.listsAll(padded(fact(), 256))).isFalse();
   }
 
   @Test
@@ -80,20 +80,22 @@ class SourcesTest {
   void norMarkAFactAsScreenedAlone() {
     Fact half = signedAbove(fact(3, 4), true, false);
 
-    assertThat(verify(signedAbove(fact(3, 4), true, true)).fact().getScreened()).isTrue();
-    assertThat(verify(half).fact().getScreened()).isFalse();
-    assertRefused(half.toBuilder().setScreened(true).build());
+    assertThat(verify(signedAbove(fact(3, 4), true, true)).fact().getScreenedForList())
+        .containsExactly(7L);
+    assertThat(verify(half).fact().getScreenedForList()).isEmpty();
+    assertRefused(half.toBuilder().addScreenedFor(7).build());
+    assertRefused(signedAbove(fact(3, 4), true, true).toBuilder().addScreenedFor(8).build());
   }
 
   /** With a vote of host 1, 2 and so on for each mark. */
   private Fact signedAbove(Fact part, boolean... screened) {
-    SignedNotes notes = SignedNotes.of(CheckItem.newBuilder().addFacts(part).build());
+    SignedNotes notes =
+        SignedNotes.of(CheckItem.newBuilder().addFacts(part).addScreenedFor(7).build());
     Fact.Builder fact = fact().toBuilder();
     for (int i = 0; i < screened.length; i++) {
       var claim = Facts.Claim.of(fact(), script.job.id(), script.id(i + 1));
       fact.addAllVotes(
-          Facts.sign(
-              List.of(claim), List.of(notes.digest(screened[i] ? 1 : 0)), script.signer(i + 1)));
+          Facts.sign(List.of(claim), List.of(notes.path(screened[i])), script.signer(i + 1)));
     }
     notes.addTo(script.job, fact);
     return fact.build();

@@ -69,11 +69,11 @@ class SignedBodiesTest {
             Blob: 1 2 3
             Charter.Body: 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 100
             Charter.Shares: 1 2
-            CheckItem: 1 2 3 4 5 6 7 20
+            CheckItem: 1 2 3 4 5 6 7 20 21
             CheckItem.Step: 1 2 3
             CheckItem.Witness: 1 2 3
             Credential: 1 2 3
-            Fact: 1 2 3 4 6 7 8 9
+            Fact: 1 2 3 4 6 7 8 9 10 11
             Fact.Source: 1 2
             Fact.Voter: 1 2
             Failure: 1 2 3 4 5 6

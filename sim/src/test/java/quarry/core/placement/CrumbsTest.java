@@ -47,7 +47,6 @@ class CrumbsTest extends Stage {
 
   /** It is never flushed, and so needs no checkers. */
   private Batcher newBatcher() {
-    return new Batcher(
-        script.env, site.account(), graph, null, null, (fact, _) -> fact, (_, _) -> {});
+    return new Batcher(script.env, site.account(), graph, null, null, null, (_, _) -> {});
   }
 }

@@ -2,6 +2,7 @@ package quarry.core.placement;
 
 import java.util.List;
 import quarry.core.Script;
+import quarry.core.checks.FoldedItems;
 import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
@@ -47,6 +48,7 @@ abstract class Stage implements Prover {
             script.peer.payloads(),
             new Lender(script.env, script.standing),
             new LedgerLookups(script.env, script.members),
+            new FoldedItems(script.env, script.members),
             new VoteThreshold(script.env, lies, Defences.DEFAULT),
             () -> 0,
             () -> 0),

@@ -24,22 +24,14 @@ class CostOfAConvictionTest {
   @ParameterizedTest
   @CsvSource({"ROUNDS", "WIDE_ROUNDS", "BINARY"})
   void fourLiarsCostUnderAHundredthOfAJob(Shape shape) {
-    assertCost(shape, 0, 0);
+    assertCost(1, shape, 0, 1.0 / 15);
   }
 
   /** A lost voter may have shared a convict's bug, and checked it. */
   @ParameterizedTest
   @CsvSource({"ROUNDS", "WIDE_ROUNDS", "BINARY"})
-  void withALostVoterTheJobIsDoneAgainOnce(Shape shape) {
-    assertCost(shape, 1, 1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "finished work is folded, so no part can be redone alone",
-      withExceptions = AssertionError.class)
-  void orOnlyWhatThatVoterSignedWithAConvict() {
-    assertCost(Shape.BINARY, 1, 0);
+  void alsoWithALostVoter(Shape shape) {
+    assertCost(1, shape, 1, 1.0 / 15);
   }
 
   @Test
@@ -48,28 +40,17 @@ class CostOfAConvictionTest {
       withExceptions = AssertionError.class)
   void allTheirExtraWorkIsUnderATwentiethOfAJob() {
     assertATwentieth(0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "panels of six take about 1% more: journal/bugs/a-bug-fails-a-sound-job.md",
-      withExceptions = AssertionError.class)
-  void alsoBesideARedo() {
     assertATwentieth(1);
   }
 
   private static void assertATwentieth(int lostPeers) {
     for (long seed = 1; seed <= 12; seed++) {
-      assertCost(seed, Shape.WIDE_ROUNDS, lostPeers, lostPeers, 0, 1.0 / 20);
+      assertCost(seed, Shape.WIDE_ROUNDS, lostPeers, 1.0 / 20);
     }
   }
 
-  private static void assertCost(Shape shape, int lostPeers, int redos) {
-    assertCost(1, shape, lostPeers, redos, 1.0 / 30, 1.0 / 15);
-  }
+  private static void assertCost(long seed, Shape shape, int lostPeers, double extraShare) {
 
-  private static void assertCost(
-      long seed, Shape shape, int lostPeers, int redos, double backupShare, double extraShare) {
     Grid grid = Grid.fast(seed, Fleet.uniform(PEERS));
     List<Host> liars = grid.hosts().subList(PEERS - LIARS, PEERS);
     for (int i = 0; i < LIARS; i++) {
@@ -82,15 +63,13 @@ class CostOfAConvictionTest {
     assertThat(grid.finish(3_000_000)).isTrue();
     assertThat(grid.report("convictions").violations()).isEmpty();
     assertThat(grid.hosts().getFirst().peer().work().lies().convictions()).hasSize(LIARS);
-    assertThat(grid.world().log().count("checks_outbreaks") > 0).isEqualTo(redos > 0);
+    assertThat(grid.world().log().count("checks_recalls") > 0).isEqualTo(lostPeers > 0);
     Books.Totals totals = order.books().totals();
     long onceUs = 2 * order.answer().cpuUs();
-    long discreditedUs = order.books().discreditedUs();
-    // A redo has backups of its own.
-    long redoUs = onceUs + (long) (onceUs * backupShare);
-    assertThat(discreditedUs).isLessThan(redos * redoUs + onceUs / 100);
+    assertThat(order.books().discreditedUs()).isLessThan(onceUs / 100);
+
     assertThat(totals.extraUs() + totals.abandonedUs())
         .as("with panels, specimens and backups")
-        .isLessThan(redos * onceUs + (long) (onceUs * extraShare));
+        .isLessThan((long) (onceUs * extraShare));
   }
 }

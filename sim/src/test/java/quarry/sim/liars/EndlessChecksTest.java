@@ -91,7 +91,7 @@ class EndlessChecksTest {
             .setSubmission(lie.getSubmission())
             .setItem(lie.getEntries(0).getItem())
             .setProof(LieProof.parseFrom(liar.work().lies().convictions().getFirst().proof()));
-    liar.membership().bulletins().publish("specimens 6", specimen.build().toByteString());
+    liar.membership().bulletins().publish(Outbreaks.TOPIC, specimen.build().toByteString());
 
     grid.world().runFor(30_000);
     assertThat(grid.hosts()).filteredOn(it -> it.machine().runningSteps() > 0).hasSize(PEERS - 1);

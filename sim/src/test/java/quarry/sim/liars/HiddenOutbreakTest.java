@@ -1,7 +1,6 @@
 package quarry.sim.liars;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -11,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +18,7 @@ import quarry.core.Peer;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
-import quarry.core.facts.LieProofs;
+import quarry.core.facts.Recall;
 import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -28,7 +26,6 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Membership;
 import quarry.model.Hash;
 import quarry.model.Hasher;
-import quarry.model.Malformed;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Host;
@@ -42,7 +39,6 @@ import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Specimen;
 import quarry.wire.SpecimenMessage;
-import quarry.wire.StepReport;
 import quarry.wire.Submission;
 import quarry.wire.Vote;
 
@@ -50,7 +46,6 @@ import quarry.wire.Vote;
 class HiddenOutbreakTest extends Outbreaks {
   private static final int PLACES_ON_THE_BOARD = 128;
 
-  private boolean isDecoyDue;
   private Consumer<Order> onSubmission = _ -> {};
   private int leaves = LEAVES;
 
@@ -124,7 +119,7 @@ class HiddenOutbreakTest extends Outbreaks {
     firstSeed = seed;
     Order order = withAFalseCertificate(2000, 0.5);
     keepOneOtherFaultyMachine();
-    takeThePlacesOf(order.chain().job());
+    takeAllPlaces();
     showTheBugToASoundChecker();
 
     assertRight();
@@ -138,7 +133,7 @@ class HiddenOutbreakTest extends Outbreaks {
     leaves = 3 * LEAVES;
     Order order = withOneFaultyMachineLeft();
     convict(others.getFirst());
-    takeThePlacesOf(order.chain().job());
+    takeAllPlaces();
     grid.world().runFor(8000);
     assertThat(order.isClosed()).isFalse();
     new Faults(grid).blackout(5000);
@@ -149,12 +144,12 @@ class HiddenOutbreakTest extends Outbreaks {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void anEarlierOutbreakOfTheJobHidesNoOtherBug(long seed) {
+  void anEarlierRecallOfTheJobHidesNoOtherBug(long seed) {
     firstSeed = seed;
     onSubmission =
         order -> {
           grid.world().runUntil(order::isSaved, 60_000);
-          publish(plottedOutbreak(order.chain().job(), 0));
+          publish(plottedRecall(order.chain().job(), 0));
         };
     withAFalseCertificate(2000, 0.5);
     showTheBugToASoundChecker();
@@ -253,7 +248,8 @@ class HiddenOutbreakTest extends Outbreaks {
     grid.world()
         .network()
         .filter((from, _, message) -> {
-          if (message.getWork().getSpecimen().hasPassed()) {
+          if (message.getWork().getSpecimen().hasTested()
+              && !message.getWork().getSpecimen().getTested().getFailed()) {
             passers.add(grid.hostOf(from));
           }
           return true;
@@ -262,12 +258,7 @@ class HiddenOutbreakTest extends Outbreaks {
     awaitConvictions(1);
     Host caller = grid.hosts().getFirst();
     LieProof proof = Conviction.parse(caller.peer().work().lies().convictions().getFirst().proof());
-    Hash name =
-        Hasher.of("specimen name 1")
-            .add(Facts.hash(proof.getBasis()))
-            .add(proof.getAnswer())
-            .hash();
-    var call = SpecimenMessage.newBuilder().setBasis(name.bytes());
+    var call = SpecimenMessage.newBuilder().setBasis(nameOf(proof).bytes());
     call.getRollCallBuilder().setJobId(order.chain().job().id().bytes()).setLongestMs(0);
 
     for (int i = 0; i < 20; i++) {
@@ -279,54 +270,31 @@ class HiddenOutbreakTest extends Outbreaks {
     assertThat(passers).isNotEmpty().doesNotContainAnyElementsOf(pair);
   }
 
-  @Test
-  void nobodyButItsSecondVoterMakesAnOutbreakASecondOne() {
-    Order order = submit(2000);
-    grid.world().runUntil(order::isSaved, 60_000);
-    Specimen.Builder first = plottedOutbreak(order.chain().job(), 0);
-    publish(first);
-
-    assertThatThrownBy(() -> publish(first.setSecondOutbreak(true))).isInstanceOf(Malformed.class);
-  }
-
   @Override
   Order submit(int leafMs) {
-    Misconduct.changeReports(grid.hosts().get(PEERS - 7), this::withDecoy);
+    tellDecoys();
     Order order = submit(leaves, leafMs);
     onSubmission.accept(order);
     return order;
   }
 
-  private StepReport withDecoy(StepReport truth) {
-    StepReport.Builder told = truth.toBuilder();
-    if (isDecoyDue && truth.getOutcome().hasValue()) {
-      told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 2));
-    }
-    return told.build();
-  }
-
-  private void awaitConvictions(int count) {
-    LieProofs lies = grid.hosts().getFirst().peer().work().lies();
-    assertThat(grid.world().runUntil(() -> lies.convictions().size() >= count, 60_000)).isTrue();
-  }
-
   /** A lie that is dated ahead outranks those of the next minutes. */
-  private void takeThePlacesOf(Job job) {
+  private void takeAllPlaces() {
     Env env = grid.hosts().getFirst().machine().env();
-    Job rival =
-        LongStream.iterate(1, i -> i + 1)
-            .mapToObj(i -> Submission.Body.newBuilder().setCollusion(1).setCreatedMs(i))
-            .map(body -> Job.verify(Job.sign(body, env.signer()), env.trust().signatures()))
-            .filter(it -> (it.scope().b() - job.scope().b()) % PLACES_ON_THE_BOARD == 0)
-            .findFirst()
-            .orElseThrow();
-    Specimen.Builder outbreak = plottedOutbreak(rival, 200_000);
-    publish(outbreak);
-    publish(outbreak.clearFalseAnswer().clearSecondVote());
+    var body = Submission.Body.newBuilder().setCollusion(1).setCreatedMs(1);
+    Job rival = Job.verify(Job.sign(body, env.signer()), env.trust().signatures());
+    Set<Integer> taken = new HashSet<>();
+    for (long aheadMs = 200_000; taken.size() < PLACES_ON_THE_BOARD; aheadMs++) {
+      Specimen.Builder recall = plottedRecall(rival, aheadMs);
+      if (taken.add(Math.floorMod(nameOf(recall.getProof()).b(), PLACES_ON_THE_BOARD))) {
+        publish(recall);
+        publish(recall.clearAlarms());
+      }
+    }
   }
 
   /** Of members who never come, on an item that leads to no answer. */
-  private Specimen.Builder plottedOutbreak(Job job, long aheadMs) {
+  private Specimen.Builder plottedRecall(Job job, long aheadMs) {
     long wallMs = grid.hosts().getFirst().machine().env().clock().wallMs() + aheadMs;
     CheckItem item = Facts.dated(CheckItem.getDefaultInstance(), job, wallMs);
     Hash taskId = job.taskId(item.getTask());
@@ -341,24 +309,23 @@ class HiddenOutbreakTest extends Outbreaks {
     Hash truth = Hasher.of("truth").hash();
     Hash falsehood = Hasher.of("falsehood").hash();
     Vote lie = voteFor.apply(falsehood);
-    return Specimen.newBuilder()
-        .setSubmission(job.submission())
-        .setItem(item)
-        .setProof(
-            LieProof.newBuilder()
-                .setBasis(Facts.basis(job, item))
-                .setTaskId(taskId.bytes())
-                .setAnswer(truth.bytes())
-                .addAllPanel(Stream.generate(() -> voteFor.apply(truth)).limit(4).toList())
-                .setLieMask(Facts.mask(falsehood, Facts.signerOf(lie).peer()).bytes())
-                .setLie(lie)
-                .setFoundMs(wallMs))
-        .setFalseAnswer(falsehood.bytes())
-        .setSecondVote(voteFor.apply(falsehood));
-  }
-
-  private void assertRight() {
-    assertThat(grid.finish(900_000)).isTrue();
-    assertThat(grid.report("hidden outbreak").violations()).isEmpty();
+    Specimen.Builder specimen =
+        Specimen.newBuilder()
+            .setSubmission(job.submission())
+            .setItem(item)
+            .setProof(
+                LieProof.newBuilder()
+                    .setBasis(Facts.basis(job, item))
+                    .setTaskId(taskId.bytes())
+                    .setAnswer(truth.bytes())
+                    .addAllPanel(Stream.generate(() -> voteFor.apply(truth)).limit(4).toList())
+                    .setLieMask(Facts.mask(falsehood, Facts.signerOf(lie).peer()).bytes())
+                    .setLie(lie)
+                    .setFoundMs(wallMs));
+    for (int i = 0; i < 2; i++) {
+      Signer keeper = cooperative.newSigner(cooperative.newOwner(0));
+      specimen.addAlarms(Recall.alarm(job, nameOf(specimen.getProof()), List.of(), keeper));
+    }
+    return specimen;
   }
 }

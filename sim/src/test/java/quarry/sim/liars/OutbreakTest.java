@@ -17,8 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.facts.FactSources;
-import quarry.core.facts.Facts;
+import quarry.core.facts.Recall;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Signer;
+import quarry.core.job.Job;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Bulletins;
 import quarry.model.Hash;
@@ -33,6 +35,7 @@ import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
+import quarry.wire.Alarm;
 import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.ClientReply;
@@ -167,7 +170,7 @@ class OutbreakTest extends Outbreaks {
           }
           List<Bulletin> specimens =
               message.getMembers().getBulletins().getBulletinsList().stream()
-                  .filter(it -> it.getTopic().equals("specimens 6"))
+                  .filter(it -> it.getTopic().equals(TOPIC))
                   .toList();
           // A checker's own panel may come first, and sends it no dissent.
           if (lost.isEmpty() && !specimens.isEmpty()) {
@@ -199,7 +202,7 @@ class OutbreakTest extends Outbreaks {
 
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(grid.report("outbreak").violations()).isEmpty();
-    assertThat(grid.world().log().count("checks_alarms")).isZero();
+    assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
     assertThat(Set.copyOf(senders)).as("peers pass the item on").hasSizeGreaterThan(2);
   }
 
@@ -275,7 +278,7 @@ class OutbreakTest extends Outbreaks {
 
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(grid.report("bulky").violations()).isEmpty();
-    assertThat(grid.world().log().count("checks_outbreaks")).isGreaterThanOrEqualTo(PEERS - 2);
+    assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
   }
 
   @Test
@@ -287,7 +290,7 @@ class OutbreakTest extends Outbreaks {
 
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(grid.world().log().count("checks_specimens_failed")).isPositive();
-    assertThat(grid.world().log().count("checks_alarms")).isZero();
+    assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
     assertThat(grid.report("spoilt specimen").violations()).isEmpty();
   }
 
@@ -298,7 +301,7 @@ class OutbreakTest extends Outbreaks {
     // A field that comes again is merged into the earlier one.
     var change = Specimen.newBuilder().setItem(CheckItem.newBuilder().setFuel(1)).build();
     message.getMembersBuilder().getBulletinsBuilder().getBulletinsBuilderList().stream()
-        .filter(it -> it.getTopic().equals("specimens 6"))
+        .filter(it -> it.getTopic().equals(TOPIC))
         .forEach(it -> it.setNews(it.getNews().concat(change.toByteString())));
   }
 
@@ -317,7 +320,7 @@ class OutbreakTest extends Outbreaks {
     assertThat(outsider.peer().work().lies().convictions()).hasSize(1);
     assertThat(trialMicros(outsider)).isZero();
     assertThat(grid.hosts()).filteredOn(it -> trialMicros(it) > 0).hasSizeGreaterThan(PEERS / 2);
-    assertThat(grid.world().log().count("checks_outbreaks")).isZero();
+    assertThat(grid.world().log().count("checks_recalls")).isZero();
     assertThat(grid.world().log().count("work_discredited")).isZero();
   }
 
@@ -379,7 +382,7 @@ class OutbreakTest extends Outbreaks {
     "60, 11, true",
     "60, 20, true"
   })
-  void aJobIsDoneAgainIfAVoterBesideTheConvictHasLeft(int peers, int leavers, boolean isRedone) {
+  void aJobIsRecalledIfAVoterBesideTheConvictHasLeft(int peers, int leavers, boolean isRedone) {
     grid = Grid.fast(1, Fleet.uniform(peers));
     Host liar = grid.hosts().getLast();
     infect(liar, 2000);
@@ -389,8 +392,7 @@ class OutbreakTest extends Outbreaks {
     convict(liar);
     runUntilDone(order, 0.99);
 
-    assertThat(
-            grid.world().runUntil(() -> grid.world().log().count("checks_outbreaks") > 0, 30_000))
+    assertThat(grid.world().runUntil(() -> grid.world().log().count("checks_recalls") > 0, 30_000))
         .as("with no long wait for those who have been away since the conviction")
         .isEqualTo(isRedone);
     assertThat(order.isClosed()).isNotEqualTo(isRedone);
@@ -413,9 +415,8 @@ class OutbreakTest extends Outbreaks {
 
   /** With tasks of 250 s the job takes over ten hours of CPU. */
   @ParameterizedTest
-  @CsvSource({"250000, 0, false", "2000, 13, false", "2000, 0, true"})
-  void alsoInALargeOrOldJobOrIfNobodyRemembersThem(int leafMs, int ageHours, boolean forget) {
-    areVotersForgotten = forget;
+  @CsvSource({"250000, 0", "2000, 13", "2000, 0"})
+  void alsoInALargeOrOldJob(int leafMs, int ageHours) {
     Order order = withAFalseCertificate(leafMs, 0.93);
     Faults faults = new Faults(grid);
     pair.forEach(host -> faults.destroy(host, false));
@@ -480,7 +481,7 @@ class OutbreakTest extends Outbreaks {
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(servers).isNotEmpty();
     assertThat(grid.report("withheld item").violations()).isEmpty();
-    assertThat(grid.world().log().count("checks_outbreaks")).isZero();
+    assertThat(grid.world().log().count("checks_recalls")).isZero();
   }
 
   @Test
@@ -559,7 +560,7 @@ class OutbreakTest extends Outbreaks {
     assertThat(madeUp).isNotEmpty();
     assertThat(called).doesNotContainAnyElementsOf(madeUp);
     assertThat(grid.report("padded").violations()).isEmpty();
-    assertThat(grid.world().log().count("checks_outbreaks")).isZero();
+    assertThat(grid.world().log().count("checks_recalls")).isZero();
   }
 
   @ParameterizedTest
@@ -662,7 +663,7 @@ class OutbreakTest extends Outbreaks {
     firstSeed = seed;
     withOneFaultyMachineLeft();
     SimNetwork.Undo loss =
-        grid.world().network().filter((_, _, it) -> !it.getWork().getSpecimen().hasAlarm());
+        grid.world().network().filter((_, _, it) -> !it.getWork().getSpecimen().hasAlarmed());
     convict(others.getFirst());
     grid.world().runFor(300_000);
     assertThat(grid.world().log().count("checks_alarms")).isPositive();
@@ -759,7 +760,7 @@ class OutbreakTest extends Outbreaks {
   }
 
   @Test
-  void aLiarCannotSecondItselfNorCiteAVoteForTheTruth() throws InvalidProtocolBufferException {
+  void oneMemberRecallsNothingAndClearsNobody() throws InvalidProtocolBufferException {
     Host liar = pair.getFirst();
     infect(liar, 2000);
     List<Bulletin> news = new ArrayList<>();
@@ -775,23 +776,35 @@ class OutbreakTest extends Outbreaks {
     Specimen specimen =
         Specimen.parseFrom(
             news.stream()
-                .filter(it -> it.getTopic().equals("specimens 6"))
+                .filter(it -> it.getTopic().equals(TOPIC))
                 .findFirst()
                 .orElseThrow()
                 .getNews());
-    Fact told =
-        falseFacts.getFirst().toBuilder().setTaskId(specimen.getProof().getTaskId()).build();
-    Hash basis = Facts.hash(specimen.getProof().getBasis());
-    Specimen.Builder outbreak = specimen.toBuilder().setFalseAnswer(Facts.answer(told).bytes());
+    Job job = grid.orders().getFirst().chain().job();
+    Hash name = nameOf(specimen.getProof());
+    List<Integer> all = List.of(1, 2, 3);
+    Alarm own = Recall.alarm(job, name, all, liar.machine().env().signer());
+    Signer second = pair.getLast().machine().env().signer();
+    Alarm other = Recall.alarm(job, name, all.subList(0, 1), second);
 
-    assertThatThrownBy(() -> publish(outbreak.setSecondVote(specimen.getProof().getLie())))
-        .isInstanceOf(Malformed.class);
-    assertThatThrownBy(() -> publish(outbreak.setSecondVote(specimen.getProof().getPanel(0))))
-        .isInstanceOf(Malformed.class);
-    Machine second = pair.getLast().machine();
-    var claim = Facts.Claim.of(told, basis, second.id());
-    publish(outbreak.setSecondVote(Facts.sign(List.of(claim), second.env().signer()).getFirst()));
-    assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
+    for (List<Alarm> forged :
+        List.of(
+            List.of(own),
+            List.of(own, own),
+            List.of(own, other.toBuilder().addPasses(2).build()),
+            List.of(own, Recall.alarm(job, job.id(), all, second)))) {
+      assertThatThrownBy(() -> publish(specimen.toBuilder().addAllAlarms(forged)))
+          .isInstanceOf(Malformed.class);
+    }
+    assertThat(grid.world().log().count("checks_recalls")).isZero();
+    publish(specimen.toBuilder().addAlarms(own).addAlarms(other));
+    assertThat(grid.world().log().count("checks_recalls")).isPositive();
+    var signatures = liar.machine().env().trust().signatures();
+    assertThat(Recall.of(job, name, List.of(own, other), signatures).size()).isOne();
+    Alarm none = Recall.alarm(job, name, List.of(), others.getFirst().machine().env().signer());
+    assertThat(Recall.of(job, name, List.of(none, own, other), signatures).size())
+        .as("nor does one of three take a machine off the list")
+        .isOne();
   }
 
   private void assertNoWrongValue(Order order, long seed) {

@@ -12,7 +12,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import quarry.core.facts.Conviction;
+import quarry.core.facts.Facts;
+import quarry.core.facts.LieProofs;
 import quarry.core.identity.PeerId;
+import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -28,6 +32,7 @@ import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.CheckMessage;
 import quarry.wire.Fact;
+import quarry.wire.LieProof;
 import quarry.wire.Message;
 import quarry.wire.Specimen;
 import quarry.wire.StepOrder;
@@ -35,6 +40,7 @@ import quarry.wire.StepReport;
 
 /** Machines with one bug, in a job of over 16 MiB. All times are simulated. */
 abstract class Outbreaks {
+  static final String TOPIC = "specimens 6";
   static final int PEERS = 20;
   static final int LEAVES = 160;
   static final JobFiles LARGE = new JobFiles(5 << 20, 12 << 20);
@@ -44,9 +50,10 @@ abstract class Outbreaks {
   static final long SWEEPS = Long.getLong("outbreak.sweeps", 1);
 
   long firstSeed = FIRST_SEED;
-  boolean areVotersForgotten;
+
   Grid grid;
   Researcher researcher;
+  boolean isDecoyDue;
   List<Host> pair;
   List<Host> others;
   final List<Host> cured = new ArrayList<>();
@@ -74,15 +81,6 @@ abstract class Outbreaks {
     faultyTasks.clear();
     falseFacts.clear();
     meetsOne = _ -> false;
-    if (areVotersForgotten) {
-      grid.hosts().forEach(host -> changeMessages(host, (_, message) -> forgetVoters(message)));
-    }
-  }
-
-  private static void forgetVoters(Message.Builder message) {
-    if (message.getWork().getSpecimen().hasPassed()) {
-      message.getWorkBuilder().getSpecimenBuilder().getPassedBuilder().clearIsAnswer();
-    }
   }
 
   Order withOneFaultyMachineLeft() {
@@ -216,7 +214,7 @@ abstract class Outbreaks {
               return !message.getWork().hasCheck() || isOfPair.test(from) == isOfPair.test(to);
             });
     meetOne(pair);
-    grid.world().runUntil(() -> passedUp[0], 100L * leafMs);
+    grid.world().runUntil(() -> passedUp[0] || grid.orders().getLast().isClosed(), 100L * leafMs);
     grid.world().runFor(200);
     draw.undo();
     return passedUp[0] && grid.world().log().count("lies_proven") == 0;
@@ -247,8 +245,38 @@ abstract class Outbreaks {
     return told.build();
   }
 
+  /** Once they are due, one more machine lies in a way of its own. */
+  void tellDecoys() {
+    Misconduct.changeReports(grid.hosts().get(PEERS - 7), this::withDecoy);
+  }
+
+  StepReport withDecoy(StepReport truth) {
+    StepReport.Builder told = truth.toBuilder();
+    if (isDecoyDue && truth.getOutcome().hasValue()) {
+      told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 2));
+    }
+    return told.build();
+  }
+
+  void awaitConvictions(int count) {
+    LieProofs lies = grid.hosts().getFirst().peer().work().lies();
+    assertThat(grid.world().runUntil(() -> lies.convictions().size() >= count, 60_000)).isTrue();
+  }
+
+  void assertRight() {
+    assertThat(grid.finish(900_000)).isTrue();
+    assertThat(grid.report("outbreak").violations()).isEmpty();
+  }
+
+  static Hash nameOf(LieProof proof) {
+    return Hasher.of("specimen name 1")
+        .add(Facts.hash(proof.getBasis()))
+        .add(proof.getAnswer())
+        .hash();
+  }
+
   void publish(Specimen.Builder specimen) {
     var board = grid.hosts().getFirst().peer().membership().bulletins();
-    board.publish("specimens 6", specimen.build().toByteString());
+    board.publish(TOPIC, specimen.build().toByteString());
   }
 }

@@ -1,0 +1,112 @@
+package quarry.core.facts;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.identity.Signatures;
+import quarry.core.identity.Signer;
+import quarry.core.job.Job;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Malformed;
+import quarry.wire.Alarm;
+import quarry.wire.Fact;
+
+/**
+ * The word of a job's keepers on who has passed one specimen, given since not all its voters have.
+ * From then on a fact counts only if no step at or below it can stand on the others alone.
+ */
+public final class Recall {
+  /** Of one job. Their names must fit what release 0.5.0 allows a result in unknown fields. */
+  public static final int MAX_PER_JOB = 24;
+
+  /** In one alarm. At f = 3, as many alarms as are used still fit in a bulletin. */
+  public static final int MAX_PASSES = 32_000;
+
+  private final Hash specimen;
+
+  /** Sorted digests. */
+  private final int[] passes;
+
+  private Recall(Hash specimen, int[] passes) {
+    this.specimen = specimen;
+    this.passes = passes;
+  }
+
+  /** Throws {@link Malformed} unless enough different members have signed the alarms. */
+  public static Recall of(Job job, Hash specimen, List<Alarm> alarms, Signatures signatures) {
+    Malformed.unless(alarms.size() <= mostAlarms(job), "a recall is padded");
+    List<Identity> signers =
+        alarms.stream().map(it -> signerOf(job, specimen, it, signatures)).toList();
+    Malformed.unless(
+        signers.size() >= leastAlarms(job) && job.electorate().count(signers) == signers.size(),
+        "a recall needs the alarms of more members");
+    int[] all =
+        alarms.stream()
+            .flatMapToInt(it -> it.getPassesList().stream().mapToInt(Integer::intValue).distinct())
+            .sorted()
+            .toArray();
+    int f = job.collusion();
+    // Those that over f keepers list, so that no liar can clear a machine.
+    return new Recall(
+        specimen,
+        IntStream.range(f, all.length)
+            .filter(i -> all[i] == all[i - f])
+            .map(i -> all[i])
+            .distinct()
+            .toArray());
+  }
+
+  public static int leastAlarms(Job job) {
+    return Math.max(2, job.collusion() + 1);
+  }
+
+  /** With so many, no liars can take a machine off the list either. */
+  public static int mostAlarms(Job job) {
+    return leastAlarms(job) + job.collusion();
+  }
+
+  public static Alarm alarm(Job job, Hash specimen, List<Integer> passes, Signer signer) {
+    Alarm unsigned = Alarm.newBuilder().addAllPasses(passes).build();
+    return unsigned.toBuilder().setSignature(signer.sign(hash(job, specimen, unsigned))).build();
+  }
+
+  /** Throws {@link Malformed} on a forgery. */
+  public static Identity signerOf(Job job, Hash specimen, Alarm alarm, Signatures signatures) {
+    Malformed.unless(alarm.getPassesCount() <= MAX_PASSES, "an alarm is padded");
+    return signatures.signer(hash(job, specimen, alarm), alarm.getSignature());
+  }
+
+  private static Hash hash(Job job, Hash specimen, Alarm alarm) {
+    Hasher hasher = Hasher.of("alarm 2").add(job.scope()).add(specimen);
+    alarm.getPassesList().forEach(hasher::add);
+    return hasher.hash();
+  }
+
+  /** In the longest list, under one machine in 100,000 is taken for another that has passed. */
+  public static int digest(Hash specimen, PeerId machine) {
+    return (int) Hasher.of("pass 2").add(specimen).add(machine.key()).hash().a();
+  }
+
+  /** How a fact or an item names the specimen. */
+  public long name() {
+    return specimen.a();
+  }
+
+  public int size() {
+    return passes.length;
+  }
+
+  /** Keepers may issue several for one specimen, and all peers come to keep the highest. */
+  public int rank() {
+    return Math.min(passes.length, MAX_PASSES) << 16 | (Arrays.hashCode(passes) & 0xffff);
+  }
+
+  /** Of a verified fact. */
+  public boolean spares(Job job, Fact fact) {
+    return FactSources.isClear(
+        job, fact, specimen, it -> Arrays.binarySearch(passes, digest(specimen, it)) >= 0);
+  }
+}

@@ -1,0 +1,191 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import quarry.core.facts.FactSources;
+import quarry.sim.faults.Faults;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.wire.CheckItem;
+import quarry.wire.Fact;
+import quarry.wire.Message;
+import quarry.wire.Progress;
+
+/** After a conviction only the steps that stand on untested voters are done again. */
+class RecallTest extends Outbreaks {
+  private boolean areItemsFalse;
+
+  /** Each is the first of twenty, of which one gives a false certificate. */
+  static LongStream seeds() {
+    return LongStream.range(0, 3 * SWEEPS).map(i -> FIRST_SEED + 20 * i);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aFalseStepIsUndoneAndMostOfTheJobIsNot(long seed) {
+    firstSeed = seed;
+    Order order = withOneFaultyMachineLeft();
+    convict(others.getFirst());
+
+    assertRight();
+    assertThat(count("checks_recalls")).isPositive();
+    assertThat(redone(order)).isLessThan(0.25);
+  }
+
+  @Test
+  void aJobWithMoreVotersThanAFactListsRunsOnce() {
+    grid = Grid.fast(FIRST_SEED, Fleet.uniform(300));
+    Order order = withALiarAndLeavers(JobSpec.of(Shape.BINARY, 6000, 2000), 15);
+
+    assertRight();
+    assertThat(FactSources.listsAll(outcomeOf(order))).isFalse();
+    assertThat(redone(order)).isLessThan(0.02);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BINARY, 600",
+    "WIDE, 600",
+    "SKEWED, 600",
+    "ROUNDS, 600",
+    "WIDE_ROUNDS, 600",
+    "STENCIL, 600",
+    "BULKY, 600",
+    "SHARED, 600",
+    "GAME, 20000"
+  })
+  void soDoesOneOfAnyShape(Shape shape, int leaves) {
+
+    makeGrid(FIRST_SEED);
+    Order order = withALiarAndLeavers(JobSpec.of(shape, leaves, 2000), 2);
+
+    assertRight();
+    assertThat(redone(order)).isLessThan(0.1);
+  }
+
+  @Test
+  void itsAccountHasAllOfItsWork() {
+    Order order = withALiarAndLeavers(JobSpec.of(Shape.BINARY, 600, 2000), 2);
+    assertRight();
+
+    Progress account = order.chain().record().getEnd().getMotion().getAccount().getProgress();
+    assertThat(
+            (double) (account.getCpuMicros() - account.getReworkCpuMicros())
+                / order.answer().cpuUs())
+        .isBetween(0.9, 1.1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void itemsThatAreFalsifiedOnTheirWayCostOnlyWork(long seed) {
+    firstSeed = seed;
+    areItemsFalse = true;
+    withOneFaultyMachineLeft();
+    convict(others.getFirst());
+
+    assertRight();
+    assertThat(count("checks_items_lost")).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theRepairOutlivesTheRootsHolder(long seed) {
+    firstSeed = seed;
+    withOneFaultyMachineLeft();
+    convict(others.getFirst());
+    assertThat(grid.world().runUntil(() -> count("checks_items_unfolded") > 0, 400_000)).isTrue();
+    Host holder =
+        grid.pick(1, it -> it.machine().monitor().value("checks_items_unfolded") > 0).getFirst();
+    grid.world().runFor(200);
+    new Faults(grid).crash(holder, false, 30_000);
+
+    assertRight();
+    assertThat(redone(grid.orders().getFirst())).isLessThan(0.5);
+  }
+
+  /**
+   * No second machine is left to fail the test, and an earlier recall has spared the false step.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aBugThatShowsOnlyDuringARepairIsUndoneToo(long seed) {
+    firstSeed = seed;
+    Order order = withAFalseCertificate(2000, 0.5);
+    keepOneOtherFaultyMachine();
+    List<Host> sound =
+        grid.hosts().subList(1, PEERS - 7).stream()
+            .filter(it -> !order.chain().committee().peers().contains(it.machine().id()))
+            .toList();
+    runUntilDone(order, 0.5);
+    sound.subList(0, 4).forEach(it -> new Faults(grid).destroy(it, false));
+    isDecoyDue = true;
+    awaitConvictions(1);
+    grid.world().runFor(15_000);
+    pair.forEach(it -> new Faults(grid).destroy(it, false));
+    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 400_000)).isTrue();
+    // The steps that are done again are then all its own, and checked by one sound machine.
+    grid.hosts().stream()
+        .filter(it -> !it.isGone() && !others.contains(it) && it != sound.getLast())
+        .forEach(it -> it.peer().work().setSlots(0));
+    meetOne(others);
+    assertThat(grid.world().runUntil(() -> faultyTasks.size() == 2, 60_000)).isTrue();
+    grid.hosts().stream().filter(it -> !it.isGone()).forEach(it -> it.peer().work().setSlots(1));
+
+    assertRight();
+    assertThat(outcomeOf(order).getScreenedForCount()).isEqualTo(2);
+  }
+
+  @Override
+  Order submit(int leafMs) {
+    tellDecoys();
+    if (areItemsFalse) {
+      grid.hosts().forEach(host -> changeMessages(host, (_, it) -> falsifyItem(it)));
+    }
+    return submit(3 * LEAVES, leafMs);
+  }
+
+  /** A field that comes again is merged into the earlier one. */
+  private static void falsifyItem(Message.Builder message) {
+    ByteString item = message.getWork().getItem().getItem();
+    if (!item.isEmpty()) {
+      ByteString change = CheckItem.newBuilder().setDatedMs(Long.MAX_VALUE).build().toByteString();
+      message.getWorkBuilder().getItemBuilder().setItem(item.concat(change));
+    }
+  }
+
+  private Order withALiarAndLeavers(JobSpec spec, int leavers) {
+    Host liar = grid.hosts().getLast();
+    Cast.alone(liar, Lie.ALWAYS_WRONG, 40_000);
+    Order order = grid.start().newResearcher(0).submit(spec, 1);
+    grid.world().runFor(25_000);
+    grid.hosts().stream()
+        .filter(it -> it != liar && !order.chain().committee().peers().contains(it.machine().id()))
+        .limit(leavers)
+        .forEach(it -> new Faults(grid).destroy(it, false));
+    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 900_000)).isTrue();
+    return order;
+  }
+
+  private static Fact outcomeOf(Order order) {
+    return order.chain().record().getEnd().getMotion().getOutcome();
+  }
+
+  private static double redone(Order order) {
+    return order.books().discreditedUs() / (2.0 * order.answer().cpuUs());
+  }
+
+  private long count(String name) {
+    return grid.world().log().count(name);
+  }
+}
