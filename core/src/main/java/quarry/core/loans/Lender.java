@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
@@ -58,6 +59,13 @@ public final class Lender {
 
   public boolean isIdle() {
     return loans.isEmpty() && repaid.isEmpty();
+  }
+
+  /** The tickets of the loans that the peer has not yet said that it holds. */
+  public LongStream unconfirmedAt(PeerId holder) {
+    return loans.values().stream()
+        .filter(loan -> !loan.confirmed && loan.holder.equals(holder))
+        .mapToLong(loan -> loan.ticket);
   }
 
   public void reported(Identity from, LoanMessage.Report report) {

@@ -75,7 +75,7 @@ final class ColdLoans {
   private boolean isFirstOfItsResearcher(Demand demand) {
     return demand.attainedMicros() == 0
         && !warmPeers.has(env.self().peer(), demand.researcher())
-        && warmPeers.of(demand.researcher()).isEmpty();
+        && !warmPeers.hasAny(demand.researcher());
   }
 
   /** A loan that is late may only be waiting for a start, and a second run would make one more. */

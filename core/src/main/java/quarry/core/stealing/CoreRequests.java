@@ -191,9 +191,9 @@ final class CoreRequests {
 
   /** Whether it is a new root, which its keeper has left to the peers that have a worker for it. */
   private boolean isBetterOffElsewhere(Demand demand) {
-    return !warmPeers.has(env.self().peer(), demand.researcher())
-        && demand.attainedMicros() == 0
-        && !warmPeers.of(demand.researcher()).isEmpty();
+    return demand.attainedMicros() == 0
+        && warmPeers.hasAny(demand.researcher())
+        && !warmPeers.has(env.self().peer(), demand.researcher());
   }
 
   private static Comparator<PeerId> nearestTo(Job job) {

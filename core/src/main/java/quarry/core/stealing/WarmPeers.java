@@ -1,8 +1,10 @@
 package quarry.core.stealing;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
@@ -37,6 +39,10 @@ final class WarmPeers {
   private final Members members;
   private final Lru<PeerId, Told> told = new Lru<>(MAX_PEERS);
   private final Lru<Sent, Times> sent = new Lru<>(MAX_PEERS);
+
+  /** Every researcher in those two, or null if they have changed. */
+  private @Nullable Set<Long> named;
+
   private Set<Long> announced = Set.of();
 
   WarmPeers(Env env, Members members) {
@@ -65,6 +71,7 @@ final class WarmPeers {
   }
 
   void heard(PeerId peer, List<Long> tenants) {
+    named = null;
     Told before =
         tenants.isEmpty()
             ? told.remove(peer)
@@ -73,6 +80,12 @@ final class WarmPeers {
     if (before != null) {
       sent.keySet().removeIf(it -> it.peer().equals(peer) && isEnded(it, before, tenants));
     }
+  }
+
+  private void note(Sent work, long readyMs) {
+    sent.values().removeIf(it -> !isRecent(it));
+    sent.put(work, new Times(readyMs, env.clock().nowMs()));
+    named = null;
   }
 
   private static boolean isEnded(Sent it, Told before, List<Long> now) {
@@ -92,14 +105,14 @@ final class WarmPeers {
         !has(peer, researcher)
             ? nowMs + Timings.STARTS_OF_PATIENCE * startMs
             : before == null ? nowMs : before.readyMs();
-    sent.put(new Sent(peer, researcher), new Times(readyMs, nowMs));
+    note(new Sent(peer, researcher), readyMs);
     return Math.max(0, readyMs - nowMs);
   }
 
   /** The peer has lent this one a task that it spawned. */
   void hosts(PeerId peer, OwnerId researcher) {
     if (env.workers().tenants().startMs() > 0 && !peer.equals(env.self().peer())) {
-      sent.put(new Sent(peer, researcher), new Times(env.clock().nowMs(), env.clock().nowMs()));
+      note(new Sent(peer, researcher), env.clock().nowMs());
     }
   }
 
@@ -131,6 +144,20 @@ final class WarmPeers {
       }
     });
     return peers.stream().filter(members::isAlive).toList();
+  }
+
+  /** It is asked of each waiting root at each event, and mostly answered without a search. */
+  boolean hasAny(OwnerId researcher) {
+    if (named == null) {
+      named = new HashSet<>();
+      for (Told word : told.values()) {
+        named.addAll(word.tenants());
+      }
+      for (Sent it : sent.keySet()) {
+        named.add(it.researcher().key().a());
+      }
+    }
+    return named.contains(researcher.key().a()) && !of(researcher).isEmpty();
   }
 
   private boolean names(Told word, OwnerId researcher) {

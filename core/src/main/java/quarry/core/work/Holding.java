@@ -197,8 +197,11 @@ final class Holding {
     }
     Scheduler scheduler = share.site.services().scheduler();
     JobQueue account = share.site.account();
+    // Keepers stop believing each other if a root keeps coming back.
+    boolean isNext =
+        scheduler.isMakingRoomFor(account) || (isJobRoot() && !scheduler.isWarm(share.job.owner()));
     if (share.placement.isUnstarted(node())
-        && (scheduler.isCrowdedOut(account) || (isLate && !scheduler.isMakingRoomFor(account)))) {
+        && (scheduler.isCrowdedOut(account) || (isLate && !isNext))) {
       giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(depositor.hasHistory()));
       end(true);
     } else {

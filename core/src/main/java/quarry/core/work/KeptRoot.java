@@ -99,6 +99,7 @@ final class KeptRoot implements LendableTask, Offering {
   private BackupDeadline.Due due = BackupDeadline.Due.NOTHING;
   private boolean onOffer;
   private boolean isResumed;
+  private boolean hasBeenHeld;
   private long retryAtMs;
   private long lostMs;
   private long askAgainMs = Long.MAX_VALUE;
@@ -274,8 +275,11 @@ final class KeptRoot implements LendableTask, Offering {
       lending.setHasHistory(true);
       askAgain();
       putOnOffer();
-    } else {
+    } else if (isResumed || hasBeenHeld) {
       tellOthers(ByteString.EMPTY);
+    } else {
+      // In a full grid many new roots wait, and whoever lends one tells all its keepers.
+      tell(committee.getFirst(), ByteString.EMPTY);
     }
   }
 
@@ -411,6 +415,7 @@ final class KeptRoot implements LendableTask, Offering {
     long nowMs = env.clock().nowMs();
     last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
     due = BackupDeadline.Due.NOTHING;
+    hasBeenHeld = true;
     holdersLost += back == null && loan.isConfirmed() ? 1 : 0;
     lending.setHasHistory(true);
     lost = back == null || back.getDeposited() ? List.of(loan.asTicket()) : List.of();

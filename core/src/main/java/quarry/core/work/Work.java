@@ -424,7 +424,14 @@ public final class Work {
 
   private boolean wouldHost(JobQueue root) {
     return holdings.isAccepting()
+        && (scheduler.isWarm(root.job().owner()) || !hasWaitingLoan())
         && finder().isWorthHosting(new Demand(root.job(), root.attainedMicros()));
+  }
+
+  /** Roots that need a start are taken one at a time. Its own loans take a moment to arrive. */
+  private boolean hasWaitingLoan() {
+    return holdings.unstarted() > 0
+        || lender.unconfirmedAt(env.self().peer()).anyMatch(it -> holdings.byTicket(it) == null);
   }
 
   private boolean hasCore(JobShare share) {

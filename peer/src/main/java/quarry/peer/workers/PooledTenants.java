@@ -3,11 +3,17 @@ package quarry.peer.workers;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Tenants;
 
-/** The researchers in all the pools and in the annex, which ends its idle worker by itself. */
-record PooledTenants(List<WorkerPool> pools, Annex annex) implements Tenants {
+/**
+ * The researchers in all the pools and in the annex, which ends its idle worker by itself.
+ *
+ * @param stopBegun stops the task that a researcher's worker has begun unasked, if there is one
+ */
+record PooledTenants(List<WorkerPool> pools, Annex annex, Consumer<OwnerId> stopBegun)
+    implements Tenants {
   /** See journal/few-starts.md. */
   private static final long START_MS = 600;
 
@@ -31,6 +37,7 @@ record PooledTenants(List<WorkerPool> pools, Annex annex) implements Tenants {
 
   @Override
   public void dismiss(OwnerId researcher) {
+    stopBegun.accept(researcher);
     pools.forEach(pool -> pool.dismiss(researcher));
   }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.LastTries;
+import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Tenants;
 import quarry.core.kernel.Workers;
@@ -116,7 +117,8 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
                             launch(
                                 runtime,
                                 new Options(mib, options.jvmFlags(), options.niceness()))))));
-    tenants = new PooledTenants(shared.values().stream().distinct().toList(), annex);
+    tenants =
+        new PooledTenants(shared.values().stream().distinct().toList(), annex, this::stopBegun);
   }
 
   /** Starts the runtime's worker now, so that the first step does not wait for a JVM. */
@@ -378,11 +380,15 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     try {
       step.done.accept(report);
     } finally {
-      if (begun != null) {
-        begun.stop();
-        begun = null;
-      }
+      stopBegun(step.job.owner());
       annex.advance();
+    }
+  }
+
+  private void stopBegun(OwnerId researcher) {
+    if (begun != null && begun.job.owner().equals(researcher)) {
+      begun.stop();
+      begun = null;
     }
   }
 

@@ -168,7 +168,11 @@ final class LonePeer implements AutoCloseable {
 
   /** The live workers, which a heap that no other test uses tells from others. */
   List<ProcessHandle> processes() {
-    String flag = "-Xmx" + workers.heapMib() + "m";
+    return withHeap(workers.heapMib());
+  }
+
+  static List<ProcessHandle> withHeap(int mib) {
+    String flag = "-Xmx" + mib + "m";
     return ProcessHandle.current()
         .children()
         .filter(child -> child.info().commandLine().orElse("").contains(flag))

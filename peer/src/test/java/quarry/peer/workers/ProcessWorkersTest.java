@@ -134,6 +134,21 @@ class ProcessWorkersTest {
   }
 
   @Test
+  void aWorkerThatHasBegunATaskUnaskedCanBeDismissed() throws Exception {
+    Job job = job("spawn", FOR_EVER);
+    CompletableFuture<StepReport> report = new CompletableFuture<>();
+    workers.run(
+        job,
+        root(job),
+        it -> {
+          workers.tenants().dismiss(job.owner());
+          report.complete(it);
+        });
+    assertThat(await(report).hasBegun()).isTrue();
+    assertThat(workers.tenants().all()).isEmpty();
+  }
+
+  @Test
   void aWorkerSaysHowBusyItIs() throws Exception {
     Job job = job("spin", FOR_EVER);
     Workers.Step step = workers.run(job, root(job), _ -> {});

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +67,26 @@ class ResearchersApartTest {
       assertThat(peer.workers.hasRoom(tiny)).isTrue();
       assertThat(peer.valueOf(peer.await(peer.solve(tiny)))).isEqualTo(55L);
       assertThat(peer.processes()).hasSize(2);
+    }
+  }
+
+  @Test
+  void aSpareWorkerServesTheNextResearcherAndNobodyElse() throws Exception {
+    try (LonePeer peer = new LonePeer(folder, 1031)) {
+      peer.workers.warm(peer.job(fib(1)).runtime());
+      IntSupplier processes = () -> peer.processes().size() + LonePeer.withHeap(1031 / 4).size();
+      peer.passUntil(() -> processes.getAsInt() == 1);
+      for (int researcher = 1; researcher <= 2; researcher++) {
+        peer.researcher = LonePeer.researcher(researcher);
+        peer.valueOf(peer.await(peer.solve(peer.job(fib(5)))));
+        assertThat(processes.getAsInt()).isEqualTo(researcher);
+        peer.workers.tenants().startSpare();
+        peer.workers.tenants().startSpare();
+        int expected = researcher + 1;
+        peer.passUntil(() -> processes.getAsInt() == expected);
+      }
+      peer.workers.tenants().dismiss(LonePeer.researcher(1));
+      assertThat(peer.workers.tenants().all()).containsExactly(LonePeer.researcher(2));
     }
   }
 

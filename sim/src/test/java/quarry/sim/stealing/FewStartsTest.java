@@ -78,6 +78,9 @@ class FewStartsTest {
     }
     assertThat(grid.orders()).hasSize(researchers).allMatch(Order::isClosed);
     assertThat(starts(grid)).isLessThan(3L * researchers);
+    assertThat(grid.world().log().count("loans_made"))
+        .as("no root is taken and given back")
+        .isLessThan(2L * researchers);
     finish(grid);
   }
 
