@@ -58,7 +58,7 @@ static quarry_step next_round(quarry_value values, const Part *part) {
 static quarry_step chain(const Part *part) {
   if (part->size == 0) return number(part->seed);
   spawn(leaf, part, 3, 1);
-  return quarry_then_with(quarry_all(), next_round, part);
+  return quarry_then_with(quarry_all(), next_round, &*part);
 }
 
 static quarry_step negate(quarry_value wins) {
