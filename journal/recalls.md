@@ -78,5 +78,7 @@ Nothing was simulated with over 300 peers, so the table of bounds is arithmetic.
   Disputes, large items and the screen of finished parts are most of the rest, and each holds a test in which a shared bug would win without it.
 - **An item is missed when both its voters are away,** and all the work below it is then done again, up to two CPU minutes. If a fifth of the voters sleep at the job's end, that is one item in 25 at each level.
   Voters could send their items to steady peers as they pass a specimen. That would double the traffic of checks in every job with a conviction, and was not built.
+- **One case is given up.** A proven second machine used to void everything, whoever had passed. Now a false voter that was mended before the test keeps its false step.
+  The same would have held for one whose run was merely slow, which counted as a pass. That no longer counts once any machine has failed.
 - A restart loses a peer's items, so a recall after a blackout redoes the job.
 - A long chain of rounds is unfolded from its end, one item at a time, and its doubted steps run again one round after another.

@@ -69,7 +69,9 @@ public final class SelfTest implements Certifier.Screening {
     SKIPPED,
     /** Its item is large, and nobody served it. */
     UNFETCHED,
-    /** No answer, in a recall. It may vote, since an item that cannot be run must stall no job. */
+    /**
+     * No answer. It may vote after a recall, since an item that cannot be run must stall no job.
+     */
     EXCUSED,
     /** The panel's answer. */
     PASSED,
@@ -208,7 +210,7 @@ public final class SelfTest implements Certifier.Screening {
     if (done != null && done.result().isAnswer()) {
       WorkMessages.send(env, from.peer(), tested(jobId, name, done.result()));
     } else if (trial != null && trial.hasOutlasted(message.getRollCall().getLongestMs())) {
-      WorkMessages.send(env, from.peer(), tested(jobId, name, Result.PASSED));
+      WorkMessages.send(env, from.peer(), tested(jobId, name, Result.EXCUSED));
     } else {
 
       specimens
@@ -233,7 +235,11 @@ public final class SelfTest implements Certifier.Screening {
 
   private static SpecimenMessage.Builder tested(ByteString jobId, Hash name, Result result) {
     var message = SpecimenMessage.newBuilder().setBasis(name.bytes());
-    message.getTestedBuilder().setJobId(jobId).setFailed(result == Result.FAILED);
+    message
+        .getTestedBuilder()
+        .setJobId(jobId)
+        .setFailed(result == Result.FAILED)
+        .setOutlasted(result == Result.EXCUSED);
     return message;
   }
 

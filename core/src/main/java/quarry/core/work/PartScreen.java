@@ -53,7 +53,9 @@ final class PartScreen implements LedgerPeeks.Screen {
   }
 
   void hear(PeerId from, SpecimenMessage message) {
-    if (message.hasTested() && !message.getTested().getFailed()) {
+    if (message.hasTested()
+        && !message.getTested().getFailed()
+        && !message.getTested().getOutlasted()) {
       // One that comes late serves the next read.
       Pass pass = new Pass(from, Hash.from(message.getBasis()));
       passes.put(pass, true);

@@ -222,12 +222,12 @@ final class RollCall {
     Suspicion lie = known.get();
     SpecimenPasses passes = rollOf(lie).passes;
     if (message.hasTested()) {
-      tested(from, lie, message.getTested().getFailed());
+      tested(from, lie, message.getTested());
     } else if (!keepers.get().contains(from.peer())) {
       return;
     } else if (message.hasWantPasses()) {
       var answer = about(lie);
-      answer.getPassesBuilder().setJobId(job.id().bytes()).addAllDigests(passes.all());
+      answer.getPassesBuilder().setJobId(job.id().bytes()).addAllDigests(passes.finished());
       send(from.peer(), answer);
     } else if (message.hasPasses()) {
       passes.hear(from.peer(), message.getPasses().getDigestsList(), keepers.get());
@@ -236,12 +236,12 @@ final class RollCall {
     }
   }
 
-  private void tested(Identity from, Suspicion lie, boolean hasFailed) {
+  private void tested(Identity from, Suspicion lie, SpecimenMessage.Tested word) {
     if (!job.electorate().admits(from) || from.person().equals(lie.conviction().liar().person())) {
       return;
     }
-    rollOf(lie).passes.add(from, hasFailed);
-    if (hasFailed && mayAlarmEarly && !lie.isRecalled()) {
+    rollOf(lie).passes.add(from, word);
+    if (word.getFailed() && mayAlarmEarly && !lie.isRecalled()) {
       // The bug is shared, and a false value may keep the job from ever ending.
       mayAlarmEarly = false;
       long dueMs = foundMs(lie) + 2 * lie.testMs() + ageMs() / AGE_PER_ROLL_CALL;

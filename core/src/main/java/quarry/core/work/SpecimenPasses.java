@@ -6,11 +6,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import quarry.core.facts.Recall;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.model.Hash;
+import quarry.wire.SpecimenMessage.Tested;
 
 /**
  * Who has passed one specimen, as far as one keeper knows. Many of those peers have left by the
@@ -27,6 +29,10 @@ final class SpecimenPasses {
   private final Hash specimen;
   private final int collusion;
   private final Set<Integer> digests = new LinkedHashSet<>();
+
+  /** A liar can make up an endless item, so these count, but only until a machine has failed. */
+  private final Set<Integer> outlasting = new LinkedHashSet<>();
+
   private final Map<Person, Integer> told = new HashMap<>();
 
   /** Each keeper's last answer, until they have been counted. */
@@ -37,15 +43,19 @@ final class SpecimenPasses {
     this.collusion = collusion;
   }
 
-  void add(Identity from, boolean hasFailed) {
-    if (has(from.peer())
-        || failures.contains(from.peer())
-        || told.merge(from.person(), 1, Integer::sum) > MAX_PER_MEMBER) {
+  void add(Identity from, Tested word) {
+    PeerId machine = from.peer();
+    int digest = Recall.digest(specimen, machine);
+    boolean isKnown = digests.contains(digest) || outlasting.contains(digest);
+    if (failures.contains(machine)
+        || (!isKnown && told.merge(from.person(), 1, Integer::sum) > MAX_PER_MEMBER)) {
       return;
-    } else if (hasFailed) {
-      failures.add(from.peer());
+    } else if (word.getFailed()) {
+      failures.add(machine);
+    } else if (word.getOutlasted()) {
+      outlasting.add(digest);
     } else {
-      add(Recall.digest(specimen, from.peer()));
+      add(digest);
     }
   }
 
@@ -68,10 +78,20 @@ final class SpecimenPasses {
   }
 
   boolean has(PeerId machine) {
-    return digests.contains(Recall.digest(specimen, machine));
+    int digest = Recall.digest(specimen, machine);
+    return digests.contains(digest) || (failures.isEmpty() && outlasting.contains(digest));
   }
 
+  /** For an alarm. */
   List<Integer> all() {
+    return Stream.concat(digests.stream(), outlasting.stream().filter(_ -> failures.isEmpty()))
+        .distinct()
+        .limit(Recall.MAX_PASSES)
+        .toList();
+  }
+
+  /** For another keeper, which may know of a failure. */
+  List<Integer> finished() {
     return List.copyOf(digests);
   }
 }
