@@ -408,7 +408,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Long shared tasks ran on many peers](long-shared-tasks-leave-rounds.md)
 - [Loops of `Step.forward` starved other researchers](loops-starve-other-jobs.md)
 - [Lost alarms released a false value](lost-alarms-release-a-false-value.md)
-- [A global that one C task set for another gave a wrong value (open if both update it)](lost-globals.md)
+- [A global that one C task set for another gave a wrong value](lost-globals.md)
 - [One lost message made a save of 9 MiB take 15 s](lost-offers-of-segments.md)
 - [A lost or shared upload gave "refused" or "busy" for a valid job](lost-upload-is-a-refusal.md)
 - [A value that is lost before its sync hangs its job](lost-value-is-never-redone.md)
@@ -492,7 +492,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
 - [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)
 - [A release from a clock that was behind would update all peers at once](slow-clock-updates-all-at-once.md)
-- [Small differences from plain Java (some open)](small-differences-from-java.md)
+- [Small differences from plain Java](small-differences-from-java.md)
 - [A sweep misread row numbers, thousands and a tuple's fields](small-misreadings-of-rows.md)
 - [A reader that stalled kept its HTTP connection for ever](stalled-http-readers.md)
 - [A hung release outlived its launcher, and launchd cut a hand-over short](stopping-a-peer.md)
@@ -534,11 +534,25 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A test's first save failed on full cores](cold-save-in-a-test.md)
 - [An `any` took copies for shared data](copies-taken-for-shared-data.md)
 - [A garbled log holds up a start for 30 s (open)](garbled-log-holds-up-a-start.md)
-- [Ledgers fill the heap beside a liar (open)](ledgers-fill-the-heap.md)
-- [On two members, `list` lacks saved jobs (open)](list-of-two-members-lacks-jobs.md)
-- [A NUL cuts an argument of a C job (open)](nul-cuts-a-c-argument.md)
+- [Ledgers filled the heap beside a liar](ledgers-fill-the-heap.md)
+- [On two members, `list` lacked saved jobs](list-of-two-members-lacks-jobs.md)
+- [A NUL cut an argument of a C job](nul-cuts-a-c-argument.md)
 - [Sweeps refused ordinary tables, and still misread some odd ones](ordinary-tables-refused.md)
 - [`renew --all` dropped a right that was still in force](renewal-drops-a-right-in-force.md)
 - [A job could not be resumed through another client](resume-depends-on-input-order.md)
 - [A rotation dropped the operator's own release key](rotation-drops-a-release-key.md)
 - [A stopped release left a job that nobody could run](stopped-release-strands-a-job.md)
+
+## Of release 0.5.0
+
+- [A shared bug won after a blackout, in a test that had no dispute](blackout-before-a-check.md)
+- [Sources in a C job's subfolders were left out](c-sources-in-subfolders.md)
+- [The cache of rewritten classes refused searches](cache-refuses-searches.md)
+- [`arraycopy` missed an `ArrayStoreException`](jdk-stores-miss-an-exception.md)
+- [A `@PerTask` generator gave every task the same numbers](marked-generator-repeats.md)
+- [Python's values and folders reached a job as something else](python-values-change-their-kind.md)
+- [A roster's total got a vote, and one campus became two](roster-totals-and-campuses.md)
+- [A rotation undid a confirmed revocation](rotation-undoes-a-revocation.md)
+- [Submissions queued for the one process that starts jobs](submissions-queue-to-start.md)
+- [A result in doubt came with status 0](suspect-results-passed-for-good.md)
+- [A sweep misread and emptied its own output](sweep-spoils-its-own-output.md)
