@@ -26,7 +26,7 @@ final class RecentRewritings implements Rewritten.Cache {
     Hash key = Hasher.of("recent rewriting").add(Rewritten.termsOf(leftOut)).add(jar).hash();
     byte[] known = kept.get(key);
     if (known != null) {
-      return Rewritten.parse(ByteBuffer.wrap(known));
+      return Rewritten.parse(ByteBuffer.wrap(known)).orElseThrow();
     }
     Rewritten code = rewriting.call();
     byte[] flat = code.toBytes();
