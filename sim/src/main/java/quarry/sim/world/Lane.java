@@ -1,6 +1,5 @@
 package quarry.sim.world;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cache.Lru;
 import quarry.core.kernel.Clock;
 import quarry.core.members.Rosters;
 
@@ -20,8 +18,6 @@ import quarry.core.members.Rosters;
 final class Lane {
   /** No message is faster than this. */
   static final long WINDOW_US = 1000;
-
-  private static final int MAX_SHARED_BYTES = 16 << 10;
 
   /** For the network's jitter and weather. */
   final SplittableRandom random;
@@ -44,7 +40,6 @@ final class Lane {
   private final World world;
   private final int index;
   private final EventQueue queue = new EventQueue();
-  private final Map<ByteString, ByteString> recentlyStored = new Lru<>(4096);
   private @Nullable Rosters rosters;
   private @Nullable SimulationFailure failure;
 
@@ -66,11 +61,6 @@ final class Lane {
       rosters = index == 0 ? world.rosters() : world.rosters().copy();
     }
     return rosters;
-  }
-
-  /** One copy of bytes that many disks store at about the same time, such as a proof of a lie. */
-  ByteString shared(ByteString bytes) {
-    return bytes.size() > MAX_SHARED_BYTES ? bytes : recentlyStored.computeIfAbsent(bytes, b -> b);
   }
 
   void count(String name, long amount) {

@@ -267,7 +267,7 @@ public final class SimDisk implements Disk {
       if (change.value() == null) {
         rows.remove(change.key());
       } else {
-        rows.put(change.key(), machine.lane.shared(change.value()));
+        rows.put(change.key(), machine.world().sharedRows.of(change.value()));
       }
     }
     return true;
