@@ -23,5 +23,5 @@ Parts take blocks of eight cores as those come free.
 **Wrong guesses.**
 
 - I allowed `real` 340 s, reckoning with 150 s of load. It first runs every job twice with no grid, and with all 32 cores busy it passed that limit twice. The limit is now 420 s.
-- Ten jobs alone of 11 s each never fitted into 120 s, so they now take 5 s each.
+- Ten jobs alone of 11 s each never fitted into 120 s, so they now take 5 s each. The release has no figures for those yet.
 - Cores of one virtual machine are not independent. One researcher's jobs took 55 s when the machine's cores waited 11 s in all for the host's, and 95 s when they waited 542 s. Compare only runs that took turns.
