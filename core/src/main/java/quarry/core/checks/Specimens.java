@@ -3,6 +3,8 @@ package quarry.core.checks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +123,9 @@ final class Specimens {
     }
   }
 
+  private static final Comparator<Case> BY_WORTH =
+      Comparator.comparing(Case::isRecalled).thenComparingLong(it -> it.name().a());
+
   private record Posting(Hash name, long rank) {}
 
   final SpecimenArchive archive;
@@ -226,7 +231,8 @@ final class Specimens {
 
   /**
    * A job has one for each name, and one for each convict but for those that are recalled. So a
-   * liar can take the place of no lie but its own. Peers keep the same whatever the order.
+   * liar can take the place of no lie but its own. Peers keep the same recalls whatever the order,
+   * since a host that lacks one of its keepers' can make no fact that counts.
    */
   private void add(Case next) {
     List<Case> cases = new ArrayList<>(of(next.job()));
@@ -239,8 +245,7 @@ final class Specimens {
                     .filter(it -> !next.isRecalled() && it.convict().equals(next.convict()))
                     .findFirst())
             .orElse(null);
-    boolean hasRoom = next.isRecalled() ? cases.size() < Recall.MAX_PER_JOB : !isFull(next.job());
-    if (isDatedAhead(next) || (known == null && !hasRoom)) {
+    if (isDatedAhead(next) || (known == null && !makeRoom(cases, next))) {
       return;
     }
     Case shortened = next.with(largeItems.shortened(next.specimen()));
@@ -254,6 +259,16 @@ final class Specimens {
       }
       env.clock().after(0, () -> onNews.accept(kept));
     }
+  }
+
+  private boolean makeRoom(List<Case> cases, Case next) {
+    if (!next.isRecalled()) {
+      return !isFull(next.job());
+    } else if (cases.size() < Recall.MAX_PER_JOB) {
+      return true;
+    }
+    Case least = Collections.min(cases, BY_WORTH);
+    return BY_WORTH.compare(least, next) < 0 && cases.remove(least);
   }
 
   /** Anyone can take the item out of one. */

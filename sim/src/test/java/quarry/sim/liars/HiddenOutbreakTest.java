@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.Peer;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.facts.Conviction;
@@ -157,6 +159,31 @@ class HiddenOutbreakTest extends Outbreaks {
     assertRight();
   }
 
+  /** Peers that slept through the first convictions hear of the later ones first. */
+  @ParameterizedTest
+  @CsvSource({"32, false", "48, true"})
+  void aJobEndsThoughItsHostsAndKeepersHearOfConvictsInOppositeOrders(
+      int convicts, boolean areRecalled) {
+    Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 200, 2000), 1);
+    grid.world().runUntil(order::isSaved, 60_000);
+    List<Specimen> lies =
+        LongStream.range(0, convicts)
+            .mapToObj(i -> plottedRecall(order.chain().job(), i))
+            .map(it -> (areRecalled ? it : it.clearAlarms()).build())
+            .toList();
+    for (Host host : grid.hosts()) {
+      boolean isKeeper = order.chain().committee().peers().contains(host.machine().id());
+      host.peer().work().setSlots(isKeeper ? 0 : 1);
+      for (Specimen lie : isKeeper ? lies : lies.reversed()) {
+        var news = SpecimenMessage.newBuilder().setSpecimen(lie.toByteString());
+        WorkMessages.send(host.machine().env(), host.machine().id(), news);
+      }
+    }
+
+    assertRight();
+    assertThat(grid.world().log().count("checks_recalls")).isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, false", "21, false", "1, true", "21, true"})
   void aJobThatIsResumedAfterALiftTakesNoFalseFact(long seed, boolean hasBrokenOut) {
@@ -220,6 +247,22 @@ class HiddenOutbreakTest extends Outbreaks {
     assertThat(grid.world().log().count("lies_proven")).isZero();
     new Faults(grid).blackout(5000);
     deafness.undo();
+
+    assertRight();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing has contradicted the bug: journal/bugs/blackout-before-a-check.md",
+      withExceptions = AssertionError.class)
+  void soDoesARunWhoseCheckHadNotComeBack() {
+    withOneFaultyMachineLeft();
+    SimNetwork.Undo delay = keepFromCheckers(others.getFirst());
+    meetOne(others);
+    grid.world().runUntil(() -> faultyTasks.size() == 2, 60_000);
+    grid.world().runFor(500);
+    new Faults(grid).blackout(5000);
+    delay.undo();
 
     assertRight();
   }

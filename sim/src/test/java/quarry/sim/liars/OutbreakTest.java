@@ -279,6 +279,7 @@ class OutbreakTest extends Outbreaks {
     assertThat(grid.finish(400_000)).isTrue();
     assertThat(grid.report("bulky").violations()).isEmpty();
     assertThat(grid.world().log().count("checks_outbreaks")).isPositive();
+    assertThat(grid.world().log().count("checks_recalls")).isGreaterThanOrEqualTo(PEERS - 2);
   }
 
   @Test
