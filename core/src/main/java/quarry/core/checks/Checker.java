@@ -190,7 +190,16 @@ public final class Checker {
     }
     long waitMs =
         waitMs(OwnerId.from(ask.getResearcher()), ask.getAttainedMicros(), ask.getMicros());
+    waitMs = withLongSteps(waitMs, ask.getMicros(), ask.getLongStepsList());
     reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
+  }
+
+  /** For very long steps it is the wait for their end, so the peer that is furthest on wins. */
+  private long withLongSteps(long waitMs, long micros, List<Long> longSteps) {
+    long savedMs =
+        longSteps.stream().limit(Items.MAX_LONG_STEPS).mapToLong(env.workers()::longRunMs).sum();
+    long endMs = savedMs > 0 ? micros / 1000 - savedMs : waitMs + micros / 1000;
+    return longSteps.isEmpty() ? waitMs : Math.clamp(endMs, 0, Integer.MAX_VALUE);
   }
 
   /** Not 0 unless a core is idle: a check that takes one from a step delays that. */
@@ -234,7 +243,11 @@ public final class Checker {
       return;
     }
     long micros = request.getEntriesList().stream().mapToLong(Checker::microsOf).sum();
-    long waitMs = waitMs(job.owner(), request.getAttainedMicros(), micros);
+    long waitMs =
+        withLongSteps(
+            waitMs(job.owner(), request.getAttainedMicros(), micros),
+            micros,
+            Items.longSteps(request.getEntriesList().stream().map(it -> it.getItem())));
     if (request.hasMaxWaitMs() && waitMs > request.getMaxWaitMs()) {
       reply(key, CheckMessage.newBuilder().setOutbid(true));
       return;

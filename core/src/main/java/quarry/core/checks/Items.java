@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
 import quarry.core.facts.Recall;
@@ -13,6 +14,7 @@ import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.kernel.Timings;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;
@@ -25,6 +27,8 @@ import quarry.wire.Stock;
 /** Reads the items that another peer asks about. */
 public final class Items {
   private static final int SHUNNING_PER_AGE = 7;
+
+  static final int MAX_LONG_STEPS = 16;
 
   private Items() {}
 
@@ -77,6 +81,16 @@ public final class Items {
       }
     }
     return followers;
+  }
+
+  /** Some steps of those items that are very long, by the first eight bytes of their IDs. */
+  static List<Long> longSteps(Stream<CheckItem> items) {
+    return items
+        .filter(item -> item.getCpuMicros() >= 1000 * Timings.VERY_LONG_STEP_MS)
+        .flatMap(item -> item.getStepsList().stream())
+        .map(CheckItem.Step::getTask)
+        .limit(MAX_LONG_STEPS)
+        .toList();
   }
 
   /** All that its steps may need, but for what they make themselves. */

@@ -569,7 +569,8 @@ final class VoteCollector {
         .setMicros(openMicros)
         .setResearcher(job.owner().bytes())
         .setCollusion(job.collusion())
-        .setAttainedMicros(account.attainedMicros());
+        .setAttainedMicros(account.attainedMicros())
+        .addAllLongSteps(Items.longSteps(open().stream().map(it -> it.item)));
     if (refusals >= FEW_REFUSALS && !checkerDraw.isOfCrew() && contestedMs == Long.MAX_VALUE) {
       // No more than have refused, so a quick liar's odds at most double.
       return checkerSearch.startWidely(missing, Math.min(refusals, MAX_ASKED_AT_ONCE), wanted, ask);

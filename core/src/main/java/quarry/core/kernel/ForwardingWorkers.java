@@ -62,6 +62,11 @@ public abstract class ForwardingWorkers implements Workers {
   }
 
   @Override
+  public long longRunMs(long task) {
+    return behind.longRunMs(task);
+  }
+
+  @Override
   public void forget(Job job) {
     behind.forget(job);
   }

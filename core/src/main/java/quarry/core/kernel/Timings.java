@@ -56,6 +56,9 @@ public final class Timings {
   /** No peer's word makes a step count as longer than this. */
   public static final long LONGEST_STEP_MS = 60_000;
 
+  /** A step this long is worth keeping for its check, when another run of it has won. */
+  public static final long VERY_LONG_STEP_MS = 35_000;
+
   /** About how long a step can run before its fuel is spent. */
   public static final long STEP_LIMIT_MS = 600_000;
 

@@ -70,6 +70,14 @@ public interface Workers {
    */
   Step run(Job job, StepOrder order, Consumer<StepReport> done);
 
+  /**
+   * How much time a check of the task, named by the first eight bytes of its ID, would save by
+   * taking up a very long step that has run here. It is vast if that has ended.
+   */
+  default long longRunMs(long task) {
+    return 0;
+  }
+
   /** This peer has nothing more to do for the job, for now. */
   void forget(Job job);
 

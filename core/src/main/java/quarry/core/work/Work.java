@@ -18,6 +18,7 @@ import quarry.core.cores.InputFetcher;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.LastTries;
 import quarry.core.cores.LoadedJobs;
+import quarry.core.cores.LongSteps;
 import quarry.core.cores.NoCoreReasons;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Defences;
@@ -95,7 +96,9 @@ public final class Work {
         plain
             .withClock(new FollowedClock(plain.clock(), this::settle))
             .withWorkers(
-                new TilingWorkers(new LastTries(plain.workers(), plain.clock()), plain.clock()));
+                new TilingWorkers(
+                    new LastTries(new LongSteps(plain.workers(), plain.clock()), plain.clock()),
+                    plain.clock()));
     Eligibility standing = new Eligibility(env, members);
     lies = new LieProofs(plain, bulletins);
     provenance = new Provenance(standing, lies, defences);
