@@ -32,7 +32,24 @@ Real processes, eight peers of one slot, every answer checked.
 
 The first two columns are from an earlier script with the same load, and the second had three workers on a peer, and a spare beside them. The least possible in the crowd is 400 starts.
 
-`real-calm` is far from 0.47, and starts no longer explain that. In its last run, of 559 core-seconds, about 45 starts took 25, reckoned at 0.55 each. Over the whole run the peers' own threads took 84, and their compiler 31.
+**Few starts gain nothing on `real`, once starts are cheap.** On 16 quiet cores and three seeds, cheap starts alone gave 0.353, 0.345 and 0.350, with median slowdowns of 7.5, 5.8 and 6.1. Both together gave 0.322, 0.372 and 0.330, with 7.0, 5.5 and 7.0.
+The target is 0.47 and 2.
+
+## What is left
+
+`real-calm` on eight peers, with both changes, in core-seconds between the first job and the last end. Threads were read from `/proc` each second, and add up to 7% more than the 557 that the cores had.
+
+| The plain programs | 190 |
+|---|---|
+| First runs; checks | 206; 190 |
+| Repeated or abandoned | 8 |
+| The peers' own threads | 90 |
+| The peers' compiler and collector | 21 |
+| The workers' compilers | 46, of which the optimising one 32 |
+| The workers' JVMs starting, loading and collecting | 28 |
+| The lab | 6 |
+
+Starts are a twentieth. The peers' own processes are a fifth, and the workers' compilers, which compile a job anew on each peer, a twelfth.
 
 ## Options
 
@@ -42,7 +59,15 @@ So a holder has a second deck, of the peers that are warm. Those are the job's h
 A peer can claim to be warm, and so choose the researcher whom it checks, though never the task. That gives a liar no vote that counts for more: an honest holder signs the truth, and a lying one could always pick its checker.
 
 **The odds against a shared bug.** Fewer voters make fewer pairs, so a small job is safer. But if two machines do all of a job, its chance of being wrong stays at 0.04% however many tasks show the bug, where a job of 400 such tasks had under 0.01%.
-So a job draws a further checker once it has had 4 s, which is 80 of the shortest tasks.
+So a job draws a further checker once it has had 4 s, which is 80 of the shortest tasks. `SharedBugModel`, with 2% faulty, half absent and 400,000 jobs:
+
+| Voters | 1 faulty task | 5 | 25 | 150 | 400 |
+|---|---|---|---|---|---|
+| 2 | 0.046% | 0.046% | 0.046% | 0.043% | 0.044% |
+| 3 | 0.043% | 0.004% | 0.001% | 0.001% | 0.001% |
+| 8 | 0.041% | 0.042% | 0.001% | 0 | 0 |
+
+A small `RareBug` with starts, on 30 peers of which three were faulty, had no wrong job on 16 seeds. All three were caught on each of the 14 where the bug showed.
 
 **Asking for room.** A cold checker that was full refused, and the holder tried up to three others. The simulated crowd took 83 and 82 s with it, and 82 and 84 s without, so it was taken out before it was committed.
 Bids among cold checkers were worse than none: while they came, the job's next batch drew a second checker.
