@@ -19,4 +19,6 @@ Simulated, with steps of 146 s, one run each:
 | 2, 12 | 357; 3.7 | 212; 2.0 |
 | 4, 16 | | 213; 2.0 |
 
+On eight real peers of an overloaded machine, one task of 177 s then cost 2.7 times its work and took 225 s. A third run began after about a minute, and `profile` still counts no rework for it.
+
 **What failed.** Outcomes were first remembered for a minute. A backup that began later than that found nobody who knew the answer, and its own check held the job's end for another 146 s.
