@@ -70,7 +70,18 @@ What is left of the delay is the roll call's wait, the unfolding, and one step w
 | 100, 5, 100, half | 30 | 0 | 0 | from 7.3 to 6.5 |
 | 60, 6, 720, a fortieth | 30 | 0 | 0 | from 3.5 to 2.3 |
 
-Nothing was simulated with over 300 peers, so the table of bounds is arithmetic.
+`fleet` ran with 150 peers and six minutes of load, without `inputs`, `wasters`, `code` and `nat`, on the commit before and on this one. Its laptops sleep, and it has its bell. No job was wrong.
+
+| Seed | Redone after convictions: before | Now | Drain in seconds: before | Now |
+|---|---|---|---|---|
+| 1 | 34.8% | 0.35% | 257 | 170 |
+| 2 | 0 | 0 | 156 | 151 |
+| 3 | 24.5% | 1.2% | 538 | 256 |
+
+The aim of 0.5% is met on two seeds and missed on the third, which was not traced. On seed 2, copies of items were 3% of all traffic. The busiest volunteer's traffic was higher in two of the three, up to twice, which was not traced either.
+The whole `fleet` was not run again, and nothing with over 300 peers, so the table of bounds is arithmetic.
+
+The tests of shared bugs ran on fresh seeds too: 180 cases, and seven more of at least 20 seeds each, with no wrong value. `chaos-all` passed 152 fresh seeds on 14 peers, of which 15 had alarms.
 
 ## What is left
 
