@@ -38,12 +38,20 @@ public final class Canonical {
 
   /** Throws {@link IllegalArgumentException} for a message with a map, which has no order. */
   public static ByteString bytesOf(Message message) {
+    byte[] encoded = message.toByteArray();
+    return CanonicalCheck.passes(message.getDescriptorForType(), encoded)
+        ? UnsafeByteOperations.unsafeWrap(encoded)
+        : fromFields(message);
+  }
+
+  /** The same without the library's encoder. It reflects, and is slow for a large graph. */
+  public static ByteString fromFields(Message message) {
     Canonical out = new Canonical(message.getSerializedSize());
     out.message(message);
     return UnsafeByteOperations.unsafeWrap(out.buffer, out.buffer.length - out.size, out.size);
   }
 
-  private static List<FieldDescriptor> lastFirst(Descriptor type) {
+  static List<FieldDescriptor> lastFirst(Descriptor type) {
     if (type.getFields().stream().anyMatch(FieldDescriptor::isMapField)) {
       throw new IllegalArgumentException(type.getName() + " has a map, and cannot be hashed");
     }

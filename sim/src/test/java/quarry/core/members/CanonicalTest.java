@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -13,14 +16,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Canonical;
+import quarry.model.CanonicalCheck;
 import quarry.model.Hasher;
 import quarry.wire.Charter;
 import quarry.wire.CheckItem;
 import quarry.wire.ClientReply;
+import quarry.wire.Fact;
+import quarry.wire.Graph;
 import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.MembersMessage;
 import quarry.wire.Tuple;
+import quarry.wire.Vertex;
 
 class CanonicalTest {
   /** The elements 1 and 300, and one outcome with the value "a". */
@@ -43,6 +50,8 @@ class CanonicalTest {
   void everyEncodingOfAMessageHasOneHash(String hex) throws Exception {
     Tuple tuple = Tuple.parseFrom(ByteString.fromHex(hex));
     assertThat(HexFormat.of().formatHex(Canonical.bytesOf(tuple).toByteArray())).isEqualTo(TUPLE);
+    assertThat(CanonicalCheck.passes(Tuple.getDescriptor(), HexFormat.of().parseHex(hex)))
+        .isEqualTo(hex.equals(TUPLE));
     assertThat(Hasher.of("test").add(tuple).hash())
         .isEqualTo(Hasher.of("test").add(ByteString.fromHex(TUPLE)).hash());
   }
@@ -64,8 +73,55 @@ class CanonicalTest {
               MembersMessage.getDefaultInstance())) {
         Message message = filled(type.toBuilder(), random, 6);
         assertThat(Canonical.bytesOf(message)).isEqualTo(message.toByteString());
+        assertThat(Canonical.fromFields(message)).isEqualTo(message.toByteString());
+        assertThat(CanonicalCheck.passes(type.getDescriptorForType(), message.toByteArray()))
+            .isTrue();
       }
     }
+  }
+
+  @Test
+  void theCheckPassesNoOtherEncoding() {
+    Random random = new Random(2);
+    int others = 0;
+    for (int i = 0; i < 100_000; i++) {
+      Message type = i % 2 == 0 ? CheckItem.getDefaultInstance() : Fact.getDefaultInstance();
+      ByteString whole = filled(type.toBuilder(), random, 1 + random.nextInt(3)).toByteString();
+      // Two encodings in a row are one too, of the merged message.
+      byte[] bytes =
+          (i % 5 == 0 ? whole.concat(filled(type.toBuilder(), random, 1).toByteString()) : whole)
+              .toByteArray();
+      if (bytes.length > 0) {
+        bytes[random.nextInt(bytes.length)] = (byte) (random.nextInt(256) >> random.nextInt(9));
+      }
+      try {
+        Message message = type.getParserForType().parseFrom(bytes);
+        boolean isCanonical = Canonical.fromFields(message).equals(ByteString.copyFrom(bytes));
+        assertThat(CanonicalCheck.passes(type.getDescriptorForType(), bytes))
+            .as(() -> HexFormat.of().formatHex(bytes))
+            .isEqualTo(isCanonical);
+        others += isCanonical ? 0 : 1;
+      } catch (InvalidProtocolBufferException noEncoding) {
+        // The library writes none of these.
+      }
+    }
+    assertThat(others).isGreaterThan(5000);
+  }
+
+  /** Reflection took a third of a peer's thread, which then lost its loans. */
+  @Test
+  void aLargeGraphIsHashedWithoutBoxingItsFields() {
+    Graph.Builder builder = Graph.newBuilder();
+    for (int i = 0; i < 50_000; i++) {
+      builder.addVerticesBuilder().setKind(Vertex.Kind.ALL).addInputs(i).addInputs(i + 1);
+    }
+    Graph graph = builder.build();
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    ByteString first = Canonical.bytesOf(graph);
+    long before = thread.getCurrentThreadAllocatedBytes();
+    ByteString again = Canonical.bytesOf(graph);
+    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(2L * first.size());
+    assertThat(again).isEqualTo(first);
   }
 
   @Test
