@@ -67,13 +67,18 @@ public final class HeaderSearch {
           .filter(line -> given == null || line.number() == given)
           .limit(given == null ? MAX_TITLE_ROWS + 1 : 1)
           .map(line -> Spreadsheet.decoded(file, line))
-          .forEach(line ->
-              candidates.add(
-                  new Layout(separator, line.number(), line.cells().subList(0, line.width()))));
+          .forEach(line -> candidates.add(new Layout(separator, line.number(), titlesOf(line))));
     } catch (CsvParseException e) {
       // Quotes that are out of place for one separator may be right for the next.
       badQuotes = badQuotes == null ? e : badQuotes;
     }
+  }
+
+  /** NumPy's savetxt writes "# " before a header. */
+  private static List<String> titlesOf(CsvLine line) {
+    List<String> titles = new ArrayList<>(line.cells().subList(0, line.width()));
+    titles.set(0, titles.getFirst().replaceFirst("^# (?=\\S)", ""));
+    return titles;
   }
 
   /** The header is the row that names the most columns. {@code wanted} has their names. */

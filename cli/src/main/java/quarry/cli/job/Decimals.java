@@ -11,6 +11,10 @@ import quarry.cli.Spreadsheet;
  * decimal commas. Only cells like 1.234 and 1,234 depend on that.
  */
 final class Decimals {
+  /** French spreadsheets part thousands with a space that does not break. */
+  private static final Pattern SPACED =
+      Pattern.compile("[-+]?[1-9]\\d{0,2}(?:[\\u00a0\\u202f]\\d{3})++(?:[.,]\\d++)?");
+
   /** A decimal mark. The other one then stands between thousands. */
   enum Mark {
     POINT(".", ","),
@@ -71,7 +75,7 @@ final class Decimals {
       Spreadsheet.Row row = rows.next();
       for (int i = 0; i < columns.size(); i++) {
         Column column = columns.get(i);
-        String word = bare(row.cell(i));
+        String word = bare(ungrouped(row.cell(i), column));
         if (!hasMark(word) || column == Column.TEXT || column == Column.FRACTIONS) {
           continue;
         }
@@ -97,7 +101,8 @@ final class Decimals {
   }
 
   /** The cell as the job should get it. */
-  String plain(String cell, Column column) throws Doubt {
+  String plain(String written, Column column) throws Doubt {
+    String cell = ungrouped(written, column);
     String word = bare(cell);
     if (!hasMark(word)) {
       return cell;
@@ -115,6 +120,10 @@ final class Decimals {
       throw new Doubt(word, Mark.COMMA.plain(word), "the list " + word.replace(",", ", "));
     }
     return cell;
+  }
+
+  private String ungrouped(String cell, Column column) {
+    return isNumbers(column) && SPACED.matcher(cell).matches() ? cell.replaceAll("\\h", "") : cell;
   }
 
   /** A module's "2,5" may be a list, unless the separator or the option says otherwise. */

@@ -186,6 +186,10 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
     }
     List<String> cells = new ArrayList<>(row.cells());
     for (int i = 0; i < cells.size(); i++) {
+      if (columns.get(i) == Column.FRACTION
+          && (cells.get(i).isEmpty() || cells.get(i).equals("NA"))) {
+        refuseMissing(row, titles.get(i), titles);
+      }
       try {
         cells.set(i, requireNonNull(decimals).plain(unguarded(row, i), columns.get(i)));
       } catch (Decimals.Doubt doubt) {
@@ -193,6 +197,16 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
       }
     }
     return new Sweep.Row(row.line(), without(replaced, cells));
+  }
+
+  /** Of two titles such as t and T, the job may read only one, and the other may have gaps. */
+  private void refuseMissing(Spreadsheet.Row row, String title, List<String> titles) {
+    if (titles.stream().filter(it -> Sweep.names(it, title)).count() == 1) {
+      throw refusal(
+          row,
+          title.strip()
+              + " has no number. For a missing one, write NaN, as pandas does with na_rep=\"NaN\" and R with na=\"NaN\"");
+    }
   }
 
   private String unguarded(Spreadsheet.Row row, int column) {

@@ -49,6 +49,9 @@ class SweepTableTest {
           double dose    | Trial 7/By Kim, in March//id;Dose/1;2 | 1 2
           double dose    | Dose/id,dose/1,2                    | 1 2
           double é       | e\u0301/1                          | 1
+          double x       | # Trial 7/# x,n/1.5e+00,nan         | 1.5e+00 nan
+          int n          | #,n,# n/1,2,3                       | 1 2 3
+          double t       | t,T/1,NA                            | 1 NA
           int n, int N   | n,N/1,2                             | 1 2
           int n, String N | n;N/1;2,5                          | 1 2,5
           String text    | id,text,kind/1,a.png,image/2,hi,text | 1 a.png image/2 hi text
@@ -87,6 +90,8 @@ class SweepTableTest {
           double x       | x;pair/0.5;1,2/1.234;3,4            | 0.5 1,2/1.234 3,4
           double x, int n | x;n/2,5;20.000/1e-3;1.000.000      | 2.5 20000/1e-3 1000000
           double x, int n | x\tn/-2,5E-3\t20.000             | -2.5E-3 20000
+          double x, int n | x;n/-1\u202f234,5;20\u00a0000     | -1234.5 20000
+          module         | a;b/1\u00a0234,567;1\u202f000     | 1234.567 1000
           double x, int[] n | x;n/1.234;2,5                    | 1.234 2,5
           double x, String n | x;n/2,5;1.234                   | 2.5 1.234
           double[] x     | x,n/"2,5",a                         | 2,5 a
@@ -153,6 +158,8 @@ class SweepTableTest {
           int n          | n;k/20.000;3                        | may be 20.000 or 20000
           double[] x     | x;note/1.234,5;a                    | may be the list 1234.5 or 1.234, 5
           String a       | a/'-ve                              | --apostrophes
+          double x       | n,x/1,2.5/2,                        | row 3: x has no number. For a missing one, write NaN
+          double x       | n;x/1;NA                            | row 2: x has no number. For a missing one, write NaN
           """)
   void twoReadingsOrNoneAreRefused(String job, String lines, String why) {
     assertThatThrownBy(() -> read(job, lines))
