@@ -39,6 +39,14 @@ class ToolchainTest {
   }
 
   @Test
+  void otherProgramsInTheFolderAreNamed() throws Exception {
+    write("job.c", "#include <quarry.h>\nquarry_step quarry_main(int c, char **v) { for (;;); }");
+    write("build/one.c", "int main(void) { return 0; }");
+    write("tests/two.c", "int main(void) { return 0; }");
+    assertThat(Tools.endOf(job)).contains("duplicate symbol", "build/one.c, job.c, tests/two.c");
+  }
+
+  @Test
   void aThreadLocalExcusesNoGlobalOfItsNameInAnotherFile() throws Exception {
     write("a.c", "static _Thread_local int n; int own(int by) { return n += by; }");
     write("b.c", "static int n; int shared(int by) { return n += by; }");

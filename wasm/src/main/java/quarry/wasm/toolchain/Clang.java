@@ -41,6 +41,9 @@ final class Clang {
       Elsewhere, unpack the WASI SDK and set QUARRY_CLANG to its bin/clang.\
       """;
 
+  private static final String ALL_SOURCES =
+      "Every source in the job's folder and its subfolders is compiled. Move other programs and build folders out, or begin their names with a dot. The sources are: ";
+
   private Clang() {}
 
   static boolean compiles(String name) {
@@ -73,7 +76,15 @@ final class Clang {
     clang.add(shop.unpack("checks.c", hasCpp ? "checks.cpp" : "checks.c", checks));
     clang.addAll(plus(flags, words(hasCpp ? "-lc++ -lc++abi " + LINK : LINK)));
     clang.addAll(List.of("-o", shop.module.toString(), "-Xlinker", "-Map=" + shop.map));
-    shop.run(clang, Map.of(), ADVICE);
+    try {
+      shop.run(clang, Map.of(), ADVICE);
+    } catch (Refusal e) {
+      // The linker names only its temporary files.
+      if (sources.size() > 1 && String.valueOf(e.getMessage()).contains("duplicate symbol")) {
+        throw new Refusal(e.getMessage() + "\n" + ALL_SOURCES + String.join(", ", sources), e);
+      }
+      throw e;
+    }
     return LinkerMap.addGlobals(shop.module, shop.map, files);
   }
 
