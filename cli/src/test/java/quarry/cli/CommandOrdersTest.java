@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.cli.Shell.quarry;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -521,8 +522,19 @@ class CommandOrdersTest {
       if (shell.status() == Exit.OK) {
         shell.json().get("renewed").forEach(it -> renewed.add(it.asString()));
       } else {
-        Stream.of(whom).filter(members::containsKey).forEach(renewed::add);
+        members.keySet().stream()
+            .filter(
+                it -> List.of(whom).contains("--all") ? isKnown(it) : List.of(whom).contains(it))
+            .forEach(renewed::add);
       }
+    }
+  }
+
+  private boolean isKnown(String member) {
+    try {
+      return Cooperative.open(folder).member(member).isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

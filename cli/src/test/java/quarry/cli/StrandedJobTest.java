@@ -110,7 +110,9 @@ class StrandedJobTest {
     voter.setContacts(KnownPeers.gateways(Profile.open(grid().resolve("researcher"))));
     try (var _ = Daemon.start(voter.folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1))) {
       ask("result", job, "--wait").expect(Exit.RUNNING);
-      ask("revoke", "voter", "--force", "--dir", cooperative);
+      assertThat(
+              ask("revoke", "voter", "--force", "--dir", cooperative).expect(Exit.NO_ANSWER).err())
+          .contains("not yet safe");
       assertThat(Cooperative.open(cooperative).isRevoked(voter.identity().owner().bytes()))
           .isTrue();
     }
