@@ -547,6 +547,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 - [A shared bug won after a blackout, in a test that had no dispute](blackout-before-a-check.md)
 - [Sources in a C job's subfolders were left out](c-sources-in-subfolders.md)
+- [A job with many convicts never ended](peers-keep-different-recalls.md)
 - [The cache of rewritten classes refused searches](cache-refuses-searches.md)
 - [`arraycopy` missed an `ArrayStoreException`](jdk-stores-miss-an-exception.md)
 - [A `@PerTask` generator gave every task the same numbers](marked-generator-repeats.md)
