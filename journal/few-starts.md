@@ -16,7 +16,7 @@ Every figure is one run unless seeds are given. Real runs had eight cores of a m
 | 30 researchers: starts; median small job | 240, 242; 24 s, 28 s | 243; 50 s |
 | 200 researchers: the last end | 507 s, 468 s | none in 220 s |
 
-The whole policy is measured in starts, so with free starts it does nothing: four seeds of `chaos-all` kept their traces. The price is that only `FewStartsTest`, `VeryLongStepsTest` and `lab predict` run it in the simulator.
+The whole policy is measured in starts, so with free starts it does nothing: four seeds of `chaos-all` kept their traces. The price is that most simulated tests never run it. `FewStartsTest`, `fleet` and `lab predict` do.
 
 ## What each part gains
 
@@ -50,6 +50,28 @@ The target is 0.47 and 2.
 | The lab | 6 |
 
 Starts are a twentieth. The peers' own processes are a fifth, and the workers' compilers, which compile a job anew on each peer, a twelfth.
+
+Four peers' CPU time was sampled for 35 s of another such run, on overloaded cores: 3,202 samples, 81% of them on the peer's own thread. No part is large.
+
+| Within | Share |
+|---|---|
+| handling messages | 33% |
+| `Work.settle`, which ends every event | 21%: `Stealing.changed` 12, and `Scheduler.fill` 9 |
+| `Workers.hasRoom`, asked of every open job at each of those | 5% |
+| writing to sockets; parsing; verifying signatures | 6%; 5%; 3% |
+| writing payloads; SQLite's commits | 5%; 5% |
+
+Even with all of `settle` gone, goodput would rise by about 0.01. A large gain needs fewer events, or fewer peers that compile each job.
+
+## Under faults
+
+The default line of `audit.promises` had stalled in its second scenario. With the seed 1790, on eight cores where it wants nine, it now ran to its end in 38 minutes. All 1,779 saved jobs ended, and the longest wait for work with no fault was 1.46 s. It **failed**:
+
+- 30 jobs failed where a value was expected. All were the audit's own C chain, which broke a new rule for states and has since been mended.
+- Five submissions were answered after 10.6 to 16.9 s, with the cores 98% busy. They were not traced.
+- One read was refused by a peer at about the time that it restarted with a damaged disk. That was not traced either.
+
+In the simulator, 40 fresh seeds of `chaos-all` on 8 to 31 peers, with starts of 0.6 and 2 s, broke no promise. Two minutes of `fleet` on 120 peers had a worst wait of 1.17 s, a goodput of 0.43 while full, and a poorest job with 0.25 of its share.
 
 ## Options
 
