@@ -29,9 +29,10 @@ import quarry.wire.StepReport;
 /** What one job can do to another in the same worker, and to the volunteer's cores. */
 @Timeout(120)
 class IsolationTest {
+  /** One call to the JDK, which takes the square of the length and heeds nothing. */
   private static final String STUCK =
       """
-      return "a".repeat(n * n * 2000).contains("a".repeat(n * n * 1000) + "b");
+      return java.util.regex.Pattern.compile("a".repeat(n * n * 200)) != null;
       """;
 
   @TempDir Path folder;
@@ -125,8 +126,8 @@ class IsolationTest {
         job(
             """
             var first = java.util.function.Predicate.isEqual(1);
-            java.util.function.Predicate<Object> deep = _ -> !"a".repeat(12_000_000).contains("a".repeat(6_000_000) + "b");
-            java.util.function.Predicate<Object> quick = _ -> !"a".repeat(40_000).contains("a".repeat(20_000) + "b");
+            java.util.function.Predicate<Object> deep = _ -> java.util.regex.Pattern.compile("a".repeat(1_200_000)) != null;
+            java.util.function.Predicate<Object> quick = _ -> java.util.regex.Pattern.compile("a".repeat(20_000)) != null;
             Stream<Object> rest = Stream.concat(Stream.of((Object) 2), new Empty());
             return Stream.concat(Stream.of((Object) 1), rest).unordered().filter(first.and(deep).or(quick)).count();
             """,

@@ -43,7 +43,7 @@ class ProcessWorkersTest {
           if (name.equals("fork")) return pair(new Job("idle", n), new Job("idle", n));
           if (name.equals("forks")) return pair(new Job("idle", n), new Job("fork", n));
           if (name.equals("tests")) {
-            System.out.println("a".repeat((int) n * 160_000).contains("a".repeat((int) n * 80_000) + "b"));
+            System.out.println(java.util.regex.Pattern.compile("a".repeat((int) n * 15_000)) != null);
           }
           if (name.equals("collide")) {
             int[] calls = {0};
@@ -208,7 +208,7 @@ class ProcessWorkersTest {
   }
 
   @Test
-  void aCancelledSearchOfALongTextEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
+  void aCancelledCompileOfALongPatternEndsItsWorkerAndTheStepBesideItGoesOn() throws Exception {
     Job tests = job("tests", 80);
     Job innocent = job("spin", 3_000_000_000L);
     ProcessHandle worker = sharedWorker();
