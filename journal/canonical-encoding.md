@@ -32,4 +32,13 @@ One thing differs: unknown fields are never hashed. They were dropped on receipt
 A job with one step of 16,000 slots then never ended on three peers of an overloaded machine. Its graph is hashed for every claim, vote and fact. In a flight recording that took 37% of the peers' own threads.
 Holders fell silent, lost their loans, and started again. The first guesses were the bound on workers, the shared rewriter, and the items that voters keep, and the profile showed none of them.
 
+With the check it takes 10%. The same job with 8,000 slots, on three grids that shared that machine, took these seconds:
+
+| 0.5.0 | From the fields | With the check |
+|---|---|---|
+| 49, 35, 39 | 73, 149, 114 | 51, 35, 53 |
+
+With 16,000 slots the work still changes hands at such a load, as [it does in 0.5.0](limits-of-waiting.md). Two runs ended after 264 and 290 s, and 0.5.0 beside them after 257 and 241 s.
+One gave the value, and the other three met the limit on small waiting values.
+
 **Tests.** `CanonicalTest` gives one hash for seven encodings of a message, and compares both ways with protobuf 4.36 on 10,000 random messages. The check and the writer must agree on 100,000 spoilt encodings. `UpgradeTest` verifies what three releases stored.
