@@ -6,7 +6,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Attempt;
@@ -22,16 +21,11 @@ final class Reachable {
 
   /** The object or step and all that it holds, but for constants. The set has no fixed order. */
   static Set<Object> from(@Nullable Object root, Constants constants) {
-    return from(root, constants::contains);
-  }
-
-  /** The same, but for the objects that pass the test, and what only those lead to. */
-  static Set<Object> from(@Nullable Object root, Predicate<Object> isLeftOut) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     List<@Nullable Object> open = new ArrayList<>(Collections.singleton(root));
     while (!open.isEmpty()) {
       Object next = open.removeLast();
-      if (next != null && !Traits.isScalar(next) && !isLeftOut.test(next) && seen.add(next)) {
+      if (next != null && !Traits.isScalar(next) && !constants.contains(next) && seen.add(next)) {
         addParts(next, open);
       }
     }

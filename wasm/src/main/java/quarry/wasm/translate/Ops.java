@@ -178,10 +178,6 @@ final class Ops {
     add(1, type.kind.slotSize() == 1 ? CodeBuilder::pop : CodeBuilder::pop2);
   }
 
-  void duplicate(Type type) {
-    add(1, type.kind.slotSize() == 1 ? CodeBuilder::dup : CodeBuilder::dup2);
-  }
-
   /** Reads from one of the instance's arrays of bits. */
   void loadFrom(String array, int index, Type type) {
     add(Simple.PUSH_INSTANCE);
