@@ -36,6 +36,9 @@ class GeneratorsTest {
           @PerTask static RandomGenerator r = new MersenneTwister(42) | return r.nextDouble()
           @PerTask static NormalDistribution r = new NormalDistribution(new Well19937c(42), 0, 1) | return r.sample()
           static int unused | return Marked.random.nextLong()
+          @PerTask static Random r | if (r == null) r = new Random(7); return r.nextLong()
+          @PerTask static Dice r | if (r == null) r = new Dice(); return r.nextInt()
+          @PerTask static Shift r = new Shift() | r.fill(new long[1]); return r.nextLong()
           """)
   void aMarkedOneFailsAtTheDraw(String field, String draw) throws IOException {
     Runs runs = run(field, draw);
@@ -54,6 +57,8 @@ class GeneratorsTest {
           @PerTask static Shift r = new Shift() | r.seed(i); return r.nextLong()
           @PerTask static Dice r = new Dice() | r.source.setSeed(i); return r.nextInt()
           @PerTask static NormalDistribution r = new NormalDistribution(new Well19937c(42), 0, 1) | r.reseedRandomGenerator(i); return r.sample()
+          @PerTask static Random r | if (r == null) r = new Random(7); r.setSeed(i); return r.nextLong()
+          @PerTask static Words r = new Words() | r.load(i + " 4"); return r.nextInt() + r.nextInt()
           static int unused | return Marked.FIRST + new Random(i).nextLong()
           """)
   void unlessItsTaskHasSeededIt(String field, String draw) throws IOException {
@@ -74,7 +79,8 @@ class GeneratorsTest {
         """
         import java.util.*; import quarry.api.*; import org.apache.commons.math3.random.*; import org.apache.commons.math3.distribution.*;
         public record Job() implements Task<Integer> {
-          static class Shift { long x = 42; long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } }
+          static class Shift { long x = 42; long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } void fill(long[] all) { x++; all[0] = nextLong(); } }
+          static class Words { String[] all; int at; void load(String line) { all = line.split(" "); at = 0; } int nextInt() { return Integer.parseInt(all[at++]); } }
           static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
           @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }
           %s;

@@ -1,12 +1,20 @@
 package quarry.runtime.sandbox.rewrite;
 
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.Iterator;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.support.Generators;
+import quarry.runtime.sandbox.support.Platform;
 
 /** Knows the job's own {@link Generators} by the names that the JDK's and all libraries' share. */
 final class GeneratorMethods {
@@ -24,10 +32,36 @@ final class GeneratorMethods {
             .anyMatch(it -> !it.is(AccessFlag.STATIC) && DRAWS.matcher(it.name).matches());
   }
 
+  /** Whether this is a field of the author's, and meant for a generator. */
+  static boolean areIn(JobClass.Field field, JobClasses classes) {
+    if (!classes.isAuthors(field.owner().name)) {
+      return false;
+    }
+    ClassDesc type = field.type();
+    JobClass own = type.isClassOrInterface() ? classes.find(Platform.internalName(type)) : null;
+    return own == null ? PlatformCall.GENERATORS.contains(type) : areIn(own, classes);
+  }
+
+  /** Whatever its name, a setter gives the object a state of this task's choosing. */
+  private static boolean seeds(JobClass.Method method) {
+    return method.type.parameterCount() > 0
+        && (SEEDS.matcher(method.name).matches() || isSetter(method));
+  }
+
+  private static boolean isSetter(JobClass.Method method) {
+    return method.type.returnType().equals(CD_void)
+        && !method.name.equals(INIT_NAME)
+        && method.code().stream()
+            .anyMatch(it -> it instanceof FieldInstruction use && use.opcode() == Opcode.PUTFIELD)
+        && method.code().stream()
+            .noneMatch(it ->
+                it instanceof InvokeInstruction call
+                    && DRAWS.matcher(call.name().stringValue()).matches());
+  }
+
   static void writeEntry(JobClass.Method method, JobClasses classes, CodeBuilder code) {
     boolean draws = DRAWS.matcher(method.name).matches();
-    boolean seeds = SEEDS.matcher(method.name).matches() && method.type.parameterCount() > 0;
-    if ((draws || seeds) && !method.is(AccessFlag.STATIC) && areIn(method.owner, classes)) {
+    if (!method.is(AccessFlag.STATIC) && (draws || seeds(method)) && areIn(method.owner, classes)) {
       SupportCalls.call(code.aload(0), Generators.class, draws ? "drawing" : "seeding");
     }
   }

@@ -88,7 +88,7 @@ final class PlatformCall {
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
 
-  private static final Set<ClassDesc> GENERATORS =
+  static final Set<ClassDesc> GENERATORS =
       Set.of(
           Platform.describe(Random.class),
           Platform.describe(SplittableRandom.class),

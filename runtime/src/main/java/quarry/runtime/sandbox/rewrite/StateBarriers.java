@@ -30,6 +30,7 @@ import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.classes.Stretch;
 import quarry.runtime.sandbox.classes.Triggers;
 import quarry.runtime.sandbox.support.Frozen;
+import quarry.runtime.sandbox.support.Generators;
 import quarry.runtime.sandbox.support.Initialisers;
 import quarry.runtime.sandbox.support.PerTaskState;
 
@@ -184,9 +185,17 @@ final class StateBarriers {
         field.is(AccessFlag.FINAL)
             && !field.type().isArray()
             && !StaticTypes.mayBeMutable(field.type(), reach.classes);
+    boolean isGenerator = GeneratorMethods.areIn(field, reach.classes);
     if (reads) {
       holder.load(code, isConstant).getfield(holder.type, holder.nameOf(field), field.type());
+      if (isGenerator) {
+        SupportCalls.call(code.dup().ldc(field.id()), Generators.class, "found");
+      }
     } else {
+      if (isGenerator) {
+        code.dup().ldc(field.id()).ldc(self.place(method, method.firstLine()));
+        SupportCalls.call(code, Generators.class, "storing");
+      }
       TypeKind kind = TypeKind.from(field.type());
       holder.load(code.storeLocal(kind, freeSlot), false).loadLocal(kind, freeSlot);
       code.putfield(holder.type, holder.nameOf(field), field.type());

@@ -34,7 +34,12 @@ public final class StaticTypes {
   final boolean hasMarks;
 
   StaticTypes(Reach reach) {
-    hasMarks = reach.present().stream().anyMatch(JobClass::isMarkedByTheJob);
+    hasMarks =
+        reach.present().stream()
+            .anyMatch(type ->
+                type.isMarkedByTheJob()
+                    || type.perTask.statics().stream()
+                        .anyMatch(it -> GeneratorMethods.areIn(it, reach.classes)));
     classes = reach.classes;
     if (classes.assumesTheWorst()) {
       tableKinds.addAll(EnumSet.allOf(TypeKind.class));

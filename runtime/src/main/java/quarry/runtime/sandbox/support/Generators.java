@@ -1,7 +1,9 @@
 package quarry.runtime.sandbox.support;
 
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.random.RandomGenerator;
 import java.util.stream.BaseStream;
@@ -20,6 +22,9 @@ public final class Generators {
       "make the generator inside the task, with a seed from the task's fields";
 
   private final IdentityHashMap<Object, Origin> unseeded = new IdentityHashMap<>(0);
+
+  /** The marked fields in which the task has looked for a generator, and found none. */
+  private final Set<String> foundEmpty = new HashSet<>(0);
 
   /** An initialiser has drawn numbers, or opened a stream of them. */
   private boolean hasDrawn;
@@ -40,6 +45,20 @@ public final class Generators {
             || object instanceof Iterator
             || object instanceof Spliterator)) {
       throw Guards.forbidden(origin.place() + " leaves a stream" + repeats(origin));
+    }
+  }
+
+  /** For rewritten code: follows the reading of a marked field that is meant for a generator. */
+  public static void found(@Nullable Object generator, String field) {
+    if (generator == null) {
+      PerTaskState.current().generators.foundEmpty.add(field);
+    }
+  }
+
+  /** For rewritten code: precedes an assignment to it. Making one on first use is initialising. */
+  public static void storing(@Nullable Object generator, String field, String place) {
+    if (PerTaskState.current().generators.foundEmpty.remove(field)) {
+      PerTaskObjects.note(generator, field, place, /* mayRepeat= */ false);
     }
   }
 
