@@ -6,18 +6,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 
 /**
  * The latest compiled or rewritten jars, by the hash of their sources. Starting javac takes most of
- * a second.
+ * a second. A file ends with the hash of the rest, and one that is damaged counts as absent.
  */
 record JarCache(Path folder, String suffix) {
   private static final int MAX_JARS = 200;
+  private static final int HASH_BYTES = 32;
 
   JarCache(Path folder) {
     this(folder, ".jar");
@@ -25,7 +28,9 @@ record JarCache(Path folder, String suffix) {
 
   byte @Nullable [] get(Hash sources) {
     try {
-      return Files.readAllBytes(file(sources));
+      byte[] file = Files.readAllBytes(file(sources));
+      byte[] jar = Arrays.copyOf(file, Math.max(0, file.length - HASH_BYTES));
+      return Arrays.equals(file, withHash(jar)) ? jar : null;
     } catch (IOException notCached) {
       return null;
     }
@@ -34,7 +39,7 @@ record JarCache(Path folder, String suffix) {
   void put(Hash sources, byte[] jar) {
     try {
       Path partial = Files.createTempFile(Files.createDirectories(folder), "job", ".partial");
-      Files.write(partial, jar, StandardOpenOption.SYNC);
+      Files.write(partial, withHash(jar), StandardOpenOption.SYNC);
       Files.move(partial, file(sources), StandardCopyOption.ATOMIC_MOVE);
       List<File> newestFirst;
       try (Stream<Path> files = Files.list(folder)) {
@@ -51,6 +56,12 @@ record JarCache(Path folder, String suffix) {
     } catch (IOException readOnlyOrFull) {
       // The job is compiled again next time.
     }
+  }
+
+  private static byte[] withHash(byte[] jar) {
+    byte[] file = Arrays.copyOf(jar, jar.length + HASH_BYTES);
+    Hasher.of("cached file 1").add(jar).hash().bytes().copyTo(file, jar.length);
+    return file;
   }
 
   private Path file(Hash sources) {

@@ -8,9 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.URL;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.sandbox.Rewritten;
@@ -18,12 +16,9 @@ import quarry.runtime.sandbox.classes.Refusal;
 
 /**
  * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
- * rewriting take seconds. A file ends with the hash of the rest. One that is damaged or unreadable
- * is made again.
+ * rewriting take seconds. A file that is damaged or unreadable is made again.
  */
 public final class RewriteCache implements Rewritten.Cache {
-  private static final int HASH_BYTES = 32;
-
   private final JarCache files;
 
   public RewriteCache(Path folder) {
@@ -45,13 +40,11 @@ public final class RewriteCache implements Rewritten.Cache {
               .add(Rewritten.termsOf(leftOut))
               .add(jar)
               .hash();
-      Rewritten code = parse(files.get(key));
+      byte[] kept = files.get(key);
+      Rewritten code = kept == null ? null : Rewritten.parse(ByteBuffer.wrap(kept)).orElse(null);
       if (code == null) {
         code = rewriting.call();
-        byte[] body = code.toBytes();
-        byte[] file = Arrays.copyOf(body, body.length + HASH_BYTES);
-        checksum(body).bytes().copyTo(file, body.length);
-        files.put(key, file);
+        files.put(key, code.toBytes());
       }
       return code;
     } catch (IOException e) {
@@ -64,21 +57,5 @@ public final class RewriteCache implements Rewritten.Cache {
     URL self = requireNonNull(Rewritten.class.getResource("Rewritten.class"));
     return "%s %s %d %s"
         .formatted(Runtimes.JAVA, self, self.openConnection().getLastModified(), Runtime.version());
-  }
-
-  private static @Nullable Rewritten parse(byte @Nullable [] file) {
-    if (file == null || file.length < HASH_BYTES) {
-      return null;
-    }
-    byte[] body = Arrays.copyOf(file, file.length - HASH_BYTES);
-    byte[] sum = Arrays.copyOfRange(file, body.length, file.length);
-    if (!Arrays.equals(sum, checksum(body).bytes().toByteArray())) {
-      return null;
-    }
-    return Rewritten.parse(ByteBuffer.wrap(body)).orElse(null);
-  }
-
-  private static Hash checksum(byte[] body) {
-    return Hasher.of("rewritten file 1").add(body).hash();
   }
 }

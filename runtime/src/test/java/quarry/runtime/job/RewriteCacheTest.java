@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -80,12 +81,26 @@ class RewriteCacheTest {
   }
 
   @Test
+  void aCompiledJarThatIsCutShortIsMadeAgain(@TempDir Path folder) throws Exception {
+    SequentialRun.Result first = run(folder, 1, 0);
+    List<Path> jars;
+    try (Stream<Path> files = Files.list(folder)) {
+      jars = files.filter(it -> it.toString().endsWith(".jar")).toList();
+    }
+    assertThat(jars).isNotEmpty();
+    for (Path jar : jars) {
+      Files.write(jar, Arrays.copyOf(Files.readAllBytes(jar), 200));
+    }
+    assertThat(run(folder, 1, 0)).isEqualTo(first);
+  }
+
+  @Test
   void aDamagedOrUnreadableFileIsMadeAgain(@TempDir Path folder) throws Exception {
     SequentialRun.Result first = run(folder, 1, 0);
     byte[] flipped = Files.readAllBytes(kept(folder));
     flipped[flipped.length / 2] ^= 1;
     byte[] whole = "no serialized object".getBytes(UTF_8);
-    ByteString sum = Hasher.of("rewritten file 1").add(whole).hash().bytes();
+    ByteString sum = Hasher.of("cached file 1").add(whole).hash().bytes();
     byte[] unreadable = ByteString.copyFrom(whole).concat(sum).toByteArray();
     for (byte[] damaged : List.of(flipped, new byte[3], unreadable)) {
       Files.write(kept(folder), damaged);
