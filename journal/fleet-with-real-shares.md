@@ -6,25 +6,25 @@ This entry is the baseline for a redesign. Each figure is from one simulated run
 
 ## The baseline
 
-`lab sim fleet`, with ten minutes of load. The first column has 0.5.0's protocols, free starts and no beat. The last two have [few starts](../docs/protocol/stealing.md#few-starts), starts of 0.6 s and the beat.
+`lab sim fleet`, with ten minutes of load. The first two columns have 0.5.0's protocols, free starts and no beat. The last two have [few starts](../docs/protocol/stealing.md#few-starts), starts of 0.6 s and the beat.
 
-| | 300 peers, seed 1 | 300 peers, seed 1 | The same, with no liars and jars of 50 KB | Target |
-|---|---|---|---|---|
-| Wrong, lost, changed, late or unfinished jobs | 0 | 0 | 0 | 0 |
-| Goodput while full | 0.448 | 0.443 | 0.482 | 0.48 |
-| Median volunteer, MiB a day | 8,951 | 2,563 | 1,296 | 500 |
-| Median steady volunteer (3 of them at 300 peers) | 34,117 | 12,218 | 7,939 | 2,000 |
-| Peers on course for a cap | 78% | 34% | 1.9% | 0.5% |
-| Worst wait for work, s | 1.4 | 1.8 | 1.4 | 2 |
-| Work redone after convictions | 54% | 59% | 0 | 0.5% |
-| The poorest job's cores, over its share | 0.41 | 0.52 | 0.56 | 0.7 |
-| The drain, s | 814 | 822 | 244 | 300 |
-| Events a peer-second | 71 | 72 | 69 | |
-| Events in all, millions | 30 | 30 | 18 | |
+| | 300 peers, seed 1 | 1,000 peers, seed 2, no drain | 300 peers, seed 1 | The same, with no liars and jars of 50 KB | Target |
+|---|---|---|---|---|---|
+| Wrong, lost, changed, late or unfinished jobs | 0 | 0; open jobs were cancelled | 0 | 0 | 0 |
+| Goodput while full | 0.448 | 0.388 | 0.443 | 0.482 | 0.48 |
+| Median volunteer, MiB a day | 8,951 | 11,562 | 2,563 | 1,296 | 500 |
+| Median steady volunteer (3 of them at 300 peers) | 34,117 | 33,046 | 12,218 | 7,939 | 2,000 |
+| Peers on course for a cap | 78% | 88% | 34% | 1.9% | 0.5% |
+| Worst wait for work, s | 1.4 | 1.9 | 1.8 | 1.4 | 2 |
+| Work redone after convictions | 54% | 18% | 59% | 0 | 0.5% |
+| The poorest job's cores, over its share | 0.41 | 0.40 | 0.52 | 0.56 | 0.7 |
+| The drain, s | 814 | | 822 | 244 | 300 |
+| Events a peer-second | 71 | 81 | 72 | 69 | |
+| Events in all, millions | 30 | 56 | 30 | 18 | |
 
-A run of 1,000 peers with its drain was stopped 280 s after the load, with 7 of 8 large jobs still open. 3,000 peers ran for only 16 s of load, for the profile below.
+All four are from before [recalls](../docs/protocol/facts.md#recalls), which redo only a part of a job. The low goodput at 1,000 peers was not traced. A run of 1,000 peers with its drain was stopped 280 s after the load, with 7 of 8 large jobs still open. 3,000 peers ran for only 16 s of load, for the profile below.
 
-**Traffic is noisy at these sizes.** Payloads take 11,051 MiB a day for the mean peer in the first column, 4,702 in the second, and 200 with small jars. The first is 38 MiB in the five minutes that are measured, about what fetching and serving the one jar of 20 MB costs.
+**Traffic is noisy at these sizes.** Payloads take 11,051 MiB a day for the mean peer in the first column, 13,297 in the second, 4,702 in the third, and 200 with small jars. The first is 38 MiB in the five minutes that are measured, about what fetching and serving the one jar of 20 MB costs.
 So the median probably says how far that jar spread in those minutes. One of eight open jobs has it here, and one of fifty at 30,000 peers. Without it the largest items are deposits (402), requests for checks (271), ranges of inputs (183) and ledgers read back (162).
 
 ## What the drain consists of
@@ -40,7 +40,7 @@ So the drain needs a conviction that costs only what it touched. With shares of 
 
 ## Why jobs in rounds get less than their share
 
-The figures are for the two long jobs in rounds of the third column, from 60 to 600 s. A share is here the mean of the open jobs' busy cores.
+The figures are for the two long jobs in rounds of the fourth column, from 60 to 600 s. A share is here the mean of the open jobs' busy cores.
 
 | | Of the time | Cores over the share |
 |---|---|---|

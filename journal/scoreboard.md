@@ -25,3 +25,47 @@ Parts take blocks of eight cores as those come free.
 - I allowed `real` 340 s, reckoning with 150 s of load. It first runs every job twice with no grid, and with all 32 cores busy it passed that limit twice. The limit is now 420 s.
 - Ten jobs alone of 11 s each never fitted into 120 s, so they now take 5 s each. The release has no figures for those yet.
 - Cores of one virtual machine are not independent. One researcher's jobs took 55 s when the machine's cores waited 11 s in all for the host's, and 95 s when they waited 542 s. Compare only runs that took turns.
+
+## What `real` still loses against 0.4.0
+
+With cheap starts and few starts, `real` was no better than the figure that had been reported for 0.5.0. Either this hardware is slower, or starts were not the whole cause.
+So 0.4.0 (`75ea438b`) and `f49e2337` took turns on 16 cores of an otherwise idle machine, on the seeds 24009, 24010 and 24011. No run had a wrong, lost, changed or late job.
+
+| | 0.4.0 | `f49e2337` |
+|---|---|---|
+| **Goodput** | 0.428, 0.421, 0.377 | **0.332, 0.363, 0.332** |
+| Seconds | 97, 88, 105 | 106, 103, 122 |
+| Median slowdown | 5.2, 4.2, 4.2 | 8.5, 5.3, 7.6 |
+| Worst slowdown | 23, 13, 8 | 42, 26, 34 |
+| The plain programs' CPU seconds | 615, 554, 569 | 525, 559, 586 |
+| First runs, over the plain programs | 0.97, 0.99, 1.22 | 1.17, 1.07, 1.22 |
+| `check_cost` | 0.91, 0.88, 0.69 | 0.89, 0.84, 0.76 |
+| `repeated_work` | 2.9%, 7.1%, 6.6% | 2.3%, 8.4%, 3.9% |
+| `abandoned` | 0.3%, 1.2%, 0.8% | 0.7%, 0.5%, 1.5% |
+| `step_wall_over_cpu` | 1.21, 1.18, 1.13 | 1.26, 1.25, 1.22 |
+| Workers and rewriters started | 20, 20, 21 | 143, 158, 173 |
+
+**Both are true.** 0.4.0 gives 0.38 to 0.43 here, where it was reported at 0.44 to 0.50. And the newer commit takes 9 to 16% longer on every seed.
+The first pair overstates the gap in goodput: its plain programs were timed at 615 s and at 525 s, and with 525 for both, 0.4.0 has 0.37. So that yardstick can move by a sixth, and the seconds are the steadier figure.
+
+Each thread's CPU time was read from `/proc` every second, and the steps' from the lab's records. These are core-seconds from the first job to the last end, as means of the three runs.
+
+| | 0.4.0 | `f49e2337` | More |
+|---|---|---|---|
+| First runs and checks | 1,128 | 1,189 | **60** |
+| Repeated and abandoned steps | 46 | 48 | 2 |
+| Peers' own threads | 129 | 188 | **60** |
+| Peers' compilers and collectors | 37 | 47 | 10 |
+| Workers' compilers | 55 | 81 | 26 |
+| Workers' starts | 1 | 24 | 23 |
+| Workers' loading, collectors and other threads | 19 | 19 | 0 |
+| The lab | 6 | 8 | 3 |
+| Idle or unseen, dead and paused peers' cores included | 134 | 161 | 27 |
+| All | 1,554 | 1,765 | 211 |
+
+**Starts and compiling are now under a quarter of the gap.** None of the rest was traced. In this order:
+
+1. The peers' own threads take 46% more, and more on every seed, for 8% more steps. The figure for 0.5.0 with one shared worker showed no such rise, so suspect what has come since, or the pipes and polling of many workers.
+   One suspect is the new encoding of messages for their hashes, which `5456fb38` made far cheaper after these runs. So measure again first, and then profile one peer.
+2. The same steps take 5% more CPU time. Each new worker runs them before they are compiled, which may be all of it.
+3. For 0.47, all that is not a first run or a check must nearly vanish. Those alone are 2.1 times the plain programs, which allows 0.47 at most.
