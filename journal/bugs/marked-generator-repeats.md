@@ -11,7 +11,7 @@
 A list of libraries' interfaces would have missed hand-written classes, so a generator is whatever has a method such as `nextInt` and is no iterator. Comparing its state when the task ends was the other option, but that names no line, and misses a draw before the seeding.
 
 A model that tried the fix as a user found two gaps. `if (r == null) r = new Random(7)` still repeated, so a generator that is stored after its field was found empty now counts as the initialiser's.
-A marked tokenizer with `nextInt` was refused, so any setter now counts as seeding. A class whose only draw is called `next` is still missed.
+A marked tokenizer with `nextInt` was refused, so any setter counted as seeding. That let `setSides(6)` hide a die that repeats, so it must now write a field that a method with a result writes too. A class whose only draw is called `next` is still missed.
 
 t-digest picks pivots with a static `new Random()`, and needs `--per-task` and `--still-clock`. So a library's marked class may repeat under that option, which asks for it by name.
 

@@ -38,6 +38,7 @@ class GeneratorsTest {
           static int unused | return Marked.random.nextLong()
           @PerTask static Random r | if (r == null) r = new Random(7); return r.nextLong()
           @PerTask static Dice r | if (r == null) r = new Dice(); return r.nextInt()
+          @PerTask static Shift r = new Shift() | r.setSides(6); return r.nextLong()
           @PerTask static Shift r = new Shift() | r.fill(new long[1]); return r.nextLong()
           """)
   void aMarkedOneFailsAtTheDraw(String field, String draw) throws IOException {
@@ -79,7 +80,7 @@ class GeneratorsTest {
         """
         import java.util.*; import quarry.api.*; import org.apache.commons.math3.random.*; import org.apache.commons.math3.distribution.*;
         public record Job() implements Task<Integer> {
-          static class Shift { long x = 42; long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } void fill(long[] all) { x++; all[0] = nextLong(); } }
+          static class Shift { long x = 42; int sides; void setSides(int n) { sides = n; } long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } void fill(long[] all) { x++; all[0] = nextLong(); } }
           static class Words { String[] all; int at; void load(String line) { all = line.split(" "); at = 0; } int nextInt() { return Integer.parseInt(all[at++]); } }
           static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
           @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }

@@ -11,6 +11,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.Iterator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.support.Generators;
@@ -42,7 +43,7 @@ final class GeneratorMethods {
     return own == null ? PlatformCall.GENERATORS.contains(type) : areIn(own, classes);
   }
 
-  /** Whatever its name, a setter gives the object a state of this task's choosing. */
+  /** Whatever its name, a setter of the state that draws move on gives this task its own. */
   private static boolean seeds(JobClass.Method method) {
     return method.type.parameterCount() > 0
         && (SEEDS.matcher(method.name).matches() || isSetter(method));
@@ -51,12 +52,22 @@ final class GeneratorMethods {
   private static boolean isSetter(JobClass.Method method) {
     return method.type.returnType().equals(CD_void)
         && !method.name.equals(INIT_NAME)
-        && method.code().stream()
-            .anyMatch(it -> it instanceof FieldInstruction use && use.opcode() == Opcode.PUTFIELD)
+        && method.owner.methods.values().stream()
+            .filter(it -> !it.type.returnType().equals(CD_void))
+            .flatMap(GeneratorMethods::fieldsWrittenBy)
+            .anyMatch(fieldsWrittenBy(method).toList()::contains)
         && method.code().stream()
             .noneMatch(it ->
                 it instanceof InvokeInstruction call
                     && DRAWS.matcher(call.name().stringValue()).matches());
+  }
+
+  private static Stream<String> fieldsWrittenBy(JobClass.Method method) {
+    return method.code().stream()
+        .flatMap(it ->
+            it instanceof FieldInstruction use && use.opcode() == Opcode.PUTFIELD
+                ? Stream.of(use.name().stringValue())
+                : Stream.empty());
   }
 
   static void writeEntry(JobClass.Method method, JobClasses classes, CodeBuilder code) {
