@@ -46,18 +46,27 @@ public final class FoldedItems {
   /** Long enough for a first dial, since a miss costs all the work below the item. */
   private static final long FETCH_MS = 5_000;
 
+  private static final int SWEEPS_IN_A_RETENTION = 10;
+
+  private record Kept(ByteString item, long sinceMs) {}
+
   /** Encoded items by their bases. The oldest give way. */
   private static final class Shelf {
-    final LinkedHashMap<Hash, ByteString> items = new LinkedHashMap<>(0);
+    final LinkedHashMap<Hash, Kept> items = new LinkedHashMap<>(0);
     long bytes;
 
-    void put(Hash basis, CheckItem item) {
+    void put(Hash basis, CheckItem item, long nowMs) {
       if (item.getSerializedSize() <= MAX_ITEM_BYTES && !items.containsKey(basis)) {
-        items.put(basis, item.toByteString());
+        items.put(basis, new Kept(item.toByteString(), nowMs));
         bytes += item.getSerializedSize();
-        while (bytes > MAX_BYTES) {
-          bytes -= items.pollFirstEntry().getValue().size();
-        }
+        dropBefore(Long.MIN_VALUE);
+      }
+    }
+
+    void dropBefore(long oldestMs) {
+      while (bytes > MAX_BYTES
+          || (!items.isEmpty() && items.firstEntry().getValue().sinceMs < oldestMs)) {
+        bytes -= items.pollFirstEntry().getValue().item.size();
       }
     }
   }
@@ -82,6 +91,7 @@ public final class FoldedItems {
   private final ByteQuota copied;
   private final ByteQuota served;
   private final List<Fetch> fetches = new ArrayList<>(0);
+  private boolean isSweepDue;
 
   public FoldedItems(Env env, Members members) {
     this.env = env;
@@ -95,7 +105,7 @@ public final class FoldedItems {
     if (job.collusion() == 0 || item.getFactsCount() == 0) {
       return;
     }
-    own.put(basis, item);
+    shelve(own, basis, item);
     if (microsBelow >= COPIED_MICROS && item.getSerializedSize() <= MAX_ITEM_BYTES) {
       var copy = about(basis).setItem(item.toByteString()).setSubmission(job.submission());
       copyHolders(basis).forEach(peer -> WorkMessages.send(env, peer, copy));
@@ -140,15 +150,36 @@ public final class FoldedItems {
     }
   }
 
+  private void shelve(Shelf shelf, Hash basis, CheckItem item) {
+    shelf.put(basis, item, env.clock().nowMs());
+    sweepLater();
+  }
+
+  /** Nothing of a job is kept for much longer than its result. */
+  private void sweepLater() {
+    if (isSweepDue || (own.items.isEmpty() && copies.items.isEmpty())) {
+      return;
+    }
+    isSweepDue = true;
+    long retentionMs = env.trust().charter().getBody().getRetentionMs();
+    env.clock()
+        .after(
+            retentionMs / SWEEPS_IN_A_RETENTION,
+            () -> {
+              isSweepDue = false;
+              own.dropBefore(env.clock().nowMs() - retentionMs);
+              copies.dropBefore(env.clock().nowMs() - retentionMs);
+              sweepLater();
+            });
+  }
+
   void unreachable(PeerId peer) {
     List.copyOf(fetches).forEach(fetch -> answered(fetch, peer, ByteString.EMPTY));
   }
 
   private void serve(Identity asker, Hash basis) {
-    ByteString item = own.items.getOrDefault(basis, copies.items.get(basis));
-    if (item == null || served.isSpent(asker.owner())) {
-      item = ByteString.EMPTY;
-    }
+    Kept kept = own.items.getOrDefault(basis, copies.items.get(basis));
+    ByteString item = kept == null || served.isSpent(asker.owner()) ? ByteString.EMPTY : kept.item;
     served.charge(asker.owner(), item.size());
     WorkMessages.send(env, asker.peer(), about(basis).setItem(item));
   }
@@ -157,7 +188,7 @@ public final class FoldedItems {
     if (!copied.isSpent(from.owner())) {
       copied.charge(from.owner(), message.getSerializedSize());
       Job job = Job.verify(message.getSubmission(), env.trust().signatures());
-      copies.put(basis, parse(job, basis, message.getItem()));
+      shelve(copies, basis, parse(job, basis, message.getItem()));
     }
   }
 
