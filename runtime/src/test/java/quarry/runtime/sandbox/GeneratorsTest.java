@@ -43,7 +43,8 @@ class GeneratorsTest {
           """)
   void aMarkedOneFailsAtTheDraw(String field, String draw) throws IOException {
     Runs runs = run(field, draw);
-    assertThat(runs.complaint().orElseThrow()).contains("gives every task the same numbers");
+    assertThat(runs.complaint().orElseThrow())
+        .contains("gives every task the same numbers", "in a local variable");
     assertThat(runs.namesALine()).isTrue();
   }
 

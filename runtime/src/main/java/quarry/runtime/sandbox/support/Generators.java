@@ -19,7 +19,7 @@ public final class Generators {
   public interface Own {}
 
   static final String ADVICE =
-      "make the generator inside the task, with a seed from the task's fields";
+      "make the generator inside the task, in a local variable, with a seed from the task's fields";
 
   private final IdentityHashMap<Object, Origin> unseeded = new IdentityHashMap<>(0);
 
@@ -72,7 +72,8 @@ public final class Generators {
     all.hasDrawn |= state.isInitialising();
     Origin origin = all.unseeded.isEmpty() ? null : all.unseeded.get(generator);
     if (origin != null) {
-      throw Guards.forbiddenHere("draws from a generator" + repeats(origin) + ", or seed it there");
+      throw Guards.forbiddenHere(
+          "draws from a generator" + repeats(origin) + ", or call setSeed first");
     }
   }
 
