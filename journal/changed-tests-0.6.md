@@ -52,3 +52,9 @@ A jar that never finishes costs the others up to 20 s of a shared process, and t
 The same f + 1 warm peers also serve one small job after another. The odds for each job stay as they were, but a pair that shares a bug spoils the whole series.
 All tests of liars run with free starts, and so without the draw from warm peers. `RareBug` ran with both, on 20 peers of which 3 were faulty, with 40 tasks of 250 ms and a bug in a tenth of them.
 Of 300 jobs, 5 were wrong with free starts and 6 with starts of 0.5 s. Nobody had been caught in any of those.
+
+**Changes that came during the review.**
+
+- Counting any setter as seeding had made a marked die silent again: after `setSides(1000)`, eight tasks all drew 674. [That is fixed](bugs/marked-generator-repeats.md).
+- `IsolationTest` and `ProcessWorkersTest` now get stuck in a pattern's compiler, since a search of a text heeds a pause. They still demand the worker's end, so they force their trigger.
+- A long step's backup answers a check only if the job, task, cut and advice are the same and the fuel fits. The scan of canonical bytes falls back to the writer for anything else. No fault was found in either.
