@@ -27,6 +27,18 @@ But a blackout half a second after the faulty run, and before its check, still g
   One expected failure, for equal default texts, became a test that pins the collision. Tables such as `1.000` over `2.500` get a stated reading where they were refused.
 - The tests of 0.4.0's peers went with the code for them. The audit judges the same rows as before.
 
+## Two tests that were replaced after that review
+
+- **`CostsTest.aResearchersFirstJobWaitsForWorkersToStart`** predated the spare worker, which took the wait from at least 300 ms to 49 ms. It keeps its limits, on machines that start no spare. A second test demands that a spare saves the wait.
+- **`CrewsTest.idlePeersGoToTheJobsWithLittleCode`** judged about eight loads on one seed, and its seed went from 5 of 8 to 3 of 6. It now adds up seeds 1 to 4, and demands over three quarters where it demanded over half, since half is reached with the mechanism off.
+
+| Loads of jobs with little code | Seeds 1 to 4 | Seeds 1 to 20 | Single seeds with over half |
+|---|---|---|---|
+| 0.5.0 | 32 of 40 | 160 of 190 | 18 of 20 |
+| 0.6.0 | 26 of 30 | 162 of 174 | 19 of 20 |
+| The size of code adds nothing to the cost of joining | 19 of 28 | not run | 3 of 4 |
+| Nor does it make a stranger's fetch less likely | 23 of 40 | not run | 3 of 4 |
+
 ## The changes
 
 **Recalls.** No way was found for a step to stand on untested voters alone, but for the cases that [the manual](../docs/trust.md#machines-that-share-a-bug) lists.

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +47,7 @@ class CrewsTest {
 
   private record Load(Host host, Hash job) {}
 
-  private final Grid grid = new Grid(1, Fleet.uniform(PEERS));
+  private Grid grid = new Grid(1, Fleet.uniform(PEERS));
   private final Set<Load> loads = new HashSet<>();
   private final Set<Load> loadsToHost = new HashSet<>();
   private final List<Order> large = new ArrayList<>();
@@ -89,8 +90,21 @@ class CrewsTest {
         .hasSizeGreaterThan(PEERS * 9 / 10);
   }
 
+  /** One grid has only a handful of such loads. Over half would go there for the shares alone. */
   @Test
   void idlePeersGoToTheJobsWithLittleCode() {
+    List<Boolean> areSmall =
+        IntStream.rangeClosed(1, 4).boxed().flatMap(this::loadsOnceJobsEnd).toList();
+
+    assertThat(areSmall).filteredOn(it -> it).hasSizeGreaterThan(areSmall.size() * 3 / 4);
+  }
+
+  /** Says of each whether it is of a job with little code. */
+  private Stream<Boolean> loadsOnceJobsEnd(int seed) {
+    grid = new Grid(seed, Fleet.uniform(PEERS));
+    loads.clear();
+    loadsToHost.clear();
+    large.clear();
     fill(_ -> LARGE_CODE);
     List<Order> later =
         IntStream.range(0, 4)
@@ -102,10 +116,7 @@ class CrewsTest {
     grid.world().runFor(3_000);
     List<Load> fetched = loadsToHost.stream().filter(it -> !before.contains(it)).toList();
     List<Hash> small = later.stream().map(Order::id).toList();
-
-    assertThat(fetched)
-        .filteredOn(it -> small.contains(it.job()))
-        .hasSizeGreaterThan(fetched.size() / 2);
+    return fetched.stream().map(it -> small.contains(it.job()));
   }
 
   @Test
