@@ -12,6 +12,10 @@ A checker that survives gives no vote, since a differing one would convict the h
 
 **Test.** `LastTriesTest`. On three real peers, the task of 3 GB failed its job after 400 s, and the overflow after 663 s.
 
+**Later: each new host began the six minutes again.** Only the peers on which a task had died knew how old its trouble was. In a wide job whose hosts changed often, the failure came only when the task met one of those.
+The ledger now says when the trouble began, also while the task waits for a core. A liar gains nothing by that, since a lender could always overstate a task's age, and the checkers must still die.
+With 500 such tasks on 8 simulated peers, over seeds 1 to 12, the job failed after 370 to 972 s in 0.5.0, and 370 to 971 s just before this change. It took 365 to 777 s with only the tasks that were set aside in the ledger, and now takes 372 to 408 s.
+
 **Cost.** A job that declares too little can fail, though a few larger machines might in time have run it.
 
 **Left.** A job of 0.4.0's runtimes still waits, as does one in a grid where no f + 1 members have that much memory, or whose worker the system kills.

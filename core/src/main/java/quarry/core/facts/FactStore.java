@@ -59,8 +59,8 @@ public final class FactStore {
     SPENT
   }
 
-  /** Why a task was set aside, and when. */
-  public record Trouble(String reason, long sinceMs) {}
+  /** Why a task was set aside, when, and when it first gave trouble. */
+  public record Trouble(String reason, long sinceMs, long firstMs) {}
 
   /** All that is known of one task. */
   public static final class Known {
@@ -216,7 +216,8 @@ public final class FactStore {
   public void addTrouble(long taskId, Trouble trouble) {
     if (disbeliefTicks == 0) {
       Known task = open(taskId);
-      task.trouble = new Trouble(Reasons.clipped(trouble.reason()), trouble.sinceMs());
+      task.trouble =
+          new Trouble(Reasons.clipped(trouble.reason()), trouble.sinceMs(), trouble.firstMs());
       addNote(task, 2L * task.trouble.reason().length());
     }
   }

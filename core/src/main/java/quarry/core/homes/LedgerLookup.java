@@ -469,7 +469,8 @@ public final class LedgerLookup {
     long placedMs =
         Math.max(sinceMs, nowMs - Math.clamp(ledger.getAgeMs() - entry.getPlacedMs(), 0, ageMs));
     if (entry.hasTrouble()) {
-      store.addTrouble(entry.getTask(), new FactStore.Trouble(entry.getTrouble(), placedMs));
+      store.addTrouble(
+          entry.getTask(), new FactStore.Trouble(entry.getTrouble(), placedMs, sinceMs));
       return;
     } else if (!entry.hasHolder()) {
       return;

@@ -157,9 +157,12 @@ public final class Ledgers {
       loans.subList(0, loans.size() - 1).stream()
           .filter(loan -> !loan.hasSpawned() && !entry.hasHint())
           .forEach(loan -> entry.addEarlierHolders(loan.holder().bytes()));
-    } else if (place.state == Place.State.ASIDE && place.retries.any()) {
+    } else if (place.awaitsRetry()) {
       ledger.addEntries(
-          entry(node.id()).setTrouble(place.retries.reason()).setPlacedMs(clock(place.sinceMs)));
+          entry(node.id())
+              .setTrouble(place.retries.reason())
+              .setSinceMs(clock(place.firstTroubleMs()))
+              .setPlacedMs(clock(place.sinceMs)));
     } else if (!node.isRoot() && (place.state == Place.State.READING || !place.unread.isEmpty())) {
       // The next host finds that this peer does not hold it, and reads its homes in turn.
       addHeld(node, placement.site.env().self().peer(), place.sinceMs, place.sinceMs);

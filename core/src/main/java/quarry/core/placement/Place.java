@@ -160,6 +160,7 @@ final class Place implements QueuedStep.Errand {
       return true;
     } else if (trouble != null && !node.isRoot() && !retries.any()) {
       // The time already waited counts, because hand-overs can come more often than tries.
+      site.services().scheduler().troubled().note(node.id(), site.nowMs() - trouble.firstMs());
       setAside(retries.failedBefore(trouble.reason()) - (site.nowMs() - trouble.sinceMs()));
       sinceMs = trouble.sinceMs();
       return true;
@@ -345,6 +346,18 @@ final class Place implements QueuedStep.Errand {
       loans.lending().setHasHistory(true);
     }
     return leftMs > 0 ? Math.min(delayMs, leftMs) : delayMs;
+  }
+
+  /** On full cores it may be ready for minutes, until its next try. */
+  boolean awaitsRetry() {
+    boolean isQueued = state == State.READY && cut == null && unread.isEmpty();
+    return retries.any()
+        && (state == State.ASIDE || (isQueued && troubledMs() >= Timings.FIRST_RETRY_MS));
+  }
+
+  /** The next host counts the time until its last try from then. */
+  long firstTroubleMs() {
+    return Math.min(sinceMs, site.nowMs() - troubledMs());
   }
 
   /** A parent's step may have died of this task, which it ran inline. */

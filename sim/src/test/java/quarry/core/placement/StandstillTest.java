@@ -68,7 +68,7 @@ class StandstillTest extends Stage {
     assertThat(site.suspects().bars(script.id(2))).isFalse();
 
     long task = script.job.id().a();
-    site.store().addTrouble(task, new FactStore.Trouble("no memory", 0));
+    site.store().addTrouble(task, new FactStore.Trouble("no memory", 0, 0));
     tick(2 * Timings.STANDSTILL_TICKS);
     assertThat(site.store().peek(script.job.id()).trouble()).isNull();
   }

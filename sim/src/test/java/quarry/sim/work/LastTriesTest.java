@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Attempts;
 import quarry.model.Join;
 import quarry.sim.faults.Misconduct;
@@ -36,6 +37,17 @@ class LastTriesTest {
 
     assertThat(grid.world().runUntil(order::isClosed, 900_000)).isTrue();
     assertThat(order.chain().outcome().getFailure().getKind()).isEqualTo(Attempts.NO_MEMORY);
+  }
+
+  /** So many deaths make the tasks' hosts change often. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aNewHostDoesNotStartTheSixMinutesAgain(int seed) {
+    Grid grid = hungry(seed, 8, 2048);
+    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 500, 200), 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 480_000)).isTrue();
+    assertThat(order.tookMs()).isGreaterThan(360_000);
   }
 
   /** A liar can do no more than the one machine that is large enough to say so. */
@@ -99,7 +111,11 @@ class LastTriesTest {
   }
 
   private static Grid hungry(int peers, int heapMib) {
-    Grid grid = Grid.fast(1, Fleet.uniform(peers)).start();
+    return hungry(1, peers, heapMib);
+  }
+
+  private static Grid hungry(int seed, int peers, int heapMib) {
+    Grid grid = Grid.fast(seed, Fleet.uniform(peers)).start();
     grid.hosts().forEach(it -> it.machine().heap().setMib(heapMib));
     grid.hosts().forEach(it -> it.machine().heap().setAppetite(_ -> 4096));
     return grid;
