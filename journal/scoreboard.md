@@ -69,3 +69,16 @@ Each thread's CPU time was read from `/proc` every second, and the steps' from t
    One suspect is the new encoding of messages for their hashes, which `5456fb38` made far cheaper after these runs. So measure again first, and then profile one peer.
 2. The same steps take 5% more CPU time. Each new worker runs them before they are compiled, which may be all of it.
 3. For 0.47, all that is not a first run or a check must nearly vanish. Those alone are 2.1 times the plain programs, which allows 0.47 at most.
+
+## The first whole comparison
+
+0.5.0 and `c1ed20ce`, which has the cheaper hashing, took turns on the seeds 11724 to 11726, with all parts side by side. No promise broke.
+
+| | 0.5.0 | `c1ed20ce` |
+|---|---|---|
+| `real`: goodput | 0.314, 0.300, 0.313 | 0.340, 0.356, 0.350 |
+| 200 researchers; one researcher, seconds | no end; 53, 46, 52 | 57, 62, 71; 48, 47, 56 |
+| The game's speed-up | 1.14, 1.15, 0.58 | 0.94, 0.86, 0.48 |
+| `fleet`: drain, seconds; events a peer-second | | 198, 211, 350; 118, 104, 83 |
+
+**The game lost a fifth on every seed,** which was not traced. The later quick compiler, and the wait before a job spreads, are the first suspects.
