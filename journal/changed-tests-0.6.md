@@ -70,3 +70,13 @@ Of 300 jobs, 5 were wrong with free starts and 6 with starts of 0.5 s. Nobody ha
 - Counting any setter as seeding had made a marked die silent again: after `setSides(1000)`, eight tasks all drew 674. [That is fixed](bugs/marked-generator-repeats.md).
 - `IsolationTest` and `ProcessWorkersTest` now get stuck in a pattern's compiler, since a search of a text heeds a pause. They still demand the worker's end, so they force their trigger.
 - A long step's backup answers a check only if the job, task, cut and advice are the same and the fuel fits. The scan of canonical bytes falls back to the writer for anything else. No fault was found in either.
+
+## A second reading, of the scenarios and the audit
+
+Another model read the smaller changes to the simulator's tests, the fleet's scenario and the audit. It had written one line of them, `&*part` in the audit's C job.
+
+- **P54 had lost its clause that one member alone cannot cause a redo,** together with the row that listed the exception. The list of promises has that row again.
+- **The audit's sweep** judges an unfinished rerun by its new rows. It does not check that the earlier output is still whole.
+- **`fleet-heavy`** has the load of the earlier `fleet`, but now pays for workers' starts and ticks as real peers do. Its figures do not compare with 0.5.0's.
+- **`SignedBodiesTest`** pins four new fields. Its comment now allows new fields in graphs and items once the protocol is raised, since two protocols share no work.
+- The other removed lines were renamed calls, or tested 0.4.0's peers.

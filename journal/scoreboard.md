@@ -82,3 +82,5 @@ Each thread's CPU time was read from `/proc` every second, and the steps' from t
 | `fleet`: drain, seconds; events a peer-second | | 198, 211, 350; 118, 104, 83 |
 
 **The game lost a fifth on every seed,** which was not traced. The later quick compiler, and the wait before a job spreads, are the first suspects.
+
+One more run, of `88a29c8d` alone on the seed 11724 and on another machine of that kind, gave 0.355 for `real`, 62 s for the 200 researchers, and 0.98 for the game. No promise broke.
