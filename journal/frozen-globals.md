@@ -23,16 +23,18 @@ No difference stands out of the noise. Marking the pages that a task writes woul
 
 ## A `thread_local` that only the root filled
 
-The advice "make it `thread_local`" leads straight to this wrong value if the global was a setting. None of the rejected options was built.
+The advice "make it `thread_local`" leads straight to this wrong value if the global was a setting. Only the rule for roots and the chosen one were built.
 
 | Option | Why not, or why |
 |---|---|
 | Fail a child that reads the table and leaves it unchanged | It misses a child that sets one field and reads the root's other, which is the usual shape. Rust's accesses cannot be marked |
 | Fail a read of bytes that an ancestor wrote | `if (!ready) fill()` and `if (!sign) sign = 1` are the same code, and only the second is wrong |
 | No task that starts others may change one | It refuses every recursive task with scratch data, and leaves it nothing to write |
-| **A root that starts others may not change one** | Chosen. It never misses the root's set-up. A root that only needs scratch data forwards to a task |
+| A root that starts others may not change one | The first choice. Its advice for scratch data was to forward to a task, and a tester moved the set-up there and got zeros |
+| Children inherit their parent's changes | A `thread_local` vector points into the parent's heap, and scratch data would swell every task |
+| **A task that changes one must give a value, or start its own function again** | Chosen. The root never starts itself, so this replaces the rule for roots. A recursion keeps its scratch data. Any other task names it with `--per-task`, which leads to no trap |
 
-**Not caught:** a task other than the root that fills a `thread_local` for its children or its continuation, a `thread_local` total that leaves raise and a continuation reads, and settings inside the C library, such as `setenv`'s.
+**Not caught:** a recursion that fills a `thread_local` at its top level only, a `thread_local` total that leaves raise and a continuation reads, and settings inside the C library, such as `setenv`'s.
 
 ## Random numbers
 

@@ -111,6 +111,14 @@ class ToolchainTest {
   }
 
   @Test
+  void scratchDataThatLooksLikeASetUpIsNamed() throws Exception {
+    Path source = Tools.JOBS.resolve("scratch.cpp");
+    assertThat(Tools.endOf(source)).contains("changes the thread_local memo", "--per-task");
+    JobFlags named = new JobFlags(List.of("memo", "keys", "calls", "lazy()::all"), false);
+    assertThat(Tools.endOf(source, named)).isEqualTo("10");
+  }
+
+  @Test
   void anotherModuleRunsOnlyIfItIsCalledUnchecked() throws Exception {
     Path module =
         Tools.assemble(

@@ -16,7 +16,7 @@ public record Region(int address, Rule rule, String name) {
   public enum Rule {
     /** A task may leave anything there. */
     PER_TASK,
-    /** The same, but for a root that starts other tasks: it may mean the contents for those. */
+    /** The same, but for a task that starts only other functions: it may be their set-up. */
     THREAD_LOCAL,
     /** A task must leave it as it found it. */
     FROZEN

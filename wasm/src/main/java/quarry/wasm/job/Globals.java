@@ -60,7 +60,7 @@ final class Globals {
     return ranges.size();
   }
 
-  /** {@code setsUp} says that the task is the root, and has started others. */
+  /** {@code setsUp} says that the task has handed its work on to other functions only. */
   void check(byte[] memory, String task, boolean setsUp) {
     for (Range it : ranges) {
       if (it.rule == Rule.FROZEN || (setsUp && it.rule == Rule.THREAD_LOCAL)) {
@@ -75,7 +75,7 @@ final class Globals {
   private String describe(int address) {
     Region region = regionAt(address);
     if (region.rule() == Rule.THREAD_LOCAL) {
-      return "the thread_local %s, and the tasks that it starts would not see that. Pass it in their states, or let each task fill it. If it is scratch data, use it in a task that the root starts"
+      return "the thread_local %s, and the tasks that it starts would not see that. Pass it in their states, or let each task fill it. If it is only scratch data, say so with --per-task"
           .formatted(region.name());
     }
     String owner = region.name().isEmpty() ? ownerOf(address, region) : "";

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
@@ -79,10 +80,20 @@ final class TaskRun extends Instance {
           function + " spawned tasks, and did not join them by all, any or first");
     }
     Object[] parts = stepAt(step);
-    boolean isRoot = function.equals(Call.MAIN);
     initial.check(
-        memory, isRoot ? "the root task" : function, isRoot && !parts[0].equals(Call.DONE));
+        memory,
+        function.equals(Call.MAIN) ? "the root task" : function,
+        !parts[0].equals(Call.DONE) && !starts(parts, function));
     return parts;
+  }
+
+  /** Whether the function is among the step's tasks and continuations. */
+  private static boolean starts(Object[] step, String function) {
+    if (step[0].equals(Call.THEN)) {
+      return step[1].equals(function) || starts((Object[]) step[3], function);
+    }
+    return !step[0].equals(Call.DONE)
+        && IntStream.range(0, step.length / 2).anyMatch(i -> step[2 * i + 1].equals(function));
   }
 
   private int enter(Entry entry) {

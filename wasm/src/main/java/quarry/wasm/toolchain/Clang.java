@@ -52,6 +52,8 @@ final class Clang {
 
   static byte[] build(Workshop shop, List<String> sources) throws Refusal, IOException {
     shop.unpack("/sdk/c/quarry.h", "quarry.h", "");
+    shop.unpack("bits-stdint.h", "bits/stdint.h", "");
+    shop.unpack("inttypes.h", "inttypes.h", "");
     List<String> clang = new ArrayList<>(words(FLAGS));
     clang.addAll(0, List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString()));
     List<String> flags = words(setting("QUARRY_CFLAGS", ""));

@@ -12,6 +12,11 @@ final class NarrowNumbers {
           "(?m)^.* warning: (format specifies type %1$s but the argument has type %2$s|format specifies type %2$s but the argument has type %1$s|implicit conversion from %2$s to %1$s changes value|implicit conversion of out of range value from .* to %1$s|overflow in expression.* type 'long').*"
               .formatted(".*'(unsigned )?long( \\*)?'\\)?", ".*long long( \\*)?'\\)?"));
 
+  /** Natively this prints small numbers rightly. Here it shifts the arguments that follow. */
+  private static final Pattern NARROW_FORMAT =
+      Pattern.compile(
+          "(?m)^.* warning: format specifies type '(unsigned )?int' but the argument has type .*long long'.*");
+
   /** The C library computes these in {@code double}. */
   private static final Pattern STUB =
       Pattern.compile(
@@ -24,6 +29,8 @@ final class NarrowNumbers {
     if (warning.find()) {
       throw new Refusal(
           "a long has 32 bits in a job, so use int64_t, and %lld in formats:\n" + warning.group());
+    } else if (warning.usePattern(NARROW_FORMAT).find(0)) {
+      throw new Refusal("print a 64-bit number with %lld or %llu:\n" + warning.group());
     }
   }
 

@@ -77,7 +77,9 @@ final class Workshop implements AutoCloseable {
   String unpack(String resource, String name, String more) throws IOException {
     try (InputStream in = Objects.requireNonNull(Workshop.class.getResourceAsStream(resource))) {
       String text = new String(in.readAllBytes(), UTF_8) + more;
-      return Files.writeString(scratch.resolve(name), text).toString();
+      Path file = scratch.resolve(name);
+      Files.createDirectories(file.getParent());
+      return Files.writeString(file, text).toString();
     }
   }
 
