@@ -44,9 +44,9 @@ But a blackout half a second after the faulty run, and before its check, still g
 **Recalls.** No way was found for a step to stand on untested voters alone, but for the cases that [the manual](../docs/trust.md#machines-that-share-a-bug) lists.
 
 - [A job with over 24 convicts could never end](bugs/peers-keep-different-recalls.md). That is fixed.
-- **Open: one lying keeper can have all finished work done again,** after any conviction. It tells one honest keeper that it has failed the test, and adds an alarm with no passes to that keeper's early one.
+- **One lying keeper could have all finished work done again,** after any conviction. It tells one honest keeper that it has failed the test, and adds an alarm with no passes to that keeper's early one.
   On 20 simulated peers with nobody absent, a job took 221 s in place of 132 s, and 71% of it was redone. The value was right. Each honest keeper gives one early alarm, which bounds it.
-  In 0.5.0 the liar needed the convict's answer for that. A mend would need 2f + 1 alarms for a recall, or a proof of the failure.
+  In 0.5.0 the liar needed the convict's answer for that. [That is fixed](recalls.md#three-alarms).
 - **The defence is weaker in one case.** Once a job has 16 convicts, nobody is tested on a later one's task. In 0.5.0 the latest specimen was always run, and a second faulty machine proved an outbreak. The manual says so.
 
 **The shared rewriter.** It keeps no state between jars, and ends at any refusal, exception or lack of memory, so one jar cannot change another's classes.

@@ -83,6 +83,16 @@ The whole `fleet` was not run again, and nothing with over 300 peers, so the tab
 
 The tests of shared bugs ran on fresh seeds too: 180 cases, and seven more of at least 20 seeds each, with no wrong value. `chaos-all` passed 152 fresh seeds on 14 peers, of which 15 had alarms.
 
+## Three alarms
+
+At first f + 1 alarms made a recall, and up to f more could improve its list. A lying keeper told one honest keeper that it had failed the test, which made that one raise an early alarm, and added its own with no passes.
+Nobody else raised an alarm after that, since the specimen was already recalled. On 20 peers 48% of the job was done again.
+
+A recall now takes exactly 2f + 1 alarms, which replaces the two thresholds. The same liar then costs under 10%, whether it deceives one keeper, two or all. A proof of the failed test was the other option, but a liar can always give a wrong answer on purpose.
+The price is that a job with two keepers left, and not only with one, can raise no recall.
+
+My first test delayed all alarms but the liar's and one honest one, and passed without the change. Every other keeper still had its own alarm as a third.
+
 ## What is left
 
 - **The code is no smaller.** The aim was to shrink it. Outbreaks and the spare stores went, but keeping and unfolding items is new, and `core` gained about 450 lines.

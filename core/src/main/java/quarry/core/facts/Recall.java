@@ -22,7 +22,7 @@ public final class Recall {
   /** Of one job. Their names must fit what release 0.5.0 allows a result in unknown fields. */
   public static final int MAX_PER_JOB = 24;
 
-  /** In one alarm. At f = 3, as many alarms as are used still fit in a bulletin. */
+  /** In one alarm. At f = 3, the alarms of a recall still fit in a bulletin. */
   public static final int MAX_PASSES = 32_000;
 
   private final Hash specimen;
@@ -37,11 +37,11 @@ public final class Recall {
 
   /** Throws {@link Malformed} unless enough different members have signed the alarms. */
   public static Recall of(Job job, Hash specimen, List<Alarm> alarms, Signatures signatures) {
-    Malformed.unless(alarms.size() <= mostAlarms(job), "a recall is padded");
+    Malformed.unless(alarms.size() == alarmsNeeded(job), "a recall has too many or too few alarms");
     List<Identity> signers =
         alarms.stream().map(it -> signerOf(job, specimen, it, signatures)).toList();
     Malformed.unless(
-        signers.size() >= leastAlarms(job) && job.electorate().count(signers) == signers.size(),
+        job.electorate().count(signers) == signers.size(),
         "a recall needs the alarms of more members");
     int[] all =
         alarms.stream()
@@ -59,13 +59,9 @@ public final class Recall {
             .toArray());
   }
 
-  public static int leastAlarms(Job job) {
-    return Math.max(2, job.collusion() + 1);
-  }
-
-  /** With so many, no liars can take a machine off the list either. */
-  public static int mostAlarms(Job job) {
-    return leastAlarms(job) + job.collusion();
+  /** With so many, liars can neither put a machine on the list nor take one off it. */
+  public static int alarmsNeeded(Job job) {
+    return Math.max(2, 2 * job.collusion() + 1);
   }
 
   public static Alarm alarm(Job job, Hash specimen, List<Integer> passes, Signer signer) {

@@ -141,7 +141,7 @@ final class RollCall {
     // Together, so that one pass through the job's facts serves them all.
     untested.forEach(this::alarm);
     boolean isHopeless =
-        keepers.get().size() < Recall.leastAlarms(job)
+        keepers.get().size() < Recall.alarmsNeeded(job)
             && untested.stream()
                 .allMatch(it -> nowMs >= rollOf(it).untilMs + it.testMs() + held.absenceMs());
     return isHopeless ? 0 : Timings.TICK_MS;
@@ -256,9 +256,9 @@ final class RollCall {
         "an alarm is another's");
     Map<Person, Alarm> alarms = rollOf(lie).alarms;
     if (job.electorate().admits(keeper)
-        && (alarms.size() < Recall.mostAlarms(job) || alarms.containsKey(keeper.person()))) {
+        && (alarms.size() < Recall.alarmsNeeded(job) || alarms.containsKey(keeper.person()))) {
       alarms.put(keeper.person(), alarm);
-      if (alarms.size() >= Recall.leastAlarms(job)) {
+      if (alarms.size() == Recall.alarmsNeeded(job)) {
         selfTest.recall(job, lie.name(), List.copyOf(alarms.values()));
       }
     }

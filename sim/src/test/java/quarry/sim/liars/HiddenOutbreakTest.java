@@ -365,7 +365,7 @@ class HiddenOutbreakTest extends Outbreaks {
                     .setLieMask(Facts.mask(falsehood, Facts.signerOf(lie).peer()).bytes())
                     .setLie(lie)
                     .setFoundMs(wallMs));
-    for (int i = 0; i < 2; i++) {
+    for (int i = 0; i < Recall.alarmsNeeded(job); i++) {
       Signer keeper = cooperative.newSigner(cooperative.newOwner(0));
       specimen.addAlarms(Recall.alarm(job, nameOf(specimen.getProof()), List.of(), keeper));
     }

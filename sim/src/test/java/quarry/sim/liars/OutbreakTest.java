@@ -787,24 +787,24 @@ class OutbreakTest extends Outbreaks {
     Alarm own = Recall.alarm(job, name, all, liar.machine().env().signer());
     Signer second = pair.getLast().machine().env().signer();
     Alarm other = Recall.alarm(job, name, all.subList(0, 1), second);
+    Alarm none = Recall.alarm(job, name, List.of(), others.getFirst().machine().env().signer());
 
     for (List<Alarm> forged :
         List.of(
             List.of(own),
-            List.of(own, own),
-            List.of(own, other.toBuilder().addPasses(2).build()),
-            List.of(own, Recall.alarm(job, job.id(), all, second)))) {
+            List.of(own, other),
+            List.of(none, own, own),
+            List.of(none, own, other.toBuilder().addPasses(2).build()),
+            List.of(none, own, Recall.alarm(job, job.id(), all, second)))) {
       assertThatThrownBy(() -> publish(specimen.toBuilder().addAllAlarms(forged)))
           .isInstanceOf(Malformed.class);
     }
     assertThat(grid.world().log().count("checks_recalls")).isZero();
-    publish(specimen.toBuilder().addAlarms(own).addAlarms(other));
+    publish(specimen.toBuilder().addAllAlarms(List.of(none, own, other)));
     assertThat(grid.world().log().count("checks_recalls")).isPositive();
     var signatures = liar.machine().env().trust().signatures();
-    assertThat(Recall.of(job, name, List.of(own, other), signatures).size()).isOne();
-    Alarm none = Recall.alarm(job, name, List.of(), others.getFirst().machine().env().signer());
     assertThat(Recall.of(job, name, List.of(none, own, other), signatures).size())
-        .as("nor does one of three take a machine off the list")
+        .as("one of three neither adds a machine to the list nor takes one off")
         .isOne();
   }
 

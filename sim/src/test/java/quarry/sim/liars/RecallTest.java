@@ -10,6 +10,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quarry.core.facts.FactSources;
+import quarry.core.facts.Recall;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -21,10 +27,12 @@ import quarry.wire.CheckItem;
 import quarry.wire.Fact;
 import quarry.wire.Message;
 import quarry.wire.Progress;
+import quarry.wire.SpecimenMessage;
 
 /** After a conviction only the steps that stand on untested voters are done again. */
 class RecallTest extends Outbreaks {
   private boolean areItemsFalse;
+  private int falseAlarms;
 
   /** Each is the first of twenty, of which one gives a false certificate. */
   static LongStream seeds() {
@@ -72,6 +80,46 @@ class RecallTest extends Outbreaks {
 
     assertRight();
     assertThat(redone(order)).isLessThan(0.1);
+  }
+
+  /** It makes honest keepers raise an alarm, by telling them that it has failed the test. */
+  @ParameterizedTest
+  @CsvSource({"1", "2", "7"})
+  void aKeeperThatListsNoPassesHasNoMoreWorkDoneAgain(int deceived) {
+    makeGrid(FIRST_SEED);
+    grid.hosts().forEach(host -> host.machine().wrap(env -> raisingFalseAlarms(env, deceived)));
+    Order order = withALiarAndLeavers(JobSpec.of(Shape.BINARY, 600, 2000), 2);
+
+    assertRight();
+    assertThat(falseAlarms).isGreaterThanOrEqualTo(Math.min(deceived, 6));
+    assertThat(redone(order)).isLessThan(0.1);
+  }
+
+  private Env raisingFalseAlarms(Env env, int deceived) {
+    return env.withNetwork((to, truth) -> {
+      SpecimenMessage about = truth.getWork().getSpecimen();
+      if (!(about.hasTested() || about.hasAlarmed())
+          || !env.self().peer().equals(keepers().getFirst())) {
+        env.network().send(to, truth);
+      } else if (keepers().stream().skip(1).limit(deceived).anyMatch(to::equals)) {
+        falseAlarms++;
+        Job job = grid.orders().getFirst().chain().job();
+        SpecimenMessage.Builder told = SpecimenMessage.newBuilder().setBasis(about.getBasis());
+        told.getTestedBuilder().setJobId(job.id().bytes()).setFailed(true);
+        WorkMessages.send(env, to, told);
+        told.getAlarmedBuilder()
+            .setJobId(job.id().bytes())
+            .setAlarm(Recall.alarm(job, Hash.from(about.getBasis()), List.of(), env.signer()));
+        WorkMessages.send(env, to, told);
+      }
+    });
+  }
+
+  /** Without the convict. */
+  private List<PeerId> keepers() {
+    return grid.orders().getFirst().chain().committee().peers().stream()
+        .filter(it -> !it.equals(grid.hosts().getLast().machine().id()))
+        .toList();
   }
 
   @Test
