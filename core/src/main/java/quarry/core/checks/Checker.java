@@ -153,6 +153,17 @@ public final class Checker {
     }
   }
 
+  /** Gives up every batch that has no step which has run for so long. */
+  public void abandonAllUnder(long ranMs) {
+    long nowMs = env.clock().nowMs();
+    for (Batch batch : List.copyOf(batches.values())) {
+      if (batch.evaluations.stream()
+          .noneMatch(it -> it.turn != null && it.turn.ranMs(nowMs) >= ranMs)) {
+        batch.refuse();
+      }
+    }
+  }
+
   /** Drops the checks of a job that has ended. An audit may yet show that its result is false. */
   public void drop(Job job, boolean hasResult) {
     List.copyOf(batches.values()).stream()

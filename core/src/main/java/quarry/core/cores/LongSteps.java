@@ -19,7 +19,7 @@ import quarry.wire.StepReport;
  * paused for a while, and one that has ended is remembered.
  */
 public final class LongSteps extends ForwardingWorkers {
-  /** Time for the winner to ask for its check, or for a volunteer's short pause. */
+  /** Time for the winner to ask for its check. */
   private static final long PAUSED_MS = 20_000;
 
   /** A run that is far slower than the check's fuel explains may be hung, and is not waited for. */

@@ -252,6 +252,10 @@ public final class Slots {
     return waiting;
   }
 
+  public boolean hasSteps() {
+    return !steps.isEmpty();
+  }
+
   boolean hasStepOf(OwnerId researcher) {
     return steps.stream().anyMatch(step -> step.account.job.owner().equals(researcher));
   }

@@ -277,6 +277,12 @@ public final class Placement implements Placer {
     return place != null && place.state == Place.State.RUNNING;
   }
 
+  /** For how long its running step has had a core; 0 if it has none. */
+  public long ranMs(Node node) {
+    Place place = places.get(node);
+    return place == null || place.turn == null ? 0 : place.turn.ranMs(site.nowMs());
+  }
+
   /** Whether it has yet to get a core, and nothing is known here that another peer would lack. */
   public boolean isUnstarted(Node node) {
     Place place = places.get(node);

@@ -33,11 +33,16 @@ final class Handover {
     this.holdings = holdings;
   }
 
-  /** Hands back all that needs a core. What only awaits its checks is seen through. */
-  void giveAllBack() {
+  /**
+   * Hands back all that needs a core, but for steps that have run for so long. What only awaits its
+   * checks is seen through.
+   */
+  void giveBackAllUnder(long ranMs) {
     for (Holding holding : holdings.all()) {
-      if (!holding.isEnded() && holding.node().outcome() == null) {
-        Set<Node> kept = cannotMove(holding, false);
+      if (!holding.isEnded()
+          && holding.node().outcome() == null
+          && (holding.node().isOpen() || holding.share.placement.ranMs(holding.node()) < ranMs)) {
+        Set<Node> kept = cannotMove(holding, ranMs);
         if (holding.node().isOpen()) {
           holding.depositor.deposit(holding.depositor.ledger(kept));
         }
@@ -81,7 +86,7 @@ final class Handover {
       // Before the ledger, so that a lender that has just given this peer up waits for the check.
       holding.sendReport(successor, ticket);
     }
-    Set<Node> kept = handsOver ? cannotMove(holding, true) : Set.of();
+    Set<Node> kept = handsOver ? cannotMove(holding, 0) : Set.of();
     Ledger ledger = holding.depositor.ledger(kept);
     byteQuota.charge(from.owner(), ledger.getSerializedSize());
     WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(found.addLedgers(ledger)));
@@ -105,15 +110,15 @@ final class Handover {
     return isMutual ? order < 0 : order != 0;
   }
 
-  /** The running steps, and the work that only this peer can get certified. */
-  private static Set<Node> cannotMove(Holding holding, boolean keepRunning) {
+  /** The steps that have run for so long, and the work that only this peer can get certified. */
+  private static Set<Node> cannotMove(Holding holding, long ranMs) {
     JobShare share = holding.share;
     Set<Node> kept = new LinkedHashSet<>();
     for (Node node :
         holding.node().subtree(node -> node.root() == holding.root && !Ledgers.isHint(node))) {
       boolean stays =
           share.placement.isRunning(node)
-              ? keepRunning && !node.isOpen()
+              ? share.placement.ranMs(node) >= ranMs && !node.isOpen()
               : Ledgers.isHint(node)
                   ? node.isOpen() || node.evidence() instanceof OwnEvidence
                   : node.sound() instanceof OwnEvidence own && own.weight() >= Timings.CRUMB_MICROS;

@@ -75,6 +75,7 @@ public final class Work {
   private final LedgerPeeks glances;
   private final Holdings holdings;
   private final Handover handover;
+  private final Pause pause;
   private final KeptRoots roots;
   private final Offers offers;
   private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
@@ -140,6 +141,7 @@ public final class Work {
         new Holdings(
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));
     handover = new Handover(env, holdings);
+    pause = new Pause(env.clock(), scheduler.slots(), checker, handover);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
     DisputeStore disputes = new DisputeStore(plain, lies);
     roots =
@@ -182,13 +184,9 @@ public final class Work {
     home.start();
   }
 
-  /** With no slots, running steps stop at once and unfinished loans go back to their lenders. */
+  /** With no slots, running steps stop at once, and {@link Pause} gives the work up. */
   public void setSlots(int slots) {
-    scheduler.slots().setCount(slots);
-    if (slots == 0) {
-      checker.abandon((_, _) -> true);
-      handover.giveAllBack();
-    }
+    pause.setSlots(slots);
     settle();
   }
 
@@ -234,7 +232,8 @@ public final class Work {
   }
 
   public void leave(Runnable done) {
-    setSlots(0);
+    pause.leave();
+    settle();
     env.clock().after(holdings.shares().isEmpty() ? 0 : Timings.LEAVE_MS, () -> home.flush(done));
   }
 
