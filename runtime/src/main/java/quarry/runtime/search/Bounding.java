@@ -93,15 +93,26 @@ final class Bounding {
     }
     Best before = incumbent.get();
     hear(order.getLeadsList());
-    // Weighing leads is no part of the step, whose check has only the host's fuel.
+    boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
+    Scout scout = follows ? null : engine.incumbents().takeScout(search);
+    if (scout != null) {
+      scout.takeTurn(descent, engine::nanos);
+    }
+    // Leads and the scout are no part of the step, whose check has only the host's fuel.
     calls.fuel = 0;
     Timer timer = new Timer(step, order);
-    boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
     ExploreCut cut = follows ? confirmed(order.getCut(), timer) : null;
     if (cut == null && order.hasMaxFuel()) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
     }
     cut = cut == null ? search(timer, before) : cut;
+    if (!follows && !goal.getPart() && cut.getRestCount() > 0) {
+      scout = new Scout(search, timer.isEager());
+    }
+    if (scout != null) {
+      scout.earn(Math.max(0, timer.ageNanos));
+      engine.incumbents().keep(scout);
+    }
     StepReport.Builder report = resultOf(cut).setCut(cut.toByteString());
     Best best = incumbent.get();
     Lead.Builder lead = report.getLeadBuilder().setSearch(name).setRank(Double.POSITIVE_INFINITY);
@@ -234,9 +245,7 @@ final class Bounding {
     int all = graph.gate(Vertex.Kind.ALL, leaves);
     int least = graph.waiting(Vertex.Kind.THEN, all, SearchTask.newBuilder().setLeast(true));
     if (!goal.getPart()) {
-      // This check never vouches. It only puts the checks below it off until the best leaf is
-      // known.
-      graph.waiting(Vertex.Kind.CHECK, least, task.toBuilder().setFinish(goal));
+      graph.waiting(Vertex.Kind.THEN, least, task.toBuilder().setFinish(goal));
     }
     return graph.report();
   }

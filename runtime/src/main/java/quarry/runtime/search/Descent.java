@@ -24,6 +24,10 @@ final class Descent {
   private static final long SCOUTED_SHARE = 8;
   private static final long MAX_SCOUTED_FUEL = 10_000_000;
 
+  interface Surveyor {
+    void branch(int choice, double bound);
+  }
+
   /** What the latest visit threw, and the node that it had. */
   @Nullable Throwable thrown;
 
@@ -124,6 +128,30 @@ final class Descent {
       } else {
         descend();
       }
+    }
+  }
+
+  /**
+   * Visits the branches of a node, and tells of those that have branches. It takes what it can from
+   * the path that it is on, after {@link #enter} or itself.
+   */
+  void survey(int[] node, Surveyor surveyor) {
+    int differs = Arrays.mismatch(path, 0, depth, node, 0, node.length);
+    depth = differs < 0 ? depth : differs;
+    while (depth < node.length) {
+      path[depth] = node[depth];
+      if (path[depth] >= branches[depth].length) {
+        return;
+      }
+      descend();
+    }
+    for (int choice = 0; choice < branches[depth].length; choice++) {
+      path[depth] = choice;
+      descend();
+      if (branches[depth].length > 0) {
+        surveyor.branch(choice, bounds[depth]);
+      }
+      depth--;
     }
   }
 

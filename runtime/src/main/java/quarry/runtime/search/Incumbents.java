@@ -2,6 +2,7 @@ package quarry.runtime.search;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 
 /** The best leaves of the latest searches by branch and bound. */
@@ -10,11 +11,26 @@ public final class Incumbents {
 
   private final Map<Hash, Incumbent> bySearch = new LinkedHashMap<>(4, 0.75f, true);
 
+  /** Of the latest search whose first step was cut here. So each search has one in the grid. */
+  private @Nullable Scout scout;
+
   synchronized Incumbent of(Hash search) {
     if (bySearch.size() > MAX_SEARCHES) {
       bySearch.remove(bySearch.keySet().iterator().next());
     }
     return bySearch.computeIfAbsent(search, _ -> new Incumbent());
+  }
+
+  /** Takes the place of any other. */
+  synchronized void keep(Scout scout) {
+    this.scout = scout;
+  }
+
+  /** The search's scout, if it is here and no other step has it. */
+  synchronized @Nullable Scout takeScout(Hash search) {
+    Scout taken = scout != null && scout.search.equals(search) ? scout : null;
+    scout = taken == null ? scout : null;
+    return taken;
   }
 
   synchronized void forget(Hash search) {
