@@ -59,6 +59,7 @@ final class OpenSharedTasks {
   /** The latest call, if it is a shared task that was not found. */
   @Nullable Open missed;
 
+  long hits;
   long misses;
 
   /** The step's fuel that has gone into kept values. */
@@ -84,6 +85,8 @@ final class OpenSharedTasks {
     while (innermost != null) {
       leave(innermost);
     }
+    table.startStep();
+    hits = 0;
     misses = 0;
     savedFuel = 0;
     stake = 0;
@@ -112,6 +115,7 @@ final class OpenSharedTasks {
     isWhole &= depth > 0;
     if (isWhole && table.find(high, low) && depth <= maxDepth - table.height) {
       deepest = Math.max(deepest, depth + table.height);
+      hits++;
       return Way.KNOWN;
     }
     Way way = isWhole && trail.has(high, low) ? Way.CYCLE : Way.CALL;

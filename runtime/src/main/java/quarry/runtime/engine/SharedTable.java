@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.api.SharedTask;
 import quarry.model.Join;
+import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 import quarry.runtime.codec.Style;
@@ -12,6 +13,7 @@ import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.search.Memory;
 import quarry.runtime.search.Results;
 import quarry.runtime.search.Table;
+import quarry.runtime.search.Tables;
 
 /**
  * One step's view of the outcomes of the {@link SharedTask}s that this worker has run. Each follows
@@ -46,15 +48,48 @@ final class SharedTable {
   long cuts;
 
   private final Codec codec;
-  private final Table.Cursor table;
-  private final Results results;
+  private final long[] expected = new long[Limits.FAN_OUT];
+  private final Tables kept;
+  private Table.Cursor table;
+  private Results results;
+
+  // The values that this step's input gives for the tasks of a level.
+  private Level level = Level.NONE;
+  private ByteString[] assumed = {};
+  private int assumedHeight;
 
   SharedTable(Program program) {
     codec = program.codec();
     Memory memory = program.memory();
     print = memory.fingerprint(codec);
-    table = memory.tables().large().cursor();
-    results = memory.tables().results();
+    kept = memory.tables();
+    table = kept.large().cursor();
+    results = kept.results();
+  }
+
+  /** They may be a liar's, so nothing that is found from now on outlasts the step. */
+  void assume(Level level, ByteString[] values, int height) {
+    this.level = level;
+    assumed = values;
+    assumedHeight = height;
+    use(Memory.withOwnTables().tables());
+  }
+
+  boolean assumes() {
+    return assumed.length > 0;
+  }
+
+  void startStep() {
+    if (assumes()) {
+      level = Level.NONE;
+      assumed = new ByteString[0];
+      use(kept);
+    }
+  }
+
+  private void use(Tables tables) {
+    table = tables.large().cursor();
+    results = tables.results();
   }
 
   /** Takes the print of a call, if it is a shared task. */
@@ -67,7 +102,27 @@ final class SharedTable {
     return key != null;
   }
 
+  /** Says that these calls will soon be looked up. */
+  void expect(Object[] calls) {
+    int count = 0;
+    for (int i = 0; i < calls.length && count < expected.length; i++) {
+      if (calls[i] instanceof SharedTask && print.isFlat(calls[i])) {
+        print.take(calls[i], 0, 0);
+        expected[count++] = print.low;
+      }
+    }
+    table.fetch(expected, count);
+  }
+
   boolean find(long high, long low) {
+    int index = assumes() ? level.indexOf(high, low) : Prints.ABSENT;
+    if (index != Prints.ABSENT) {
+      held = Held.of(Rope.of(assumed[index]));
+      bytes = assumed[index].size();
+      height = assumedHeight;
+      cuts = 0;
+      return true;
+    }
     boolean isFound = table.find(high, low);
     cuts = isFound && table.kind == CUT ? table.value : 0;
     if (isFound && table.kind != CUT) {

@@ -1,5 +1,6 @@
 package quarry.runtime.engine;
 
+import com.google.protobuf.ByteString;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.model.Cuts;
 import quarry.model.Join;
 import quarry.model.Piece;
+import quarry.model.Rope;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Names;
 import quarry.runtime.codec.Parcel;
@@ -36,6 +38,9 @@ public final class StepRunner {
 
   private static final long FUEL_PER_LOOKUP = 200;
 
+  /** Tasks that meet again more seldom gain too little from being merged. */
+  private static final int MISSES_PER_HIT = 4;
+
   /** Less may be many small values, which a graph would hold as they are. */
   private static final long LEAST_CONSUMED_BYTES = 4L * Limits.FRONTIER_BYTES;
 
@@ -57,6 +62,15 @@ public final class StepRunner {
 
   private Task running = Task.getDefaultInstance();
   private @Nullable Rounds rounds;
+  private @Nullable Merging merging;
+
+  /** The step solves tasks of a {@link Level}, and no cut lies within one. */
+  private boolean isRun;
+
+  /** A host gives such a task up when the step's fuel passes this. */
+  private long lastFuelOfTask;
+
+  private boolean isTaskGivenUp;
 
   /** The call at hand was stopped, so that rounds can take the step's task. */
   private boolean turnsToRounds;
@@ -140,6 +154,9 @@ public final class StepRunner {
     turnsToRounds = false;
     isUncut = false;
     rounds = null;
+    merging = null;
+    isRun = false;
+    lastFuelOfTask = Long.MAX_VALUE;
     try {
       return timed(endTrial(program.withInputs(() -> evaluate(order))), 1);
     } catch (StepStopped stop) {
@@ -216,7 +233,6 @@ public final class StepRunner {
     lacksOrder = false;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private StepReport.Builder evaluate(StepOrder order) {
     Task task = wire.startStep(order.getTask());
     running = task;
@@ -234,8 +250,37 @@ public final class StepRunner {
     } else if (order.getCut().equals(Rounds.CUT) && fitsRounds()) {
       return beginRounds();
     }
-    Parcel input = Parcel.of(wire.unload(task.getInput()));
-    Object current = call(body, Body.RUN, task.getDepth(), wire.base, input);
+    Rope input = wire.unload(task.getInput());
+    if (body.kind() == Body.MERGED_RUN && line != null) {
+      line.follow(ByteString.EMPTY);
+      isRun = true;
+      return merging().run(body, task.getDepth(), order, host);
+    } else if (body.kind() == Body.MERGED_PARTS && line != null) {
+      return merging().join(input);
+    } else if (body.kind() == Body.MERGED && line != null) {
+      merging().supply(body.parcel().rope(), input);
+      body = Body.parse(body.parcel().rope());
+      input = Rope.EMPTY;
+    } else if (order.getCut().equals(Merging.CUT) && fitsRounds()) {
+      StepReport.Builder merged = merging().begin(body.rope());
+      if (merged != null) {
+        return merged;
+      }
+    }
+    Object held = walk(call(body, Body.RUN, task.getDepth(), wire.base, Parcel.of(input)));
+    if (held instanceof StepReport.Builder unfinished) {
+      return unfinished;
+    }
+    program.memory().valueBytes = bytes;
+    boolean vouched = body.kind() == Body.CHECK && caller.vouched;
+    return report().setOutcome(wire.outcome(held)).setVouched(vouched);
+  }
+
+  /**
+   * Takes what a call gave, and gives its held outcome, or the report of a step that ends first.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object walk(@Nullable Object current) {
     while (true) {
       Node node = top;
       if (current instanceof Node entered) {
@@ -247,9 +292,7 @@ public final class StepRunner {
         }
         node = push(entered);
       } else if (node == null) {
-        program.memory().valueBytes = bytes;
-        boolean vouched = body.kind() == Body.CHECK && caller.vouched;
-        return report().setOutcome(wire.outcome(current)).setVouched(vouched);
+        return current;
       } else if (accept(node, current)) {
         current = pop(node);
         continue;
@@ -273,13 +316,18 @@ public final class StepRunner {
       if (current == UNFINISHED && fallback != null) {
         return fallback;
       } else if (current == UNFINISHED && line != null) {
-        return isCheck ? outOfFuel(fuel) : reportAt(line.choose(node, frames, fuel));
+        return isCheck || isRun ? outOfFuel(fuel) : reportAt(line.choose(node, frames, fuel));
       }
     }
   }
 
   /** The step's report, if it ends before the node's next input. */
   private StepReport.@Nullable Builder cutBefore(Node node) {
+    if (isRun) {
+      boolean ends =
+          isCheck ? Cuts.isTooLongToCheck(beyondStake(), calls) : isTaskTooLong(0) || isCrowded();
+      return ends || isStuck(node) ? outOfFuel(fuel) : null;
+    }
     boolean isTime = pace.cutsBefore(node, fuel, calls);
     if (trial == null && isCrowded() && isPlainSoFar()) {
       fallback = isCheck ? outOfFuel(fuel) : reportAt(node);
@@ -395,7 +443,11 @@ public final class StepRunner {
     pace.readIfDue(fuel);
     return isCheck
         ? beyondStake() > maxFuel || Cuts.isTooLongToCheck(beyondStake(), calls)
-        : isNearlyTooLongToCheck();
+        : isNearlyTooLongToCheck() || isTaskTooLong(0);
+  }
+
+  private boolean isTaskTooLong(long fuelOfCall) {
+    return isRun && !isCheck && fuel + fuelOfCall > lastFuelOfTask;
   }
 
   private boolean isDue(Node node) {
@@ -411,9 +463,62 @@ public final class StepRunner {
       return isStuck(node) || Cuts.isTooLongToCheck(beyondStake(), calls) ? outOfFuel(fuel) : null;
     }
     boolean isOverdue = line.isOverdue(frames, isCrowded(), fuel);
-    return isStuck(node) || ((isOverdue || isDue(node)) && !mustStayWhole())
-        ? reportAt(line.choose(node, frames, fuel))
-        : null;
+    if (!isStuck(node) && (!(isOverdue || isDue(node)) || mustStayWhole())) {
+      return null;
+    }
+    Node chosen = line.choose(node, frames, fuel);
+    StepReport.Builder merged =
+        paysToMerge() ? merging().begin(wire.unload(running.getBody())) : null;
+    return merged == null ? reportAt(chosen) : merged;
+  }
+
+  /**
+   * Whether the root's tasks so far have often met again, and have had small values. One whose
+   * clock stands still has no grid.
+   */
+  private boolean paysToMerge() {
+    return sharing != null
+        && mayTurnToRounds()
+        && pace.ageNanos() > 0
+        && !isCrowded()
+        && sharing.hits > sharing.misses / MISSES_PER_HIT
+        && pace.valueBytes <= Merging.MAX_VALUE_BYTES;
+  }
+
+  private Merging merging() {
+    merging =
+        new Merging(new InRun(), program, caller, wire, Objects.requireNonNull(sharing).table);
+    return merging;
+  }
+
+  private final class InRun implements Merging.Step {
+    @Override
+    public @Nullable Object solve(Object task) {
+      lastFuelOfTask = fuel + Merging.MAX_FUEL_EACH;
+      sharedBytes = 0;
+      chainFuel = 0;
+      isTaskGivenUp = false;
+      int base = Limits.maxDepth(codec) - Merging.HEIGHT - Limits.SHARED_DEPTH;
+      try {
+        Object held = walk(call(task, Body.RUN, Limits.SHARED_DEPTH, base, null));
+        return held instanceof StepReport.Builder ? Merging.GIVEN_UP : held;
+      } catch (StepStopped stop) {
+        if (isTaskGivenUp) {
+          return Merging.GIVEN_UP;
+        }
+        throw stop;
+      }
+    }
+
+    @Override
+    public void count(long moreFuel) {
+      StepRunner.this.count(moreFuel, 0, 0);
+    }
+
+    @Override
+    public StepReport.Builder report() {
+      return StepRunner.this.report();
+    }
   }
 
   private boolean isBetterLeftWhole() {
@@ -427,7 +532,8 @@ public final class StepRunner {
       return false;
     }
     boolean isChain = 2 * spanFuel > fuel && line.isDeepAndLight(frames, frontierBytes);
-    return isChain || pace.ageNanos() < sharing.patienceNanos();
+    boolean isMerged = sharing.table.assumes() && fuel < Merging.ROOT_FUEL;
+    return isChain || isMerged || pace.ageNanos() < sharing.patienceNanos();
   }
 
   private boolean isNearlyTooLongToCheck() {
@@ -593,6 +699,9 @@ public final class StepRunner {
     node.chainFuelBefore = chainFuel;
     node.chainFuelAfter = chainFuel;
     pace.open(node, fuel, calls);
+    if (sharing != null && node.kind == Vertex.Kind.ALL) {
+      sharing.table.expect(node.inputs);
+    }
     frontierBytes += node.spawnedBytes;
     frames++;
     top = node;
@@ -696,6 +805,11 @@ public final class StepRunner {
     boolean cuts = pace.cutsInside(top, fuel + usedFuel, calls);
     if (rounds != null) {
       rounds.stopIfLong(usedFuel);
+    } else if ((merging != null && merging.watches(usedFuel)) || isRun) {
+      isTaskGivenUp = isTaskTooLong(usedFuel);
+      if (isTaskGivenUp) {
+        throw new StepStopped(StepStopped.Reason.CANCELLED, "the task is too long for a run");
+      }
     } else if (trial != null) {
       failsInCall = !isCheck && hasFailed(trial, fuel + usedFuel);
       if (failsInCall) {

@@ -65,6 +65,18 @@ public final class Table {
       return matches(at, high, low) || matches(at + ENTRY, high, low);
     }
 
+    /**
+     * Brings the places of these keys into the cache together, which takes about as long as one.
+     */
+    public void fetch(long[] lows, int count) {
+      MemorySegment all = seen;
+      long sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += all.get(WORD, bucket(all, lows[i]));
+      }
+      value = sum;
+    }
+
     /** {@code work} is any count that grows with what it took to find the value. */
     public void put(long high, long low, long value, int kind, int height, long work) {
       MemorySegment all = seen;

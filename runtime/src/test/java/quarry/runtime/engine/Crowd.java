@@ -77,6 +77,11 @@ final class Crowd {
     return finish(task, run(anyWorker(), order(task).setCut(Rounds.CUT)));
   }
 
+  /** As if its first holder had found that short shared tasks often meet. */
+  Outcome solveMerged(Task task) {
+    return finish(task, run(anyWorker(), order(task).setCut(Merging.CUT)));
+  }
+
   Outcome solve(Task task) {
     return finish(task, step(task));
   }

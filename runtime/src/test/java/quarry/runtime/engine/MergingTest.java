@@ -1,0 +1,203 @@
+package quarry.runtime.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.model.Attempts;
+import quarry.model.Rope;
+import quarry.model.Values;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.TestJobs;
+import quarry.runtime.search.Memory;
+import quarry.wire.Outcome;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+
+/** A merged recursion has the outcome of the plain one, whatever goes wrong in it. */
+class MergingTest {
+  /** The orders in which 8 of 16 things can be picked. Its level is that of five picks. */
+  private static final String PICKS =
+      """
+      import java.math.BigInteger;
+      import java.util.*;
+      import quarry.api.*;
+      public record Picks(String twist) implements Task<Object> {
+        enum Twist { NONE, BIG, LARGE, THROWS, THROWS_ABOVE, NEEDLESS, SPAWNS, CYCLE, DEEP }
+        public Step<Object> run() {
+          return Step.forward(new Pick(0, Twist.valueOf(twist)));
+        }
+        record Chain(int left) implements SharedTask<Object> {
+          public Step<Object> run() {
+            return left == 0 ? Step.done(1L) : Step.forward(new Chain(left - 1));
+          }
+        }
+        record No() implements Task<Boolean> {
+          public Step<Boolean> run() { return Step.done(false); }
+        }
+        record Loop() implements Task<Object> {
+          public Step<Object> run() {
+            long x = 1;
+            while (x != 0) x = x * 3 | 1;
+            return Step.done(x);
+          }
+        }
+        record Pick(int taken, Twist twist) implements SharedTask<Object> {
+          public Step<Object> run() {
+            int count = Integer.bitCount(taken);
+            if (count == 8) return last();
+            List<Pick> next = new ArrayList<>();
+            for (int i = 0; i < 16; i++) {
+              if ((taken >> i & 1) == 0) next.add(new Pick(taken | 1 << i, twist));
+            }
+            // No level lies below either of these.
+            if (taken == 31 << 11 && twist == Twist.NEEDLESS) return Step.forward(new Loop());
+            if (taken == 31 && twist != Twist.NEEDLESS)
+              return Step.any(List.of(new No())).then(no -> Step.done(3L));
+            return Step.all(next).then(parts -> sum(parts));
+          }
+          Step<Object> last() {
+            if (taken != 0xA9A6) {
+              return Step.done(twist == Twist.BIG ? BigInteger.TEN.pow(30) : (Object) (long) taken);
+            }
+            return switch (twist) {
+              case THROWS -> throw new IllegalStateException("at " + taken);
+              case LARGE -> Step.done(BigInteger.TEN.pow(300));
+              case CYCLE -> Step.forward(new Pick(2, twist));
+              case DEEP -> Step.forward(new Chain(60_000));
+              default -> Step.done(5L);
+            };
+          }
+          Step<Object> sum(List<Object> parts) {
+            if (taken == 0x4007 && (twist == Twist.THROWS_ABOVE || twist == Twist.NEEDLESS)) {
+              throw new IllegalStateException("above " + taken);
+            }
+            BigInteger big = BigInteger.ZERO;
+            long sum = 0;
+            for (Object part : parts) {
+              if (part instanceof BigInteger it) big = big.add(it);
+              else sum = 31 * sum + (Long) part;
+            }
+            if (twist == Twist.SPAWNS && Integer.bitCount(taken) == 2) {
+              long own = sum;
+              return Step.forward(new Chain(taken & 63)).then(one -> Step.done(own + (Long) one));
+            }
+            return Step.done(big.signum() == 0 ? (Object) sum : big.add(BigInteger.valueOf(sum)));
+          }
+        }
+      }
+      """;
+
+  private static final int LEVEL_SIZE = 4368;
+  private static final long SLOW_TICK_NANOS = 1_000_000;
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, true, false",
+    "BIG, true, false",
+    "SPAWNS, true, false",
+    "THROWS_ABOVE, false, false",
+    "LARGE, true, true",
+    "DEEP, true, true",
+    "THROWS, false, true",
+    "CYCLE, false, true"
+  })
+  void aCrowdFindsWhatOneThreadDoes(String twist, boolean hasValue, boolean givesUp)
+      throws Exception {
+    JobPackage job = TestJobs.source(PICKS, twist);
+    Program program = TestJobs.load(job);
+    Outcome alone = alone(program.with(new Memory()), job.root());
+    Crowd crowd = new Crowd(program, 1, SLOW_TICK_NANOS).withoutLiars();
+    List<StepReport> runs = runsOf(crowd);
+
+    Outcome together = TestJobs.with(program, _ -> crowd.solveMerged(job.root()));
+
+    assertThat(together).isEqualTo(alone);
+    assertThat(alone.hasValue()).isEqualTo(hasValue);
+    assertThat(runs).isNotEmpty();
+    assertThat(runs.stream().anyMatch(it -> it.getCut().equals(Merging.CUT))).isEqualTo(givesUp);
+  }
+
+  @Test
+  void aRootIsMergedUnaskedAndSpoiltCutsChangeNothing() throws Exception {
+    JobPackage job = TestJobs.source(PICKS, "NONE");
+    Program program = TestJobs.load(job);
+    Outcome alone = alone(program.with(new Memory()), job.root());
+    Crowd crowd = new Crowd(program, 2, 4 * SLOW_TICK_NANOS);
+    List<StepReport> runs = runsOf(crowd);
+
+    assertThat(TestJobs.<Outcome>with(program, _ -> crowd.solve(job.root()))).isEqualTo(alone);
+    assertThat(runs).anyMatch(StepReport::hasGraph);
+    assertThat(crowd.spoiltCutsConfirmed).isPositive();
+  }
+
+  /** The plain recursion fails before it comes to the loop. */
+  @Test
+  void aRunGivesUpATaskThatNeverEnds() throws Exception {
+    JobPackage job = TestJobs.source(PICKS, "NEEDLESS");
+    Program program = TestJobs.load(job);
+    List<Task> tasks = tasksOfMerged(program, job.root());
+
+    assertThat(alone(program, tasks.getFirst()).hasValue()).isTrue();
+    Outcome last = alone(program, tasks.get(tasks.size() - 2));
+    Task merged =
+        tasks.getLast().toBuilder().setInput(Attempts.ofFailure(last.getFailure()).wire()).build();
+
+    assertThat(last.hasFailure()).isTrue();
+    assertThat(alone(program, merged)).isEqualTo(alone(program, job.root()));
+  }
+
+  @Test
+  void aWorkerKeepsNothingOfFalseValues() throws Exception {
+    JobPackage job = TestJobs.source(PICKS, "NONE");
+    Program program = TestJobs.load(job);
+    Outcome alone = alone(program.with(new Memory()), job.root());
+    ByteString zero = Held.rope(0L, program.codec()).bytes();
+    ByteString each = ByteString.copyFrom(new byte[] {(byte) zero.size()}).concat(zero);
+    ByteString lies = ByteString.copyFrom(Collections.nCopies(LEVEL_SIZE, each));
+    Rope input = Attempts.ofValue(Values.listOf(List.of(Rope.of(lies))));
+    Task merged = tasksOfMerged(program, job.root()).getLast();
+
+    Outcome misled = alone(program, merged.toBuilder().setInput(input.wire()).build());
+
+    assertThat(misled.hasValue()).isTrue();
+    assertThat(misled).isNotEqualTo(alone);
+    assertThat(alone(program, job.root())).isEqualTo(alone);
+  }
+
+  /** Its runs, and then the root that waits for them. */
+  private static List<Task> tasksOfMerged(Program program, Task root) throws Exception {
+    StepReport report =
+        TestJobs.with(
+            program,
+            _ ->
+                TestHost.run(program, TestHost.order(root).setCut(Merging.CUT), () -> 0)
+                    .getFirst());
+    return report.getGraph().getVerticesList().stream()
+        .filter(it -> it.hasTask())
+        .map(it -> it.getTask())
+        .toList();
+  }
+
+  private static List<StepReport> runsOf(Crowd crowd) {
+    List<StepReport> runs = new ArrayList<>();
+    crowd.watcher =
+        (task, report) -> {
+          if (Rope.parse(task.getBody()).head().byteAt(0) == Body.MERGED_RUN) {
+            runs.add(report);
+          }
+        };
+    return runs;
+  }
+
+  private static Outcome alone(Program program, Task task) throws Exception {
+    StepReport report = TestJobs.with(program, _ -> TestHost.step(program, task, Limits.STANDARD));
+    assertThat(report.hasOutcome()).isTrue();
+    return report.getOutcome();
+  }
+}
