@@ -13,6 +13,7 @@
     <module>contract</module>
     <module>runtime</module>
     <module>wasm</module>
+    <module>interpreter</module>
     <module>core</module>
     <module>sim</module>
     <module>client</module>
@@ -69,6 +70,11 @@
       <dependency>
         <groupId>org.quarrycommons</groupId>
         <artifactId>quarry-wasm</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.quarrycommons</groupId>
+        <artifactId>quarry-interpreter</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,7 +20,21 @@ defaults:
     shell: bash
 
 jobs:
+  python:
+    runs-on: ubuntu-24.04
+    container: debian:12
+    timeout-minutes: 20
+    steps:
+      - uses: actions/checkout@v5
+      - run: apt-get update && xargs apt-get install -y --no-install-recommends <interpreter/build/packages.txt
+      - run: scripts/build-python --only-compile
+      - uses: actions/upload-artifact@v4
+        with:
+          name: python
+          path: target/python
+
   portable:
+    needs: python
     runs-on: ubuntu-24.04
     timeout-minutes: 20
     steps:
@@ -30,6 +44,10 @@ jobs:
           distribution: temurin
           java-version: 25
           cache: maven
+      - uses: actions/download-artifact@v5
+        with:
+          name: python
+          path: target/python
       - run: scripts/build-release portable
       - uses: actions/upload-artifact@v4
         with:
@@ -57,6 +75,10 @@ jobs:
           distribution: ${{ matrix.jdk }}
           java-version: 25
           cache: maven
+      - uses: actions/download-artifact@v5
+        with:
+          name: python
+          path: target/python
       - run: scripts/build-release
       - run: scripts/test-archive target/release/quarry-*
       - uses: actions/download-artifact@v5

@@ -13,7 +13,9 @@ from numbers import Number
 from pathlib import Path
 from urllib.parse import unquote
 
+from . import _modules
 from ._folders import StrPath
+from ._functions import FunctionJob
 from ._inputs import Body
 from .errors import Refused
 
@@ -21,12 +23,38 @@ _MAX_CODE_BYTES = 75 << 20
 _ROUNDED_IN_PRINT = 2**53
 
 
-def body(job: StrPath | None, args: Sequence[object], settings: Mapping[str, object]) -> Body:
+def is_python(job: object) -> bool:
+    if not isinstance(job, str | os.PathLike):
+        return callable(job)
+    path = Path(job)
+    has_others = path.is_dir() and any(it.suffix in (".java", ".jar") for it in path.iterdir())
+    return path.suffix == ".py" or ((path / "main.py").exists() and not has_others)
+
+
+def _python(job: Path) -> dict[str, bytes]:
+    """The file with the root task comes first."""
+    if job.is_dir():
+        paths = [job / "main.py", *_modules.visible(job)]
+        return {it.relative_to(job).as_posix(): it.read_bytes() for it in paths}
+    source = job.read_bytes()
+    return {job.name: source, **_modules.collect(_modules.imports(source), _modules.beside(job))}
+
+
+def body(
+    job: StrPath | FunctionJob | None, args: Sequence[object], settings: Mapping[str, object]
+) -> Body:
     """Reads the code now, and gives the body once it is told the inputs."""
-    code = {} if job is None else _code(Path(job))
-    if sum(path.stat().st_size for path in code.values()) > _MAX_CODE_BYTES:
-        raise Refused("the job's code takes more than 75 MiB")
+    python: dict[str, bytes] = {}
+    if isinstance(job, FunctionJob):
+        python, job = job.files(), None
+    elif job is not None and is_python(job):
+        python = _python(Path(job))
+    code = {} if job is None or python else _code(Path(job))
+    size = sum(path.stat().st_size for path in code.values()) + sum(map(len, python.values()))
+    if size > _MAX_CODE_BYTES:
+        raise Refused("the job's code takes more than 75 MiB; give data in `inputs`")
     submission: dict[str, object] = {
+        **({"python": {key: _base64(it) for key, it in python.items()}} if python else {}),
         "sources": {key: _text(path) for key, path in code.items() if path.suffix == ".java"},
         "jars": {key: _base64(p.read_bytes()) for key, p in code.items() if p.suffix == ".jar"},
         "args": [word(arg) for arg in args],
@@ -49,7 +77,9 @@ def _code(job: Path) -> dict[str, Path]:
         return _with_libraries(job)
     if job.suffix in (".c", ".cc", ".cpp", ".cxx", ".rs"):
         raise Refused(f"compile it first: quarry build {job} --output {job.with_suffix('.wasm')}")
-    raise Refused(f"{job} is not a job: give a .java file, a folder of them, a .jar or a .wasm")
+    raise Refused(
+        f"{job} is not a job: give a .java or .py file, a folder of them, a .jar or a .wasm"
+    )
 
 
 def _visible_code(folder: Path) -> Iterator[Path]:

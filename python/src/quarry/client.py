@@ -1,16 +1,17 @@
 """The client."""
 
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import _inputs, _upload
 from ._folders import StrPath
+from ._functions import FunctionJob, saved
 from ._peer import Peer, default_profile
 from .job import Job
-from .sweep import Sweep, table, zipped
+from .sweep import Sweep, calls, table, zipped
 
 _PAGE_SIZE = 10_000
 
@@ -35,6 +36,15 @@ def _settings(
     }
 
 
+def _for_job(job: object, inputs: _inputs.Inputs) -> _inputs.Inputs:
+    """A job in Python reads an array with `numpy.load`."""
+    if not isinstance(inputs, Mapping) or not _upload.is_python(job):
+        return inputs
+    return {
+        name: saved(it) if type(it).__module__ == "numpy" else it for name, it in inputs.items()
+    }
+
+
 class Client:
     """Talks to the peer that runs from a profile's folder. Any thread may use it.
 
@@ -50,7 +60,7 @@ class Client:
 
     def submit(
         self,
-        job: StrPath | None = None,
+        job: StrPath | Callable[..., object] | None = None,
         *args: object,
         inputs: _inputs.Inputs = (),
         per_task: Iterable[str] = (),
@@ -67,7 +77,7 @@ class Client:
     ) -> Job:
         """Returns once the job is saved.
 
-        `job` is a .java, .jar or .wasm file, or a folder.
+        `job` is a .java, .py, .jar or .wasm file, a folder, or a Python function.
         `inputs` are paths of files and folders, whose hidden files are left out, or map
         names to bytes, arrays of numbers, paths or jobs that are done. For large inputs, `progress` is called with
         an activity, the bytes done and all bytes.
@@ -78,7 +88,11 @@ class Client:
         With `accept_convicted`, it gives a value and a warning instead of raising `Convicted`.
         """
         settings = _settings(per_task, still_clock, name, collusion, priority, memory, resume)
-        body = _upload.body(job, args, settings)
+        inputs = _for_job(job, inputs)
+        if callable(job):
+            body = _upload.body(FunctionJob(job, args), (), settings)
+        else:
+            body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
         return Job(
             self._peer,
@@ -89,7 +103,7 @@ class Client:
 
     def map(
         self,
-        job: StrPath,
+        job: StrPath | Callable[..., object],
         rows: Iterable[object],
         *args: object,
         shared: Sequence[object] = (),
@@ -107,15 +121,21 @@ class Client:
         components. Numbers and strings in `args` are further arguments for all rows. If there are
         iterables in `args`, each row takes one argument from `rows` and one from each of them, as
         with the built-in `map`. `shared` are the last arguments of all rows, and may be lists.
-        The rest is as for `submit`.
+        A Python function gets each row as one argument, of any type. The rest is as for `submit`.
         """
         if isinstance(shared, str):
             raise TypeError("shared is a list of arguments")
-        rows, args = zipped(rows, args)
+        inputs = _for_job(job, inputs)
+        code: StrPath | FunctionJob
+        if callable(job):
+            code = FunctionJob(job, tuple(shared))
+            rows, args, shared = map(code.row, calls(rows, args)), (), ()
+        else:
+            code, (rows, args) = job, zipped(rows, args)
         names, cells, count = table(rows)
         if count == 0:
             return Sweep(self._peer, "", 0, return_exceptions, final)
-        rest = _upload.body(job, [*args, *shared], {**_settings(**settings), **names})
+        rest = _upload.body(code, [*args, *shared], {**_settings(**settings), **names})
 
         def body(given: Mapping[str, object]) -> bytes:
             return b'{"rows":[%b],%b' % (cells, rest(given)[1:])

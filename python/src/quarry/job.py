@@ -12,7 +12,7 @@ from concurrent.futures import Future, InvalidStateError
 from functools import partial
 from typing import Any
 
-from . import _watchers
+from . import _values, _watchers
 from ._peer import FETCHING_S, Peer
 from .errors import Busy, Convicted, JobFailed, NoAnswer, NotFinal
 
@@ -102,7 +102,7 @@ class Job(Future[Any]):
         """The certified values of the finished parts of the job's top join, by their indexes."""
         reply = self._peer.call("GET", f"jobs/{self.id}/partial?{READING}", work_s=FETCHING_S)
         heed_convicted(self.id, reply.get("convicted", []), self._accepts_convicted)
-        return {part["index"]: part["value"] for part in reply["parts"]}
+        return {part["index"]: _values.restored(part["value"]) for part in reply["parts"]}
 
     def add_done_callback(self, fn: Callable[[Future[Any]], object]) -> None:
         super().add_done_callback(fn)
@@ -176,7 +176,8 @@ class Job(Future[Any]):
         if "error" in outcome:
             failure = JobFailed(outcome["error"], outcome["path"])
             return NotFinal(f"the failure {outcome['error']!r} {why}", failure=failure)
-        return NotFinal(f"the value {reprlib.repr(outcome['value'])} {why}", outcome["value"])
+        value = _values.restored(outcome["value"])
+        return NotFinal(f"the value {reprlib.repr(value)} {why}", value)
 
     def _settle(self, reply: dict[str, Any]) -> None:
         convicted = reply.get("convicted", [])
@@ -190,7 +191,13 @@ class Job(Future[Any]):
                 self._is_not_final = True
                 self.set_exception(self._not_final(reply["not_final"]))
             elif reply["state"] == "done":
-                self.set_result(reply["value"])
+                try:
+                    value = _values.restored(reply["value"])
+                except Exception as error:
+                    # Such as an array, where NumPy is missing.
+                    self.set_exception(error)
+                else:
+                    self.set_result(value)
             elif reply["state"] == "failed":
                 self.set_exception(JobFailed(reply["error"], reply["path"]))
             elif reply["state"] == "cancelled" and super().cancel():

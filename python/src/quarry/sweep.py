@@ -7,7 +7,7 @@ from concurrent.futures import CancelledError
 from itertools import repeat
 from typing import Any
 
-from . import _upload
+from . import _upload, _values
 from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
 from .job import READING, heed_convicted
@@ -52,6 +52,12 @@ def zipped(rows: Iterable[object], args: tuple[Any, ...]) -> tuple[Iterable[Any]
             " To give all rows the same list, pass shared=[that_list]"
         )
     return zip(rows, *(arg if _is_column(arg) else repeat(arg) for arg in args), strict=False), ()
+
+
+def calls(rows: Iterable[object], args: tuple[Any, ...]) -> Iterable[tuple[object, ...]]:
+    """The arguments of a function's calls. An item is one argument, as with the built-in `map`."""
+    paired, rest = zipped(rows, args)
+    return paired if any(map(_is_column, args)) else ((row, *rest) for row in paired)
 
 
 def table(rows: Iterable[object]) -> tuple[dict[str, object], bytes, int]:
@@ -185,7 +191,7 @@ class Sweep:
 
     def _value(self, index: int, attempt: dict[str, Any]) -> Any:
         if attempt["error"] is None:
-            return attempt["value"]
+            return _values.restored(attempt["value"])
         failure = JobFailed(attempt["error"], [f"row {index}"])
         if self._return_exceptions:
             return failure

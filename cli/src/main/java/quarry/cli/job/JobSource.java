@@ -24,7 +24,7 @@ final class JobSource {
       index = "0",
       arity = "0..1",
       paramLabel = "JOB",
-      description = "A .java, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm.")
+      description = "A .java, .py, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm.")
   private @Nullable Path job;
 
   @Parameters(

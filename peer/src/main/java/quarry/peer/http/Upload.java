@@ -51,7 +51,7 @@ final class Upload {
                   .build())
           .build();
 
-  /** Sources and jars, or a module. */
+  /** Sources and jars, a module, or the files of a job in Python, of which its own is first. */
   final Map<String, byte[]> code = new LinkedHashMap<>();
 
   final GivenInputs inputs = new GivenInputs();
@@ -101,7 +101,7 @@ final class Upload {
             && !upload.stillClock;
     require(
         onlyResumes || !upload.code.isEmpty(),
-        "a job needs a file in \"sources\", \"jars\" or \"module\"");
+        "a job needs a file in \"sources\", \"jars\", \"module\" or \"python\"");
     require(
         upload.code.size() == 1
             || upload.code.keySet().stream().noneMatch(path -> path.endsWith(".wasm")),
@@ -134,6 +134,7 @@ final class Upload {
       case "sources" -> readFiles(key, ".java", in);
       case "jars" -> readFiles(key, ".jar", in);
       case "module" -> readFiles(key, ".wasm", in);
+      case "python" -> readFiles(key, "", in);
       case "inputs" -> inputs.read(in);
       case "arrays" -> inputs.readArrays(in);
       case "args" -> args = words(key, in);
@@ -172,7 +173,7 @@ final class Upload {
           throw Problem.bad(
               "\""
                   + key
-                  + "\" is none of sources, jars, module, folder, inputs, arrays, args, rows, columns, fields, per_task, still_clock, name, collusion, priority, memory and resume");
+                  + "\" is none of sources, jars, module, python, folder, inputs, arrays, args, rows, columns, fields, per_task, still_clock, name, collusion, priority, memory and resume");
     }
   }
 

@@ -3,6 +3,7 @@ package quarry.runtime.engine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import quarry.runtime.job.JobFlags;
@@ -23,6 +24,11 @@ public interface Language {
     return ALL.stream().filter(language -> language.runs(code)).findFirst();
   }
 
+  /** If not, it has no {@link #runtime}, and {@link #build} says how to install it. */
+  default boolean isInstalled() {
+    return true;
+  }
+
   /** What its jobs pin. It ends in {@link Runtimes#VERSION}, since they share the engine. */
   String runtime();
 
@@ -35,7 +41,9 @@ public interface Language {
   byte[] build(Path job) throws Refusal, IOException;
 
   /** What {@link #load} may get from {@link Translated#ELSEWHERE}. It loads none of the classes. */
-  Translated translate(byte[] code);
+  default Translated translate(byte[] code) {
+    return new Translated(Map.of());
+  }
 
   /** That code with what its submitter says about it, unless it may not run so. */
   byte[] mark(byte[] code, JobFlags flags) throws Refusal, IOException;

@@ -128,7 +128,7 @@ final class JobJar {
     }
     throw new RefusedJob(
         job
-            + " is not a job: give a .java, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm");
+            + " is not a job: give a .java, .py, .c, .cpp or .rs file, a folder of sources, a .jar or a .wasm");
   }
 
   /** Notebooks, editors and macOS keep hidden copies of sources, so nothing hidden is entered. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import quarry.api.Measured;
 import quarry.model.Malformed;
@@ -41,7 +42,8 @@ public record JobPackage(
 
   /** Java's runtime, and that of each other {@link Language}. One worker has them all. */
   public static List<String> runtimes() {
-    return Stream.concat(Stream.of(RUNTIME), Language.ALL.stream().map(Language::runtime)).toList();
+    Stream<Language> others = Language.ALL.stream().filter(Language::isInstalled);
+    return Stream.concat(Stream.of(RUNTIME), others.map(Language::runtime)).toList();
   }
 
   /** The one of those that this job needs. */
@@ -137,13 +139,17 @@ public record JobPackage(
     }
   }
 
-  private static Object foreignRoot(Class<?> bridge, List<String> args) throws RefusedJob {
-    if (args.stream().anyMatch(arg -> arg.contains("\0"))) {
-      throw new RefusedJob(
-          "an argument holds a NUL, which would end it in C: give such data with --input");
-    }
+  /** Call it within {@link Program#setUp}. */
+  private static JobPackage withForeignRoot(
+      Program program, byte[] jar, InputData inputs, List<String> columns, List<String> args)
+      throws RefusedJob {
+    ForeignCode foreign = Objects.requireNonNull(program.code().foreign());
     try {
-      return bridge.getConstructor(List.class).newInstance(new ArrayList<>(args));
+      List<String> bound = new ArrayList<>(foreign.bind(columns, args));
+      Object root = program.code().mainClass().getConstructor(List.class).newInstance(bound);
+      return new JobPackage(jar, inputs, program.root(root), foreign.title(bound), 0);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedJob(String.valueOf(e.getMessage()));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
@@ -152,24 +158,24 @@ public record JobPackage(
   static JobPackage withRoot(Program program, byte[] jar, InputData inputs, List<String> args)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
-    return withRoot(program, jar, inputs, args, () -> Arguments.construct(main, jar, args));
+    return withRoot(
+        program, jar, inputs, List.of(), args, () -> Arguments.construct(main, jar, args));
   }
 
-  /** {@code construct} makes the root of a job in Java from the arguments. */
+  /** {@code construct} makes the root of a job in Java from the arguments, which may be cells. */
   static JobPackage withRoot(
       Program program,
       byte[] jar,
       InputData inputs,
+      List<String> columns,
       List<String> args,
       ScopedValue.CallableOp<Object, RefusedJob> construct)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {
-        ForeignCode foreign = program.code().foreign();
-        if (foreign != null) {
-          return new JobPackage(
-              jar, inputs, program.root(foreignRoot(main, args)), foreign.title(args), 0);
+        if (program.code().foreign() != null) {
+          return withForeignRoot(program, jar, inputs, columns, args);
         }
         Object root = construct.call();
         double work = root instanceof Measured measured ? measured.work() : 0;

@@ -173,6 +173,7 @@ public final class Packaging {
           program,
           jar,
           inputs,
+          List.of(),
           args.cells(),
           () ->
               new Arguments(program.code().mainClass(), jar).construct(args.cells(), args.forms()));
@@ -242,7 +243,7 @@ public final class Packaging {
       return JobJar.build(folder, request.getFolder(), cache);
     } else if (files.stream().allMatch(file -> file.getName().endsWith(".jar"))) {
       JobJar.requireLibrariesWithin(first, folder);
-    } else if (files.size() > 1) {
+    } else if (files.size() > 1 && !first.toString().endsWith(".py")) {
       return JobJar.build(folder, "the upload", cache);
     }
     return JobJar.build(first, cache);

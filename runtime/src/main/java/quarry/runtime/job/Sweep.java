@@ -170,7 +170,8 @@ public final class Sweep {
       try {
         List<String> words = wordsOf(row);
         JobPackage alone =
-            JobPackage.withRoot(program, jar, inputs, words, () -> construct(words, row));
+            JobPackage.withRoot(
+                program, jar, inputs, table.columns(), words, () -> construct(words, row));
         first = tasks.count() == 0 ? alone.title() : first;
         if (alone.root().getBody().size() > RowTasks.MAX_ROW_BYTES) {
           throw new RefusedJob("its task takes more than 4 MiB: give large data as an input");

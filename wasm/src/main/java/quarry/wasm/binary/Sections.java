@@ -21,6 +21,9 @@ final class Sections {
   private static final int MAX_NAME_CHARS = 80;
   private static final Pattern RUST_HASH = Pattern.compile("::h\\p{XDigit}{16}$");
 
+  private static final int WIDE_FLAG = 4;
+
+  private final boolean isWide;
   private final WasmModule module = new WasmModule();
   private final Set<String> exported = new HashSet<>();
   private long tableSize;
@@ -28,6 +31,11 @@ final class Sections {
   private long declaredSegments = -1;
 
   private record Limits(long least, long most) {}
+
+  Sections(boolean isWide) {
+    this.isWide = isWide;
+    module.address = isWide ? Type.I64 : Type.I32;
+  }
 
   WasmModule read(Cursor in) {
     BadModule.supports(in.fixed(4) == 1, "components, or modules of another version than 1");
@@ -75,7 +83,8 @@ final class Sections {
       }
       case 9 -> each(in, 100, "element segments", this::elements);
       case 10 -> {
-        BadModule.supports(in.remaining() <= MAX_CODE_BYTES, "more than 8 MiB of instructions");
+        BadModule.supports(
+            isWide || in.remaining() <= MAX_CODE_BYTES, "more than 8 MiB of instructions");
         module.bodies.addAll(in.vector(MAX_ENTRIES, "functions", in::sized));
       }
       case 11 -> each(in, MAX_ENTRIES, "data segments", this::data);
@@ -110,8 +119,8 @@ final class Sections {
     module.functions.add(signature);
   }
 
-  private static Limits limits(Cursor in, long ceiling) {
-    int flags = in.u8();
+  private Limits limits(Cursor in, long ceiling) {
+    int flags = in.u8() ^ (isWide ? WIDE_FLAG : 0);
     BadModule.supports(flags <= 1, "threads or 64-bit addresses");
     Limits limits = new Limits(in.u32(), flags == 1 ? in.u32() : ceiling);
     BadModule.unless(limits.least <= limits.most && limits.most <= ceiling, "a size is too large");
@@ -176,7 +185,7 @@ final class Sections {
   private void elements(Cursor in) {
     long flags = in.u32();
     BadModule.supports(flags == 0 || (flags == 2 && in.u32() == 0), "reference types");
-    long at = constant(in, Type.I32);
+    long at = constant(in, module.address);
     BadModule.unless(module.hasTable && (flags == 0 || in.u8() == 0), "elements have no table");
     List<Integer> functions = in.vector(MAX_ENTRIES, "elements", () -> function(in));
     BadModule.unless(at >= 0 && at + functions.size() <= tableSize, "elements lie past the table");
@@ -195,7 +204,7 @@ final class Sections {
     }
     BadModule.unless(
         module.hasMemory && (flags == 0 || (flags == 2 && in.u32() == 0)), "data has no memory");
-    long at = constant(in, Type.I32);
+    long at = constant(in, module.address);
     ByteString bytes = in.sized().rest();
     BadModule.unless(
         at >= 0 && at + bytes.size() <= (long) module.pages * WasmModule.PAGE_BYTES,

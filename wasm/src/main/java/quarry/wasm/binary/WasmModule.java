@@ -61,6 +61,12 @@ public final class WasmModule {
   public int pages;
   public int maxPages;
 
+  /**
+   * The type of addresses and pointers to functions. Of a wide one only the low half counts, which
+   * the specification does not allow, so only a module that is part of the runtime may have those.
+   */
+  public Type address = Type.I32;
+
   WasmModule() {}
 
   public static boolean hasMagic(byte[] code) {
@@ -71,7 +77,12 @@ public final class WasmModule {
   public static WasmModule read(byte[] code) {
     BadModule.unless(hasMagic(code), "it is no WebAssembly module");
     BadModule.supports(code.length <= MAX_BYTES, "a module of more than 60 MiB");
-    return new Sections().read(new Cursor(code, MAGIC.length, code.length));
+    return new Sections(false).read(new Cursor(code, MAGIC.length, code.length));
+  }
+
+  /** A module that is part of the runtime, with 64-bit addresses and any amount of code. */
+  public static WasmModule readWide(byte[] code) {
+    return new Sections(true).read(new Cursor(code, MAGIC.length, code.length));
   }
 
   /** As the source has it, unless the module was stripped. */

@@ -97,6 +97,14 @@ public abstract class Instance {
     return instance.pages;
   }
 
+  public static long wideSize(Instance instance) {
+    return instance.pages;
+  }
+
+  public static long grow(long morePages, Instance instance) {
+    return grow(Math.clamp(morePages, -1, Integer.MAX_VALUE), instance);
+  }
+
   /**
    * An allocator asks for a page at a time, and copying for each would take quadratic time. So a
    * large array grows by half at once. Code that strays into the spare part does not trap, and
@@ -121,9 +129,17 @@ public abstract class Instance {
     return before;
   }
 
+  public static void copy(long to, long from, long length, Instance instance) {
+    copy((int) to, (int) from, (int) length, instance);
+  }
+
   public static void copy(int to, int from, int length, Instance instance) {
     System.arraycopy(instance.memory, from, instance.memory, to, length);
     instance.charge(length);
+  }
+
+  public static void fill(long at, int value, long length, Instance instance) {
+    fill((int) at, value, (int) length, instance);
   }
 
   public static void fill(int at, int value, int length, Instance instance) {

@@ -99,6 +99,7 @@ final class FunctionTranslator {
       case 0x11 -> {
         Signature signature = in.oneOf(module.types, "type");
         in.index(module.hasTable ? 1 : 0, "table");
+        narrowAddress();
         call(Callees.withPointer(signature), callees.indirect(signature));
       }
       case 0x1A -> ops.pop(Objects.requireNonNullElse(stack.pop(), Type.I32));
@@ -112,8 +113,8 @@ final class FunctionTranslator {
       case 0x22 -> locals.get(locals.set(locals.named(in)));
       case 0x23 -> getGlobal(in.index(module.globals.size(), "global"));
       case 0x24 -> setGlobal(in.index(module.globals.size(), "global"));
-      case 0x3F -> onMemory("size", ">I", 1);
-      case 0x40 -> onMemory("grow", "I>I", 1);
+      case 0x3F -> onMemory(module.address == Type.I64 ? "wideSize" : "size", ">A", 1);
+      case 0x40 -> onMemory("grow", "A>A", 1);
       case 0x41, 0x42, 0x43, 0x44 -> {
         Type type = Type.ofConstant(opcode);
         ops.push(type, in.constant(type));
@@ -137,7 +138,7 @@ final class FunctionTranslator {
   private void tabulated(int opcode) {
     if (opcode >= MemoryAccess.FIRST_OPCODE && opcode <= MemoryAccess.LAST_OPCODE) {
       BadModule.unless(module.hasMemory, "there is no memory");
-      MemoryAccess.translate(opcode, in, stack, ops);
+      MemoryAccess.translate(opcode, in, module.address, stack, ops);
     } else if (opcode >= Arithmetic.FIRST_OPCODE && opcode <= Arithmetic.LAST_OPCODE) {
       Arithmetic.of(opcode).translate(stack, ops);
     } else {
@@ -149,9 +150,9 @@ final class FunctionTranslator {
     if (number < Arithmetic.SATURATING_COUNT) {
       Arithmetic.saturating((int) number).translate(stack, ops);
     } else if (number == 10) {
-      onMemory("copy", "III>", 2);
+      onMemory("copy", "AAA>", 2);
     } else if (number == 11) {
-      onMemory("fill", "III>", 1);
+      onMemory("fill", "AIA>", 1);
     } else {
       throw BadModule.unsupported("passive segments, or instructions that change a table");
     }
@@ -194,12 +195,24 @@ final class FunctionTranslator {
     }
   }
 
-  /** Calls that method of {@link Instance}. The instruction names so many memories. */
+  private void narrowAddress() {
+    if (module.address == Type.I64) {
+      stack.pop(Type.I64);
+      ops.add(1, CodeBuilder::l2i);
+      stack.push(Type.I32);
+    }
+  }
+
+  /**
+   * Calls that method of {@link Instance}, in whose type A stands for an address. The instruction
+   * names so many memories.
+   */
   private void onMemory(String method, String letters, int memories) {
     for (int i = 0; i < memories; i++) {
       BadModule.unless(in.u8() == 0 && module.hasMemory, "there is no such memory");
     }
-    Signature signature = Signature.of(letters);
+    Signature signature =
+        Signature.of(letters.replace('A', module.address == Type.I64 ? 'J' : 'I'));
     invoke(
         signature,
         Ops.call(Instance.class, method, Callees.onInstance(signature).descriptorString()));

@@ -38,16 +38,16 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
                   it.endsWith("u")))
           .toList();
 
-  static void translate(int opcode, Cursor in, Operands stack, Ops ops) {
+  static void translate(int opcode, Cursor in, Type address, Operands stack, Ops ops) {
     MemoryAccess access = ALL.get(opcode - FIRST_OPCODE);
     BadModule.unless(
         in.u32() <= Integer.numberOfTrailingZeros(access.bytes()), "an alignment is too large");
     // No memory is that large, so any greater offset traps as this one does.
     int offset = (int) Math.min(in.u32(), Integer.MAX_VALUE);
     if (opcode < FIRST_STORE) {
-      access.load(offset, stack, ops);
+      access.load(address, offset, stack, ops);
     } else {
-      access.store(offset, stack, ops);
+      access.store(address, offset, stack, ops);
     }
   }
 
@@ -55,8 +55,8 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     return stored == TypeKind.BYTE ? 1 : stored == TypeKind.SHORT ? 2 : 4 * stored.slotSize();
   }
 
-  private void load(int offset, Operands stack, Ops ops) {
-    address(offset, stack, ops);
+  private void load(Type address, int offset, Operands stack, Ops ops) {
+    index(address, offset, stack, ops);
     MethodTypeDesc get = MethodTypeDesc.of(stored.upperBound(), BYTES, CD_int);
     ops.add(
         3,
@@ -71,10 +71,10 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     stack.push(type);
   }
 
-  private void store(int offset, Operands stack, Ops ops) {
+  private void store(Type address, int offset, Operands stack, Ops ops) {
     stack.canonicalise(1);
     Variable value = stack.popToVariable(type);
-    address(offset, stack, ops);
+    index(address, offset, stack, ops);
     ops.load(value);
     if (type == Type.I64 && bytes() < 8) {
       ops.add(1, CodeBuilder::l2i);
@@ -92,21 +92,24 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
    * Pushes the view, the array and the index. The view is called from the function itself, since
    * the JIT always inlines those, and would soon stop inlining a helper.
    */
-  private void address(int offset, Operands stack, Ops ops) {
-    Op.Constant fixed = ops.takeBack(Op.Constant.class);
+  private void index(Type address, int offset, Operands stack, Ops ops) {
+    Op.Constant fixed = address == Type.I32 ? ops.takeBack(Op.Constant.class) : null;
     if (fixed != null) {
       stack.pop(Type.I32);
       array(ops);
       ops.push((int) Math.min(Integer.toUnsignedLong(fixed.value()) + offset, Integer.MAX_VALUE));
       return;
     }
-    Variable base = stack.popToVariable(Type.I32);
-    if (offset != 0) {
+    Variable base = stack.popToVariable(address);
+    if (offset != 0 && address == Type.I32) {
       // The JVM refuses a negative index, but the offset could bring one back above 0.
       ops.trapIfNegative(base, "outOfBounds");
     }
     array(ops);
     ops.load(base);
+    if (address == Type.I64) {
+      ops.add(1, CodeBuilder::l2i);
+    }
     if (offset != 0) {
       ops.add(4, code -> code.loadConstant(offset).iadd());
     }

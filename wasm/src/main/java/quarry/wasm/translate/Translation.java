@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.Translated;
@@ -118,13 +119,32 @@ public final class Translation {
 
   /** It takes the function's parameters, and then an {@link Instance}. */
   public MethodHandle function(int function) {
+    return entry(loader, methodName(function), module.functions.get(function));
+  }
+
+  /** The class and the method of each exported function, as {@link #entry} takes them. */
+  public static Map<String, String> exportsOf(WasmModule module) {
+    Translation empty = new Translation(module, () -> {}, MAX_METHOD_BYTES, Map.of());
+    Map<String, String> methods = new TreeMap<>();
+    module.exports.forEach((name, function) -> methods.put(name, empty.methodName(function)));
+    return methods;
+  }
+
+  private String methodName(int function) {
     Callees.Method method = callees.methodOf(function);
-    Signature signature = module.functions.get(function);
+    return method.owner() + "." + method.name();
+  }
+
+  /** As {@link #function}, from a loader that has the classes of {@link #withoutLoading}. */
+  public static MethodHandle entry(ClassLoader loader, String method, Signature signature) {
+    int dot = method.indexOf('.');
     MethodType type =
         MethodType.fromMethodDescriptorString(Callees.typeOf(signature).descriptorString(), loader);
     try {
       MethodHandle handle =
-          MethodHandles.lookup().findStatic(loader.loadClass(method.owner()), method.name(), type);
+          MethodHandles.lookup()
+              .findStatic(
+                  loader.loadClass(method.substring(0, dot)), method.substring(dot + 1), type);
       return MethodHandles.insertArguments(handle, signature.params().size(), STACK_BYTES);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);

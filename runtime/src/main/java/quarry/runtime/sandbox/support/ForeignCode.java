@@ -24,6 +24,19 @@ public interface ForeignCode {
    */
   Object[] call(String function, Object state, @Nullable Object input);
 
+  /**
+   * What the root task is made from. The first arguments are a sweep's cells, with those titles.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  default List<String> bind(List<String> columns, List<String> args) {
+    if (args.stream().anyMatch(arg -> arg.contains("\0"))) {
+      throw new IllegalArgumentException(
+          "an argument holds a NUL, which would end it in C: give such data with --input");
+    }
+    return args;
+  }
+
   /** The job with these arguments, as text. */
   String title(List<String> args);
 }

@@ -1,0 +1,6 @@
+"""The module of interpreter/build/host.c."""
+
+from typing import Any
+
+def ask(request: tuple[Any, ...], /) -> Any: ...
+def shallow_hashes(objects: list[Any], /) -> bytes: ...

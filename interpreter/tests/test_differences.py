@@ -1,0 +1,168 @@
+"""Where a job might differ from CPython on a 64-bit machine, it is the same or fails at the line."""
+
+from jobs import JobCase
+
+PARENT = "\nasync def main():\n    return await child.map(range(2))\n"
+
+
+def in_child(top, *lines):
+    body = "".join(f"    {line}\n" for line in lines)
+    return f"{top}\n@task\ndef child(n):\n{body}{PARENT}"
+
+
+class DifferencesTest(JobCase):
+    def test_integers_and_hashes_have_64_bits(self):
+        self.assert_as_native("""
+            import array, struct, sys
+            import numpy as np
+
+            @task
+            def main():
+                big = np.arange(100_000)
+                return [
+                    sys.maxsize, hash(2**40), hash((1, 2.5)), struct.calcsize("lP"),
+                    array.array("l").itemsize, list({(i, j) for i in range(5) for j in range(5)}),
+                    int((big * big).sum()), int(np.prod([70_000] * 3)), str(big.dtype),
+                    int((np.argsort(big) ** 3).max()), int((np.bincount([1] * 3000) << 40)[1]),
+                ]
+        """)
+
+    def test_seeded_generators_give_the_native_numbers(self):
+        self.assert_as_native("""
+            import copy, random
+            import numpy as np
+
+            random.seed(1)
+
+            @task
+            def draw(seed, own, numpys):
+                random.seed(seed), np.random.seed(seed)
+                late = random.Random()
+                late.seed(seed)
+                return [
+                    random.random(), late.getrandbits(70), copy.deepcopy(own).random(),
+                    int(np.random.randint(10**12)), np.random.RandomState(seed).rand(),
+                    numpys.random(), np.random.default_rng(seed).integers(99, size=3).tolist(),
+                ]
+
+            @task
+            async def main():
+                return [random.random(), await draw(7, random.Random(2), np.random.default_rng(3))]
+        """)
+
+    def test_numpy_reports_a_singular_matrix(self):
+        self.assert_fail_at_their_lines(
+            [
+                (
+                    "LinAlgError: Singular matrix",
+                    "import numpy as np\ndef main():\n    np.linalg.inv(np.ones((2, 2)))  # here",
+                ),
+                (
+                    "numpy.isfinite",
+                    "import numpy as np\ndef main():\n    np.seterr(all='raise')  # here",
+                ),
+            ]
+        )
+
+    def test_unseeded_generators_fail(self):
+        cases = [
+            in_child("import random", "random.random()  # here"),
+            in_child("import random\nrandom.seed(1)", "random.shuffle([1, 2])  # here"),
+            in_child("import random", "it = random.Random()", "it.gauss(0, 1)  # here"),
+            in_child("import numpy as np", "np.random.normal()  # here"),
+            in_child("import numpy as np\nnp.random.seed(1)", "np.random.rand(3)  # here"),
+            in_child("import numpy as np", "np.random.default_rng()  # here"),
+            in_child("", "__import__('num' + 'py').random.rand()  # here"),
+            in_child("import uuid", "try:", "    uuid.uuid4()  # here", "except: pass"),
+            "import random\nX = random.random()  # here",
+        ]
+        self.assert_fail_at_their_lines([("the task has seeded", it) for it in cases])
+
+    def test_a_changed_global_fails(self):
+        cases = [
+            in_child("X = 0.5", "global X", "X += n + 1.5  # here", "X += 1.5", "return X"),
+            in_child("X = []", "n += 1", "X.append(n)  # here", "return n"),
+            in_child("X = {'a': [{1}]}", "X['a'][0].add(2)  # here"),
+            in_child("import numpy as np\nX = np.zeros(9)", "X[8] = 1  # here"),
+            in_child(
+                "import numpy as np\nX = np.random.default_rng(1)", "return X.random()  # here"
+            ),
+            in_child("import random\nX = random.Random(1).random", "X()  # here"),
+            in_child("import itertools\nX = itertools.count()", "next(X)  # here"),
+            in_child("class X:\n    made = 0", "X.made += 1  # here"),
+            in_child("class C:\n    __slots__ = 'a'\nX = C()", "X.a = 1  # here"),
+            in_child("class C: pass\nX = C()", "X.a = 1  # here"),
+            in_child("def X(memo={}):\n    memo[1] = 1  # here", "X()"),
+            "X = 1\n@task\ndef child(): return X\n"
+            "async def main():\n    global X\n    X = 2  # here\n    return await child()",
+        ]
+        self.assert_fail_at_their_lines([("changes the global job.X", it) for it in cases])
+
+    def test_so_do_a_changed_closure_and_a_setting_that_children_would_lack(self):
+        self.assert_fail_at_their_lines(
+            [
+                (
+                    "changes found, which child has",
+                    "async def main():\n    found = []\n    @task\n    def child():\n"
+                    "        found.append(1)  # here\n    await child()\n    return found",
+                ),
+                (
+                    "the context of decimal",
+                    "import decimal\nasync def main():\n    decimal.getcontext().prec = 50\n"
+                    "    await task(len)('')  # here",
+                ),
+            ]
+        )
+
+    def test_a_module_that_a_task_imports_is_watched_too(self):
+        source = "async def main():\n    import config\n    config.N = 2\n    await task(len)('')"
+        with self.assertRaisesRegex(AssertionError, "changes the global config.N"):
+            self.value(self.job(source, config="N = 1"))
+
+    def test_caches_and_changes_that_no_task_could_miss_are_allowed(self):
+        self.assert_as_native("""
+            import abc, collections, enum, functools, logging, pathlib, re, typing, warnings
+            import numpy as np
+
+            MEMO = per_task({})
+            BOARD = [0]
+            TURNS = 0
+            PATH = pathlib.PurePosixPath("a/b")
+            WORD = re.compile("[a-z]+")
+            LOG = logging.getLogger("job")
+            DOUBLED = np.vectorize(lambda x: 2 * x)
+            TABLE = np.arange(6).reshape(2, 3).T
+            Bits = enum.Flag("Bits", "A B")
+            Pair = collections.namedtuple("Pair", "a b")
+
+            class Shape(abc.ABC, typing.Generic[typing.TypeVar("T")]):
+                pass
+
+            @functools.cache
+            def fib(n):
+                return n if n < 2 else fib(n - 1) + fib(n - 2)
+
+            @task
+            def child(n):
+                MEMO[n] = 1
+                BOARD.extend(range(99))
+                del BOARD[1:]
+                warnings.warn("old"), LOG.warning("slow"), Bits.A | Bits.B, isinstance(n, Shape)
+                return Pair(Shape(), [fib(50), str(PATH), WORD.findall("a b"), int(DOUBLED(TABLE).sum())])
+
+            @task
+            async def main():
+                global TURNS
+                pairs = await child.map(range(2))
+                TURNS += 1
+                return [TURNS, [it.b for it in pairs]]
+        """)
+
+    def test_flags_allow_a_packages_cache_and_a_still_clock(self):
+        job = self.job(
+            in_child(
+                "import time, lib", "lib.SEEN.append(n)", "lib.COUNT += 1", "return time.time()"
+            ),
+            lib="SEEN, COUNT = [], 0",
+        )
+        self.assertEqual(self.value(job, options=("--per-task", "lib", "--still-clock")), [0, 0])

@@ -1,0 +1,142 @@
+"""Jobs in Python on a grid of real peers, from the command and from the client."""
+
+import csv
+import json
+import os
+import random
+import signal
+import sys
+import tempfile
+import time
+from decimal import Decimal
+from fractions import Fraction
+from pathlib import Path
+
+import numpy as np
+from jobs import PATIENCE_S, ROOT, JobCase, quarry
+
+from quarry import Client, JobFailed, Refused
+
+# A notebook's cells. What they define belongs to __main__, and so travels as source.
+NOTEBOOK = """
+import collections, dataclasses, functools, math, os.path, random
+import numpy as np
+from quarry import Client
+from quarry.tasks import gather, task
+import helper
+
+RATE = 0.5
+SECRET = object()
+
+@dataclasses.dataclass
+class Model:
+    size: int
+    unit = 1
+
+    def cost(self):
+        return self.size * RATE * self.unit + fib(30)
+
+Model.unit = 3
+
+@functools.cache
+def fib(n):
+    return n if n < 2 else fib(n - 1) + fib(n - 2)
+
+@task
+async def tree(depth):
+    return sum(await gather(tree(depth - 1), tree(depth - 1))) if depth else helper.ONE
+
+def adder(n):
+    return lambda x: x + n
+
+def simulate(model, f, rng):
+    return model.cost(), f(1), os.path.basename("a/b"), float(rng.random())
+
+client = Client()
+rows = [Model(2), Model(4)], [adder(1), adder(2)]
+generators = lambda: map(np.random.default_rng, np.random.SeedSequence(1).spawn(2))
+assert list(client.map(simulate, *rows, generators())) == list(map(simulate, *rows, generators()))
+assert client.submit(tree, 4).result() == 16
+up, down = (lambda x: x + 1), (lambda x: x - 1)
+assert client.submit(functools.partial(down, x=5)).result() == 4
+"""
+
+
+class GridTest(JobCase):
+    @classmethod
+    def setUpClass(cls):
+        scratch = tempfile.TemporaryDirectory(prefix="quarry python ")
+        cls.addClassCleanup(scratch.cleanup)
+        cls.grid = Path(scratch.name, "grid")
+        cls.addClassCleanup(quarry, "grid", "down", "--dir", cls.grid)
+        quarry("grid", "up", "--peers", 4, "--dir", cls.grid, check=True)
+        os.environ["QUARRY_PROFILE"] = str(cls.grid / "researcher")
+        cls.client = Client()
+
+    def result(self, *args, **settings):
+        return self.client.submit(*args, **settings).result(PATIENCE_S)
+
+    def test_a_sweep_takes_columns_by_name_and_fails_only_the_bad_row(self):
+        job = self.job(
+            "def main(step_size: float, n: int, scale=10):\n    return scale * n / step_size"
+        )
+        table, output = job.with_name("in.csv"), job.with_name("out.csv")
+        table.write_text("label,n,Step size\na,1,0.5\nb,2,0\n")
+        quarry("sweep", job, "--table", table, "--output", output)
+        good, bad = csv.DictReader(output.read_text().splitlines(keepends=True))
+        self.assertEqual(float(good["value"]), 20)
+        self.assertRegex(bad["error"], r'(?s)ZeroDivisionError.*"job.py", line 3')
+
+    def test_the_client_submits_a_file_with_its_modules_and_an_array(self):
+        job = self.job(
+            "import numpy as np, helper\ndef main(k: int):\n    return np.load('a') * k + helper.ONE",
+            helper="ONE = 1",
+        )
+        self.assertEqual(self.result(job, 2, inputs={"a": np.eye(2, dtype=int)}), [[3, 1], [1, 3]])
+
+    def test_functions_and_classes_of_a_script_travel(self):
+        folder = self.folder({"script.py": NOTEBOOK, "helper.py": "ONE = 1"})
+        self.assertEqual(os.spawnv(os.P_WAIT, sys.executable, ["python", folder / "script.py"]), 0)
+
+    def test_values_keep_their_types_both_ways(self):
+        arrays = [
+            np.arange(6.0).reshape(2, 3).T,
+            np.array([1 + 2j], dtype="complex64"),
+            np.zeros(2, dtype=[("a", ">i2"), ("b", "U3", (2,))]),
+            np.empty((0, 2), dtype=bool),
+            np.float32(0.1),
+        ]
+        others = [(1, {2: b"\xff"}), {3}, 2**80, Fraction(1, 3), Decimal("1.10"), 1j, None, 1.0]
+        others += [{"python.type": "tuple"}, float("inf"), "é", []]
+        found = self.result(lambda *all: all, arrays, others)
+        self.assertEqual(repr(found), repr((arrays, others)))
+
+    def test_a_functions_errors_name_its_line(self):
+        def inverse(x):
+            return 1 / x
+
+        good, bad = self.client.map(inverse, [4, 0], return_exceptions=True)
+        self.assertEqual(good, 0.25)
+        self.assertIn(f"line {inverse.__code__.co_firstlineno + 1}, in inverse", str(bad))
+        self.assertIn("return 1 / x", str(bad))
+
+    def test_rows_do_not_share_a_generator_in_silence(self):
+        own = random.Random(1)
+        with self.assertRaisesRegex(JobFailed, "a task changes"):
+            list(self.client.map(lambda _: own.random(), range(2)))
+        with self.assertRaisesRegex(JobFailed, "the task has seeded"):
+            list(self.client.map(lambda _: np.random.rand(), range(2)))
+
+    def test_a_function_without_its_source_is_refused(self):
+        with self.assertRaisesRegex(Refused, "source"):
+            self.client.submit(eval("lambda: 1"))
+
+    def test_z_a_job_outlives_a_peer(self):
+        queens = ROOT / "examples/python/queens.py"
+        ran = quarry("submit", queens, "--detach", "--json", "--", 13, check=True)
+        job = self.client.job(json.loads(ran.stdout)["id"])
+        time.sleep(2)
+        peers = json.loads((self.grid / "peers.json").read_text())
+        self.assertFalse(job.done())
+        os.kill(peers[2]["pid"], signal.SIGKILL)
+        self.assertEqual(job.result(PATIENCE_S), 73712)

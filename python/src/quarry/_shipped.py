@@ -1,0 +1,122 @@
+"""Makes again, on the grid, what _functions has pickled. The same file is part of the runtime.
+
+Functions and classes travel as their source, since each version of Python has its own bytecode.
+"""
+
+import ast
+import functools
+import importlib
+import io
+import linecache
+import sys
+from types import CellType, CodeType, FunctionType, ModuleType
+from typing import Any, NamedTuple
+
+
+class Source(NamedTuple):
+    """A definition or a lambda, which starts at that line and column of its file."""
+
+    file: str
+    line: int
+    column: int
+    text: str
+    flags: int
+
+    def compile(self, free: tuple[str, ...] | None = None) -> CodeType:
+        """Code that defines a class, or that of a function with these free variables."""
+        # The text starts on the second line of each.
+        if self.text.startswith("lambda"):
+            tree: Any = ast.parse(f"(\n{self.text})")
+        elif self.column:
+            tree = ast.parse(f"if 1:\n{' ' * self.column}{self.text}").body[0]
+        else:
+            tree = ast.parse(f"\n{self.text}")
+        body = [ast.increment_lineno(tree.body[0], self.line - 2)]
+        if free is not None:
+            name = getattr(body[0], "name", None)
+            declared = "pass" if name is None or name in free else f"global {name}"
+            around: Any = ast.parse(f"def _({', '.join(free)}): {declared}").body[0]
+            around.body += body
+            body = [around]
+        code: CodeType = compile(ast.Module(body, []), self.file, "exec", self.flags, True)
+        return code if free is None else _last_in(_last_in(code))
+
+    def show_in_errors(self) -> None:
+        entry: Any = linecache.cache.setdefault(self.file, (0, None, [], self.file))
+        lines = self.text.splitlines()
+        entry[2].extend([""] * (self.line + len(lines) - len(entry[2])))
+        entry[2][self.line - 1 : self.line - 1 + len(lines)] = lines
+
+
+def _last_in(code: CodeType) -> CodeType:
+    return [it for it in code.co_consts if isinstance(it, CodeType)][-1]
+
+
+def _globals(module: str) -> dict[str, Any]:
+    """Not those of the real module, if that is shipped too."""
+    name = module if module == "__main__" else f"{module}_"
+    if not hasattr(sys.modules.get(name), "__file__"):
+        sys.modules[name] = ModuleType(name)
+        sys.modules[name].__file__ = "/job/"
+    return vars(sys.modules[name])
+
+
+def function(module: str, name: str, source: Source, cells: dict[str, CellType]) -> FunctionType:
+    source.show_in_errors()
+    code = source.compile(tuple(cells))
+    it = FunctionType(
+        code, _globals(module), None, None, tuple(map(cells.__getitem__, code.co_freevars))
+    )
+    it.__qualname__ = name
+    return it
+
+
+def fill_function(it: FunctionType, state: tuple[Any, ...]) -> None:
+    used, _, it.__defaults__, it.__kwdefaults__, it.__dict__ = state
+    it.__globals__.update(used)
+
+
+def cell() -> CellType:
+    return CellType()
+
+
+def fill_cell(it: CellType, contents: tuple[Any]) -> None:
+    (it.cell_contents,) = contents
+
+
+def new_class(module: str, name: str, source: Source, used: dict[str, Any]) -> Any:
+    source.show_in_errors()
+    names = _globals(module)
+    names.update(used)
+    exec(source.compile(), names)
+    return names[name]
+
+
+def fill_class(it: type, state: tuple[Any, ...]) -> None:
+    used, _, attributes = state
+    vars(sys.modules[it.__module__]).update(used)
+    for name, value in attributes.items():
+        setattr(it, name, value)
+
+
+def cached(wrapped: Any, settings: dict[str, Any]) -> Any:
+    return functools.lru_cache(**settings)(wrapped)
+
+
+def attribute(module: str, name: str) -> Any:
+    return getattr(importlib.import_module(module), name)
+
+
+def array(saved: bytes, is_scalar: bool) -> Any:
+    loaded = attribute("numpy", "load")(io.BytesIO(saved))
+    return loaded[()] if is_scalar else loaded
+
+
+def generator(state: dict[str, Any]) -> Any:
+    bits = attribute("numpy.random", state["bit_generator"])(0)
+    bits.state = state
+    return attribute("numpy.random", "Generator")(bits)
+
+
+def seeds(state: dict[str, Any]) -> Any:
+    return attribute("numpy.random", "SeedSequence")(**state)
