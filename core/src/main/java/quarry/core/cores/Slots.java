@@ -48,6 +48,7 @@ public final class Slots {
   private final HeadStarts headStarts;
   private final List<QueuedStep> steps = new ArrayList<>();
   private Predicate<OwnerId> isRich = _ -> false;
+  private Predicate<OwnerId> isOwed = _ -> false;
   private int count;
   private long firstTurnsPaidMs = Long.MIN_VALUE;
   private long expressPaidMs = Long.MIN_VALUE;
@@ -71,9 +72,13 @@ public final class Slots {
     this.count = count;
   }
 
-  /** Says whose long steps pause for other researchers, and not for their own other jobs. */
-  public void weighBy(Predicate<OwnerId> isRich) {
+  /**
+   * Says whose long steps pause for other researchers, and not for their own other jobs; and whose
+   * pause for no check.
+   */
+  public void weighBy(Predicate<OwnerId> isRich, Predicate<OwnerId> isOwed) {
     this.isRich = isRich;
+    this.isOwed = isOwed;
   }
 
   /** An express step that turns out to be long needs a slot. */
@@ -215,9 +220,11 @@ public final class Slots {
     return fits;
   }
 
+  /** In a full grid checks halve a long step's pace, and a round waits for its longest step. */
   boolean yieldsToCheck(long micros) {
     long longMs = Math.max(Timings.LONG_STEP_MS, micros / 1000 * SMALLER_BY);
-    return yields(step -> step.ranMs(clock.nowMs()) > longMs);
+    return yields(
+        step -> step.ranMs(clock.nowMs()) > longMs && !isOwed.test(step.account.job.owner()));
   }
 
   boolean yieldsToOvertaker(JobQueue account) {

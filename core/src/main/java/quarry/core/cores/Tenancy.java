@@ -26,6 +26,9 @@ final class Tenancy {
   /** A shorter gap is most likely one between two steps, which a start would slow down. */
   private static final long SPARE_AFTER_MS = 600;
 
+  /** The same between two rounds of a job that has run here. */
+  private static final long SPARE_IN_JOB_AFTER_MS = 3_000;
+
   /** How much a tenant would miss its worker. */
   private enum Need {
     NONE,
@@ -106,10 +109,11 @@ final class Tenancy {
     if (tenants.startMs() == 0 || slots.free() == 0 || isSpareTimed) {
       return;
     }
-    long dueMs = slots.lastFullMs() + SPARE_AFTER_MS;
+    boolean isInJob = accounts.stream().anyMatch(account -> account.hasRunHere);
+    long dueMs = slots.lastFullMs() + (isInJob ? SPARE_IN_JOB_AFTER_MS : SPARE_AFTER_MS);
     if (clock.nowMs() < dueMs) {
       isSpareTimed = true;
-      clock.after(dueMs - clock.nowMs(), () -> isSpareTimed = false);
+      clock.after(Math.min(SPARE_AFTER_MS, dueMs - clock.nowMs()), () -> isSpareTimed = false);
       return;
     }
     List<OwnerId> all = tenants.all();

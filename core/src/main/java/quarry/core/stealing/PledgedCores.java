@@ -18,7 +18,7 @@ final class PledgedCores {
   /** A busy peer's pledge to a small job is not kept up to date. */
   static final long YIELD_MS = 500;
 
-  private static final int MAX_HANDS = 2 * Lifelines.SMALL_GRID;
+  private static final int MAX_HANDS = 256;
 
   /** Lends the thief one task, of that job if one is named, and says of which. */
   interface Lending {

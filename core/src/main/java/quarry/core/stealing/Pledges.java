@@ -12,8 +12,9 @@ import quarry.wire.StealingMessage.Call;
 import quarry.wire.StealingMessage.Pledge;
 
 /**
- * Answers calls. Idle cores are pledged to one peer only, the patron, which is told whenever their
- * number changes: were two to push tasks at one core, one task would wait or travel back.
+ * Pledges idle cores to the patron: the lender that got the last result from here, or a later
+ * caller. It is told whenever their number changes. There is only one, since were two to push tasks
+ * at one core, one task would wait or travel back.
  */
 final class Pledges {
   /** The least time between two unused rises, so that pledged cores cannot flood their patron. */
@@ -43,12 +44,6 @@ final class Pledges {
   private @Nullable PeerId patron;
   private @Nullable Hash patronsJob;
 
-  /**
-   * The earlier holder of the patron's root. The loans that it has on their way are in its ledger.
-   */
-  private @Nullable PeerId formerPatron;
-
-  private int formerPledge;
   private long patronUntilMs;
   private long risenMs = Long.MIN_VALUE;
   private long preparedMs = Long.MIN_VALUE;
@@ -74,8 +69,6 @@ final class Pledges {
     }
     boolean idle = workload.idleSlots() > 0;
     if (call.getHasRoot() && (idle || !yieldsTo(call))) {
-      formerPatron = Hash.from(call.getJobId()).equals(patronsJob) ? patron : null;
-      formerPledge = pledged;
       serve(caller);
       patronsJob = Hash.from(call.getJobId());
     } else if (idle) {
@@ -124,12 +117,15 @@ final class Pledges {
   }
 
   /** A rise that a result carries costs no message, so it need not wait. */
-  int raiseWithResult(PeerId lender) {
+  int raiseWithResult(PeerId lender, Hash job) {
+    patronsJob = job;
+    if (!lender.equals(patron)) {
+      serve(lender);
+      // The first pledge names the room, and so takes a message of its own.
+      risenMs = Long.MIN_VALUE;
+    }
     boolean isRemembered = env.clock().nowMs() < risenMs + PledgedCores.PLEDGE_MS / 2;
-    int more =
-        lender.equals(patron) && isRemembered && thief.room().equals(pledgedRoom)
-            ? cores() - pledged
-            : 0;
+    int more = isRemembered && thief.room().equals(pledgedRoom) ? cores() - pledged : 0;
     if (more > 0) {
       risenMs = env.clock().nowMs();
       setPledged(pledged + more);
@@ -146,7 +142,7 @@ final class Pledges {
   /** Whether to take a loan that the patron has pushed. */
   boolean takesPush(PeerId lender) {
     if (!lender.equals(patron)) {
-      return lender.equals(formerPatron) && formerPledge-- > 0 && cores() > 0;
+      return false;
     }
     patronUntilMs = env.clock().nowMs() + PATRON_MS;
     setPledged(Math.max(0, pledged - 1));

@@ -28,8 +28,6 @@ import quarry.wire.StealingMessage.Claim;
  * would swing, so each acts only by chance, and otherwise keeps to the order that it has.
  */
 final class ShareRebalancer {
-  /** A researcher is owed cores below this part of the level. */
-  private static final double OWED_BELOW = 0.9;
 
   /** A core changes sides only for a gain of this ratio: it costs a warm-up. */
   private static final double WORTH_RATIO = 1.15;
@@ -44,6 +42,14 @@ final class ShareRebalancer {
   private static final double CLAIMS_PER_DEBT = 0.3;
 
   private static final double SMALL_SHARE_CLAIMS = 6;
+
+  /**
+   * The pace rises by its first value in each so long that a debt lasts, up to a limit. Short loans
+   * give their cores back, and would otherwise hold a job at half its share.
+   */
+  private static final double URGING_MS = 2_000;
+
+  private static final double MOST_URGENCY = 4;
 
   /**
    * Peers outside a crew fetch a job only for a share that misses its mark by so many cores, for so
@@ -236,14 +242,15 @@ final class ShareRebalancer {
   private int claim(Surplus spare, boolean runsHere, int most) {
     double cores = shares.gridCores(spare.demand());
     double level = shares.level();
-    boolean owed = cores < OWED_BELOW * level;
+    boolean owed = cores < Shares.OWED_BELOW * level;
     long owedMs = shares.owedMs(spare.demand().researcher(), owed);
     // Peers that only hold some of the tasks can far outnumber those that run them.
     if (!owed || (!runsHere && cores >= level / 2)) {
       return 0;
     }
     double debt = StrictMath.log(level / Math.max(cores, Math.min(0.5, level / 4)));
-    double due = debt * (CLAIMS_PER_DEBT + SMALL_SHARE_CLAIMS / (1 + level));
+    double urgency = Math.min(MOST_URGENCY, 1 + (double) owedMs / URGING_MS);
+    double due = urgency * debt * (CLAIMS_PER_DEBT + SMALL_SHARE_CLAIMS / (1 + level));
     int count = Math.min(most, (int) (due + env.random().nextDouble()));
     Claim.Builder claim =
         Claim.newBuilder()
@@ -256,7 +263,7 @@ final class ShareRebalancer {
     boolean isNeedy =
         spare.tasks() > 0
             && owedMs >= CREW_FIRST_MS
-            && (cores == 0 || cores + ROUGH_CORES < OWED_BELOW * level);
+            && (cores == 0 || cores + ROUGH_CORES < Shares.OWED_BELOW * level);
     for (PeerId peer : count == 0 ? List.<PeerId>of() : drawClaimed(job, count, isNeedy)) {
       env.monitor().count("stealing_claims_sent", 1);
       StealingMessages.send(env, peer, StealingMessage.newBuilder().setClaim(claim));

@@ -36,6 +36,9 @@ final class Shares {
   /** A researcher is favoured up to this long before the loan arrives. */
   private static final long LOAN_MS = 500;
 
+  /** A researcher is owed cores below this part of the level. */
+  static final double OWED_BELOW = 0.9;
+
   /** Above this many times the level, a researcher's cores look for someone else to serve. */
   static final double RICH_ABOVE = 1.2;
 
@@ -189,6 +192,10 @@ final class Shares {
   boolean isRich(OwnerId researcher) {
     double level = level();
     return level > 0 && allCores(researcher) > RICH_ABOVE * level;
+  }
+
+  boolean isOwed(OwnerId researcher) {
+    return allCores(researcher) < OWED_BELOW * level();
   }
 
   boolean isCounted(OwnerId researcher) {

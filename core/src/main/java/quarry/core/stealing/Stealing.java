@@ -163,8 +163,8 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
-  public int pledgeTo(PeerId lender) {
-    return pledges.raiseWithResult(lender);
+  public int pledgeTo(PeerId lender, Job job) {
+    return pledges.raiseWithResult(lender, job.id());
   }
 
   @Override
@@ -228,6 +228,11 @@ public final class Stealing implements WorkMatcher {
     if (crews.divideTheGrid()) {
       lifelines.workedWith(host);
     }
+  }
+
+  @Override
+  public boolean isOwed(OwnerId researcher) {
+    return shares.isOwed(researcher);
   }
 
   @Override

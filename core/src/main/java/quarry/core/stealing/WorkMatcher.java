@@ -51,8 +51,8 @@ public interface WorkMatcher {
     return 0;
   }
 
-  /** A result is about to go to the lender. Says how many more cores it pledges. */
-  default int pledgeTo(PeerId lender) {
+  /** A result of the job is about to go to the lender. Says how many more cores it pledges. */
+  default int pledgeTo(PeerId lender, Job job) {
     return 0;
   }
 
@@ -93,4 +93,9 @@ public interface WorkMatcher {
 
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);
+
+  /** Whether the researcher has less than others who want the grid. */
+  default boolean isOwed(OwnerId researcher) {
+    return false;
+  }
 }

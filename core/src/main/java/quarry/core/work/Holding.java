@@ -407,7 +407,7 @@ final class Holding {
     if (result.hasHint()) {
       share.tell(claim.lender(), share.site.account().leads().toKeep());
     }
-    holdings.results.add(claim.lender(), result.build());
+    holdings.results.add(claim.lender(), result.build(), this);
   }
 
   private Progress.Builder progress() {

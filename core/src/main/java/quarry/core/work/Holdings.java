@@ -342,16 +342,10 @@ final class Holdings {
     } else {
       share.placement.place(holding.node());
     }
-    if (holding.node().id().equals(share.job.rootId())
-        && (lend.getEarlierCount() == 0 || isAmongIdlePeers())) {
+    if (holding.isJobRoot() && lend.getEarlierCount() == 0) {
       workMatcher.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
     holding.watchStart();
-  }
-
-  /** Then a root's successor calls for the pledges that its earlier holder had. */
-  private boolean isAmongIdlePeers() {
-    return 2 * services.thievesWaiting().getAsInt() >= services.standing().members().size();
   }
 
   private static void heedUnserved(Holding holding, LoanMessage.Lend lend) {

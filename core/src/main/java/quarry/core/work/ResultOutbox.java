@@ -1,10 +1,12 @@
 package quarry.core.work;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.stealing.WorkMatcher;
@@ -18,18 +20,25 @@ final class ResultOutbox {
   private final Env env;
   private final Map<PeerId, List<LoanMessage.Result>> byLender = new LinkedHashMap<>();
 
+  /** The lenders that may have more to lend, with the job of each one's last result. */
+  private final Map<PeerId, Job> patrons = new HashMap<>();
+
   ResultOutbox(Env env) {
     this.env = env;
   }
 
-  void add(PeerId lender, LoanMessage.Result result) {
+  void add(PeerId lender, LoanMessage.Result result, Holding of) {
+    if (!of.isJobRoot() && !lender.equals(env.self().peer())) {
+      patrons.put(lender, of.share.job);
+    }
     byLender.computeIfAbsent(lender, _ -> new ArrayList<>()).add(result);
   }
 
   void flush(WorkMatcher workMatcher) {
     byLender.forEach((lender, results) -> {
-      results.set(
-          0, results.getFirst().toBuilder().setFreedCores(workMatcher.pledgeTo(lender)).build());
+      Job job = patrons.remove(lender);
+      int freed = job == null ? 0 : workMatcher.pledgeTo(lender, job);
+      results.set(0, results.getFirst().toBuilder().setFreedCores(freed).build());
       int from = 0;
       long bytes = 0;
       for (int i = 0; i < results.size(); i++) {

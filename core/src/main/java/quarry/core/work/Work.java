@@ -178,7 +178,7 @@ public final class Work {
     this.finder = finder;
     scheduler.rankBy(finder::rank);
     certifier.drawFrom(finder);
-    scheduler.slots().weighBy(finder::isRich);
+    scheduler.slots().weighBy(finder::isRich, finder::isOwed);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
     home.start();

@@ -53,6 +53,14 @@ final class GraphsTest {
     assertThat(checks).isLessThan(loans / 3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"STENCIL", "WIDE_ROUNDS"})
+  void holdersThatNobodyCalledGetTheNextRoundUnasked(Shape shape) {
+    grid = new Grid(1, Fleet.uniform(160)).start();
+    finish(submit(Graphs.rows(shape, 64, 12, 500), 1));
+    assertThat(grid.world().log().count("stealing_tasks_pushed")).isGreaterThan(loans * 3L / 4);
+  }
+
   @Test
   void auditsGiveWayToLoans() {
     Order order = finish(submit(Graphs.rows(Shape.STENCIL, 16, 200, 8), 0));
