@@ -266,7 +266,9 @@ final class Download {
     Asked asked = wanted.state instanceof Asked it && it.source().equals(source) ? it : null;
     if (!answer.getData().isEmpty()) {
       // An overdue answer is as good as any.
-      write(wanted, answer.getData(), source, asked);
+      ByteString data = answer.getData();
+      int size = wanted.part.getSize();
+      write(wanted, answer.getIsDeflated() ? Deflation.inflate(data, size) : data, source, asked);
       return;
     } else if (asked == null) {
       return;
@@ -396,7 +398,9 @@ final class Download {
 
   private void send(Source source, TransferMessage.Want.Builder want) {
     if (!topic.equals(want.getPart().getWhole())) {
-      want.setTopic(topic);
+      // Only a job's files have a topic of their own. Values are needed at once, and are mostly
+      // numbers.
+      want.setTopic(topic).setTakesDeflated(true);
     }
     transfers.send(
         source.peer,

@@ -1,5 +1,6 @@
 package quarry.core.transfer;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ final class Uploads {
 
   /** What one member is served in a period. All together get twice that. */
   private static final long PERIOD_BYTES = 256 << 20;
+
+  /** This takes a tenth of the peer's thread. A line that needs more is fast enough without. */
+  private static final long PERIOD_DEFLATED_BYTES = 2 << 20;
 
   /** What a tiny part counts for, which also bounds the maps of owners. */
   private static final int MIN_CHARGE_BYTES = 4 << 10;
@@ -58,6 +62,7 @@ final class Uploads {
   private final Ration open = new Ration();
   private Ration sent = new Ration();
   private long period;
+  private long deflatedBytes;
   private final Repeater sweeps;
 
   Uploads(Transfers transfers, Env env, PartStore partStore) {
@@ -149,12 +154,21 @@ final class Uploads {
         data -> {
           open.add(to.owner(), -charge(part));
           if (data != null) {
-            answer.setData(data);
+            ByteString deflated = want.getTakesDeflated() ? deflate(data) : null;
+            answer.setData(deflated == null ? data : deflated).setIsDeflated(deflated != null);
             env.monitor().count("payloads_bytes_served", part.getSize());
             env.monitor().count("payloads_bytes_served_afar", isFar(to) ? part.getSize() : 0);
           }
           answer(to, topic, want.getSeen(), answer);
         });
+  }
+
+  private @Nullable ByteString deflate(ByteString data) {
+    if (deflatedBytes >= PERIOD_DEFLATED_BYTES) {
+      return null;
+    }
+    deflatedBytes += data.size();
+    return Deflation.deflate(data);
   }
 
   private void answer(Identity to, Payload topic, int seen, TransferMessage.Answer.Builder answer) {
@@ -197,6 +211,7 @@ final class Uploads {
     if (Math.floorDiv(nowMs, PERIOD_MS) != period) {
       period = Math.floorDiv(nowMs, PERIOD_MS);
       sent = new Ration();
+      deflatedBytes = 0;
     }
     return sent.allows(asker, PERIOD_BYTES, 2 * PERIOD_BYTES)
         && open.allows(asker, OPEN_BYTES, 4 * OPEN_BYTES);

@@ -184,7 +184,9 @@ public final class SimNetwork {
   public static int bytesLeftOut(Message message) {
     TransferMessage.Answer answer = message.getPayloads().getAnswer();
     int chunkBytes = Math.clamp(answer.getPart().getSize(), 0, PayloadHash.CHUNK_BYTES);
-    return answer.getData().isEmpty() ? 0 : Math.max(0, chunkBytes - answer.getData().size());
+    return answer.getData().isEmpty() || answer.getIsDeflated()
+        ? 0
+        : Math.max(0, chunkBytes - answer.getData().size());
   }
 
   private static long leave(Port port, long readyUs, int size, boolean bulk) {

@@ -10,6 +10,7 @@ import static quarry.core.blobs.Blobs.Use.WORKING;
 import static quarry.core.blobs.Chunks.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,6 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import quarry.core.blobs.BlobStore;
 import quarry.core.blobs.Blobs;
@@ -37,6 +41,7 @@ import quarry.sim.world.World;
 import quarry.wire.Blob;
 import quarry.wire.Message;
 import quarry.wire.Submission;
+import quarry.wire.TransferMessage;
 
 /** Storing and fetching blobs. All times are simulated. */
 class BlobStoreTest {
@@ -80,6 +85,10 @@ class BlobStoreTest {
   private Blob blob(String name, int size) {
     byte[] bytes = new byte[size];
     random.nextBytes(bytes);
+    return blob(name, bytes);
+  }
+
+  private Blob blob(String name, byte[] bytes) {
     Chunks.Split split = Chunks.split(name, ByteString.copyFrom(bytes));
     split.chunks().forEach(chunk -> contents.put(Chunks.hash(chunk), chunk));
     return split.blob();
@@ -194,6 +203,72 @@ class BlobStoreTest {
     assertThat(world.network().traffic(fetcher).messages()).isEqualTo(2);
     Hash jar = Hash.from(job.body().getCode().getChunkHashes(0));
     assertThat(read(job, jar)).isEqualTo(contents.get(jar));
+  }
+
+  /** Two chunks with two bits in each byte, at the gateway. */
+  private Job uploadedText() {
+    byte[] text = new byte[2 * CHUNK_BYTES];
+    for (int i = 0; i < text.length; i++) {
+      text[i] = (byte) random.nextInt(4);
+    }
+    Job job = job(blob("jar", text));
+    upload(job, gateway);
+    return job;
+  }
+
+  private List<TransferMessage.Answer> answersOf(Machine source) {
+    List<TransferMessage.Answer> answers = new ArrayList<>();
+    faults.put(
+        source,
+        (to, message) -> {
+          answers.add(message.getPayloads().getAnswer());
+          source.env().network().send(to, message);
+        });
+    return answers;
+  }
+
+  private void rewrite(Machine sender, Consumer<TransferMessage.Builder> change) {
+    faults.put(
+        sender,
+        (to, message) -> {
+          Message.Builder changed = message.toBuilder();
+          change.accept(changed.getPayloadsBuilder());
+          sender.env().network().send(to, changed.build());
+        });
+  }
+
+  @Test
+  void codeTravelsDeflatedAndIsStoredAsItWas() {
+    Job job = uploadedText();
+    List<TransferMessage.Answer> answers = answersOf(gateway);
+    assertThat(fetch(job, WORKING, 5000, gateway)).isEqualTo(STORED);
+    assertThat(answers.stream().mapToInt(it -> it.getData().size()).sum()).isLessThan(CHUNK_BYTES);
+    contents.forEach((hash, chunk) -> assertThat(read(job, hash).equals(chunk)).isTrue());
+  }
+
+  @Test
+  void aPeerOfTheLastReleaseGetsPlainBytes() {
+    Job job = uploadedText();
+    List<TransferMessage.Answer> answers = answersOf(gateway);
+    rewrite(fetcher, it -> it.getWantBuilder().clearTakesDeflated());
+    assertThat(fetch(job, WORKING, 5000, gateway)).isEqualTo(STORED);
+    assertThat(answers).isNotEmpty().noneMatch(TransferMessage.Answer::getIsDeflated);
+  }
+
+  @Test
+  void aStreamThatIsBrokenOrEndlessIsAFalseChunk() throws IOException {
+    ByteString.Output bomb = ByteString.newOutput();
+    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
+        var out = new DeflaterOutputStream(bomb, deflater)) {
+      out.write(new byte[100 * CHUNK_BYTES]);
+    }
+    for (ByteString stream : List.of(bomb.toByteString(), ByteString.copyFromUtf8("\7 junk"))) {
+      Job job = uploadedText();
+      long before = fetcher.monitor().value("payloads_false_chunks");
+      rewrite(gateway, it -> it.getAnswerBuilder().setData(stream));
+      assertThat(fetch(job, WORKING, 60_000, gateway)).isEqualTo(UNAVAILABLE);
+      assertThat(fetcher.monitor().value("payloads_false_chunks")).isEqualTo(before + 1);
+    }
   }
 
   @Test
