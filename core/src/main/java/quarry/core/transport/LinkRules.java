@@ -11,8 +11,8 @@ public final class LinkRules {
   public static final int IDLE_LINKS = 64;
 
   public static final int SPARE_AFTER_TICKS = 10;
-  public static final int IDLE_AFTER_TICKS = 60;
-  public static final int KEEP_ALIVE_TICKS = 4;
+  public static final int IDLE_AFTER_TICKS = 600;
+  public static final int KEEP_ALIVE_TICKS = 10;
   public static final int PING_AFTER_TICKS = 2;
   public static final int BROKEN_AFTER_TICKS = 8;
 
@@ -57,7 +57,7 @@ public final class LinkRules {
   /** Bounds the number of a glossary's entries, and so of the pieces of a frame. */
   public static final int MIN_ENTRY_BYTES = 128;
 
-  private static final int KEPT_PER_USED = 4;
+  private static final int KEPT_PER_USED = 8;
 
   private LinkRules() {}
 
