@@ -87,7 +87,7 @@ public final class Batcher implements Prover {
   private boolean isTimed;
   private long queuedWeight;
   private boolean awaited;
-  private boolean stale;
+  private int waitedTicks;
   private boolean due;
 
   /** {@code unproven} hears of a node whose evidence no checker could repeat, and why. */
@@ -174,11 +174,10 @@ public final class Batcher implements Prover {
     return isAsked(node) || queue.containsKey(node);
   }
 
-  /** What has waited a whole tick goes now, so that little is lost in a crash. */
+  /** What has waited as long as the job can spare goes now, so that little is lost in a crash. */
   public void tick() {
     crumbs.keySet().removeIf(parent -> !parent.isOpen());
-    due |= stale;
-    stale = !queue.isEmpty();
+    due |= !queue.isEmpty() && ++waitedTicks > jobQueue.pace().ticks();
   }
 
   /** Looks among a root's nodes, parents first, for what is worth a certificate by now. */
@@ -226,10 +225,7 @@ public final class Batcher implements Prover {
     long fullMicros =
         jobQueue.job().collusion() == 0
             ? Timings.WITNESSED_BATCH_MICROS
-            : isHungry
-                ? Timings.SMALL_BATCH_MICROS
-                : Timings.BATCH_MICROS * jobQueue.stretch(env.clock().nowMs()) / 2
-                    + Timings.BATCH_MICROS / 2;
+            : isHungry ? Timings.SMALL_BATCH_MICROS : jobQueue.pace().batchMicros();
     if (!queue.isEmpty()) {
       // The next step here is likely to use the last one's value, which this batch's checker makes.
       long fetchMicros = queue.lastEntry().getValue().outcomeFetchMicros();
@@ -298,7 +294,7 @@ public final class Batcher implements Prover {
     if (queue.isEmpty()) {
       due = false;
       awaited = false;
-      stale = false;
+      waitedTicks = 0;
       queuedSinceMs = env.clock().nowMs();
     }
     if (!has(node)) {

@@ -30,6 +30,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Heap;
+import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
@@ -271,7 +272,7 @@ public final class Checker {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     batches.put(key, batch);
-    batch.askLater();
+    batch.askLater(Timings.STILL_WANTED_MS);
     loadedJobs.open(job, from.peer(), batch::begin);
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
@@ -416,11 +417,11 @@ public final class Checker {
     }
 
     /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
-    void askLater() {
+    void askLater(long delayMs) {
       asking =
           env.clock()
               .after(
-                  Timings.STILL_WANTED_MS,
+                  delayMs,
                   () -> {
                     reply(key, CheckMessage.newBuilder().setStillWanted(true));
                     if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
@@ -428,7 +429,7 @@ public final class Checker {
                       forsaken.accept(job);
                     }
                     if (isOpen()) {
-                      askLater();
+                      askLater(new JobPace(request.getSpareMs()).stillWantedMs());
                       review();
                     }
                   });

@@ -118,8 +118,8 @@ final class SpecimenRun implements Evaluation.Within {
       if (turn != null) {
         scheduler.setSpare(turn, yields && turn.isRunning());
       }
-      long delayMs = yields ? Timings.TICK_MS : Math.clamp(leftMs, dueMs / 4, dueMs);
-      watch = env.clock().after(Math.min(delayMs, Timings.SPECIMEN_POLL_MS), this::watch);
+      long delayMs = Math.min(Math.clamp(leftMs, dueMs / 4, dueMs), Timings.SPECIMEN_POLL_MS);
+      watch = yields ? env.clock().atTick(this::watch) : env.clock().after(delayMs, this::watch);
     }
   }
 

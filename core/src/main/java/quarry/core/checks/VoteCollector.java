@@ -19,6 +19,7 @@ import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Member;
@@ -79,7 +80,10 @@ final class VoteCollector {
     final long lastMs;
     final boolean isFirstRound;
     long dueMs;
-    long heardMs;
+
+    /** When it must next say that it is still at work. */
+    long heardByMs;
+
     boolean excused;
 
     Engagement(
@@ -93,13 +97,8 @@ final class VoteCollector {
       this.questions = questions;
       dueMs = nowMs + patienceMs;
       sinceMs = nowMs;
-      heardMs = nowMs;
+      heardByMs = nowMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
       lastMs = nowMs + FULL_GRID_PATIENCE * Math.max(patienceMs, Timings.CHECK_SLACK_MS);
-    }
-
-    /** When it must next say that it is still at work. */
-    long heardByMs() {
-      return heardMs + Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
     }
   }
 
@@ -206,7 +205,9 @@ final class VoteCollector {
       case TOO_OLD -> tooOld(from, message.getTooOld());
       case STILL_WANTED ->
           Optional.ofNullable(engaged.get(from.peer()))
-              .ifPresent(it -> it.heardMs = env.clock().nowMs());
+              .ifPresent(it ->
+                  it.heardByMs =
+                      env.clock().nowMs() + pace().stillWantedMs() + Timings.CHECK_SLACK_MS);
       case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
@@ -376,8 +377,7 @@ final class VoteCollector {
           && (certifier.isGridFull() || (witnessed && engagement.excused))) {
         engagement.dueMs =
             Math.min(
-                Math.min(engagement.heardByMs(), engagement.lastMs),
-                nowMs + Timings.CHECK_SLACK_MS);
+                Math.min(engagement.heardByMs, engagement.lastMs), nowMs + Timings.CHECK_SLACK_MS);
       }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
     }
@@ -413,7 +413,7 @@ final class VoteCollector {
     return purpose != Purpose.DISPUTE
         && job.collusion() > 0
         && engaged.values().stream()
-            .anyMatch(it -> it.dueMs <= nowMs && (it.heardByMs() <= nowMs || isStranded()));
+            .anyMatch(it -> it.dueMs <= nowMs && (it.heardByMs <= nowMs || isStranded()));
   }
 
   /** A silence may be the first sign of a split. */
@@ -622,6 +622,7 @@ final class VoteCollector {
     long waitMs = bid.waitMs();
     var request =
         CheckMessage.Request.newBuilder()
+            .setSpareMs(pace().spareMs())
             .setSubmission(job.submission())
             .setDispute(purpose == Purpose.DISPUTE)
             .setAttainedMicros(account.attainedMicros())
@@ -667,12 +668,24 @@ final class VoteCollector {
         && questions.stream().allMatch(pendingClaim -> pendingClaim.payloads.isEmpty());
   }
 
+  /** An audit holds its job's end up, and a panel's silence may be the first sign of a split. */
+  private JobPace pace() {
+    return witnessed || purpose == Purpose.DISPUTE ? new JobPace(0) : account.pace();
+  }
+
   private void wakeLater(long nowMs) {
     long delayMs = checkerSearch.isUnderWay() ? checkerSearch.dueMs() - nowMs : Timings.TICK_MS;
     for (Engagement engagement : engaged.values()) {
       delayMs = engagement.dueMs > nowMs ? Math.min(delayMs, engagement.dueMs - nowMs) : delayMs;
     }
-    become(new State.Waiting(env.clock().after(delayMs, this::advance)));
+    boolean onlyPolls =
+        hasChecker()
+            && !checkerSearch.isUnderWay()
+            && (delayMs == Timings.TICK_MS || pace().ticks() > 1);
+    Clock clock = env.clock();
+    become(
+        new State.Waiting(
+            onlyPolls ? clock.atTick(this::advance) : clock.after(delayMs, this::advance)));
   }
 
   private void become(State next) {

@@ -3,7 +3,8 @@ package quarry.core.cores;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import quarry.core.job.Job;
-import quarry.core.kernel.Timings;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.JobPace;
 
 /** One job's place in this peer's run queue. */
 public final class JobQueue {
@@ -38,30 +39,17 @@ public final class JobQueue {
   /** When its graphs were last refused memory. */
   long refusedMs = Long.MIN_VALUE;
 
-  private final long sinceMs;
+  private final Clock clock;
   private long attainedMicros;
 
-  JobQueue(Job job, long serial, long nowMs) {
+  JobQueue(Job job, long serial, Clock clock) {
     this.serial = serial;
     this.job = job;
-    sinceMs = nowMs;
+    this.clock = clock;
   }
 
-  /**
-   * How many times the usual length its steps and batches may be. Each costs a few messages and
-   * signatures, and a job that has been here for long will not notice a longer last one.
-   */
-  public int stretch(long nowMs) {
-    return Math.clamp((nowMs - sinceMs) / Timings.STRETCH_MS, 1, Timings.MAX_STRETCH);
-  }
-
-  /**
-   * How many ticks of one peer's work a crash may cost the job. That is a small part of its age,
-   * and a few seconds at most.
-   */
-  public int ticksAtRisk(long wallMs) {
-    long ageMs = Math.min(wallMs - job.body().getCreatedMs(), attainedMicros / 1000);
-    return Math.clamp(ageMs / Timings.AGE_PER_TICK_MS, 1, Timings.DEPOSIT_TICKS);
+  public JobPace pace() {
+    return JobPace.of(job, attainedMicros, clock.wallMs());
   }
 
   public Job job() {

@@ -104,7 +104,7 @@ public final class Scheduler {
   }
 
   private JobQueue newAccount(Job job) {
-    JobQueue account = new JobQueue(job, serial++, env.clock().nowMs());
+    JobQueue account = new JobQueue(job, serial++, env.clock());
     for (JobQueue other : accounts.values()) {
       if (other.job.owner().equals(job.owner())) {
         account.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();

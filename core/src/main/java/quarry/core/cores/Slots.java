@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.Workers;
 
@@ -20,6 +21,9 @@ public final class Slots {
   private static final int SMALLER_BY = 3;
 
   private static final long MARGIN_MICROS = 300_000;
+
+  /** A step that has run for long can wait longer for its turn, up to this. */
+  private static final long LONGEST_TURN_MS = 2_000;
 
   /** Paused steps keep their memory. */
   private static final int MAX_STEPS_PER_SLOT = 4;
@@ -46,6 +50,7 @@ public final class Slots {
   private final Clock clock;
   private final Workers workers;
   private final HeadStarts headStarts;
+  private final EarliestTimer nextTurn;
   private final List<QueuedStep> steps = new ArrayList<>();
   private Predicate<OwnerId> isRich = _ -> false;
   private Predicate<OwnerId> isOwed = _ -> false;
@@ -54,7 +59,6 @@ public final class Slots {
   private long expressPaidMs = Long.MIN_VALUE;
   private boolean isShortOfMemory;
   private long lastStepMs;
-  private boolean turnIsTimed;
   private boolean isFull;
   private long lastFullMs = Long.MIN_VALUE;
 
@@ -62,6 +66,8 @@ public final class Slots {
     this.workers = workers;
     this.clock = clock;
     headStarts = new HeadStarts(clock);
+    // The settling that follows each timer takes the turns.
+    nextTurn = new EarliestTimer(clock, () -> {});
   }
 
   public int count() {
@@ -343,15 +349,16 @@ public final class Slots {
                       : step.rank(nowMs)));
     }
     int active = 0;
+    long leastRanMs = Long.MAX_VALUE;
     for (QueuedStep step : steps) {
       if (!crowded) {
         leaveExpress(step);
       }
       step.setPaused(rests(step) || (!step.express && ++active > count), nowMs);
+      leastRanMs = step.paused ? Math.min(leastRanMs, step.ranMs(nowMs)) : leastRanMs;
     }
-    if (active > count && count > 0 && !turnIsTimed) {
-      turnIsTimed = true;
-      clock.after(Timings.TURN_MS, () -> turnIsTimed = false);
+    if (active > count && count > 0) {
+      nextTurn.ringBy(nowMs + Math.clamp(leastRanMs / 4, Timings.TURN_MS, LONGEST_TURN_MS));
     }
   }
 

@@ -16,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
@@ -91,10 +92,11 @@ public final class Home {
     boolean isFactsAlone =
         changes.getAgeMs() == 0
             && changes.getEntriesList().stream().noneMatch(Ledger.Entry::hasHolder);
+    long lateMs = changes.getAgeMs() == 0 ? Timings.LATE_NOTES_MS : Timings.LATE_NEWS_MS;
     if (reader != null
         && (isFactsAlone || !reader.peer().equals(from.peer()))
         && env.clock().nowMs() - reader.sinceMs()
-            < (isFactsAlone ? Timings.LATE_FACTS_MS : Timings.LATE_NEWS_MS)) {
+            < (isFactsAlone ? Timings.LATE_FACTS_MS : lateMs)) {
       answer(reader.peer(), found(key.taskId(), List.of(changes)));
     }
   }
@@ -111,10 +113,13 @@ public final class Home {
     // of a large value stay, since its bytes may be lost and are then made again from its parts.
     // So do those of a top join that has failed, for its parts to the right of the failure.
     Outcome end = fact.fact().getOutcome();
+    // The lender may die just before its next deposit, and be missed only after its next renewal.
+    JobPace pace = JobPace.of(job, Long.MAX_VALUE, env.clock().wallMs());
+    long keepMs = Timings.ENDING_MS + 2 * (pace.ticks() - 1) * Timings.TICK_MS;
     if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
       ledgerStore.keysOf(fact.taskId()).stream()
           .filter(key -> ledgerStore.isOfJob(key, job.id().bytes()))
-          .forEach(ledgerStore::supersede);
+          .forEach(key -> ledgerStore.supersede(key, keepMs));
     }
     Ledger.Builder outcome = Ledger.newBuilder().setWriter(from.peer().bytes());
     outcome
@@ -125,7 +130,7 @@ public final class Home {
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));
-      store(key, from, job.id(), outcome.build(), Timings.ENDING_MS);
+      store(key, from, job.id(), outcome.build(), keepMs);
     }
   }
 

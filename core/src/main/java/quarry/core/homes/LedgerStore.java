@@ -46,6 +46,9 @@ final class LedgerStore {
     final int bytes;
     final long untilMs;
 
+    /** One that is kept for less than the retention is never written. */
+    boolean isPassing;
+
     /** Encoded, since parsed it may take many times its length. */
     @Nullable ByteString unwritten;
 
@@ -122,6 +125,7 @@ final class LedgerStore {
   void put(Key key, StoredLedger stored, long keepMs) {
     remove(key);
     Row row = add(key, stored, keepMs);
+    row.isPassing = keepMs < retentionMs();
     row.unwritten = stored.toByteString();
     row.onDisk = toDelete.remove(key) != null;
     while (bytesByOwner.getOrDefault(row.ownerKey, 0L) > MAX_BYTES_PER_OWNER) {
@@ -150,9 +154,9 @@ final class LedgerStore {
   }
 
   /** Removes a row, but leaves it on the disk until what replaces it is on some other disk. */
-  void supersede(Key key) {
+  void supersede(Key key, long afterMs) {
     remove(key);
-    toDelete.replace(key, env.clock().nowMs() + Timings.ENDING_MS);
+    toDelete.replace(key, env.clock().nowMs() + afterMs);
   }
 
   private Row add(Key key, StoredLedger stored, long keepMs) {
@@ -174,7 +178,7 @@ final class LedgerStore {
       Row row = entry.getValue();
       if (row.untilMs <= nowMs || (!hasRoom && row.unwritten == null)) {
         remove(entry.getKey());
-      } else if (hasRoom && row.unwritten != null && row.untilMs > nowMs + Timings.ENDING_MS) {
+      } else if (hasRoom && row.unwritten != null && !row.isPassing) {
         changes.add(new Disk.Change(TABLE, entry.getKey().bytes(), row.unwritten));
         written.put(row, row.unwritten);
         row.onDisk = true;

@@ -19,7 +19,17 @@ public interface Clock {
     return aboutMs;
   }
 
-  /** From that Unix time to the next multiple of the period. */
+  /** The same for what the peers must not all do at once. It falls together only on this peer. */
+  default long ownPeriod(long aboutMs) {
+    return aboutMs;
+  }
+
+  /** Runs the action at the peer's next tick, which is within about a second. It is for polls. */
+  default Timer atTick(Runnable action) {
+    return after(period(Timings.TICK_MS), action);
+  }
+
+  /** From that time to the next multiple of the period. */
   static long untilBeat(long wallMs, long aboutMs) {
     // A timer may fire a little early by the wall clock, and must not then fire again at once.
     long marginMs = aboutMs / 8;

@@ -2,7 +2,7 @@ package quarry.core.kernel;
 
 /** Every duration of the work core, with its reason. No result depends on any of them. */
 public final class Timings {
-  /** Loans are renewed, and ledgers deposited, once a tick. */
+  /** The loans of a young job are renewed, and its ledgers deposited, once a tick. */
   public static final long TICK_MS = 1_000;
 
   // Loans. Silence is counted in ticks and not timed, so a sleep or a clock jump expires nothing.
@@ -17,7 +17,7 @@ public final class Timings {
   public static final int LAPSE_TICKS = 5;
 
   /** All but the first keepers of a job renew the loan of its root this seldom. */
-  public static final int SELDOM_TICKS = 4;
+  public static final int LATER_KEEPERS_TICKS = 4;
 
   /** A holder that only keeps the proof of a hint hears from its lender this seldom. */
   public static final int PARKED_RENEWAL_TICKS = 30;
@@ -25,7 +25,7 @@ public final class Timings {
   /** The steps of a resting task pause after so many. Most are adopted sooner. */
   public static final int PAUSE_TICKS = 4;
 
-  /** How long a task with no lender waits to be adopted. */
+  /** How long a task with no lender waits to be adopted, beyond its job's pace. */
   public static final int ORPHAN_TICKS = 30;
 
   /** The same if it has a step or a check in hand, which a liar could otherwise undo at will. */
@@ -137,8 +137,11 @@ public final class Timings {
   /** And this often in any case. In a full grid most holdings get a core seldom. */
   public static final int DEPOSIT_TICKS = 5;
 
-  /** A home passes on what it gets so soon after a lookup, such as an orphan's note. */
+  /** A home passes on what it gets so soon after a lookup. */
   public static final long LATE_NEWS_MS = 10_000;
+
+  /** An orphan may notice so much later that it is one. */
+  public static final long LATE_NOTES_MS = LATE_NEWS_MS + JobPace.MOST_TICKS * TICK_MS;
 
   /** It passes facts on for longer, since a lost holder's checks may wait long for a core. */
   public static final long LATE_FACTS_MS = 90_000;
@@ -152,7 +155,7 @@ public final class Timings {
   /** A home writes to its disk this often, which bounds what a power cut loses. */
   public static final long FLUSH_MS = 5_000;
 
-  /** A task's outcome stays this long, until its lender has it in a ledger of its own. */
+  /** A young job's outcome stays this long, until its lender has it in a ledger of its own. */
   public static final long ENDING_MS = 10_000;
 
   /** A holder looks this often whether its task's homes have changed. */
@@ -182,17 +185,6 @@ public final class Timings {
 
   /** A new holding is cut eagerly for this long, so that idle peers hear of its tasks. */
   public static final long YOUNG_MS = 100;
-
-  /**
-   * A job's steps and batches grow by their first length for each so long that it has been here.
-   */
-  public static final long STRETCH_MS = 2_000;
-
-  /** Up to about a second, which is what a crash then loses of each core's work. */
-  public static final int MAX_STRETCH = 4;
-
-  /** A job goes a tick longer between deposits for each so long that it has been running. */
-  public static final long AGE_PER_TICK_MS = 20_000;
 
   /** A peer that must start a worker is not late until it could have started so many. */
   public static final int STARTS_OF_PATIENCE = 3;
@@ -244,7 +236,10 @@ public final class Timings {
   /** On top of twice its time, before a second checker is engaged. */
   public static final long CHECK_SLACK_MS = 1_000;
 
-  /** A checker asks this often whether a long check is still wanted. Most end sooner. */
+  /**
+   * A checker asks this soon whether a check is still wanted, and then at the job's pace. Most end
+   * sooner.
+   */
   public static final long STILL_WANTED_MS = 2_000;
 
   /** A host that has found too few checkers asks again at least this often. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.wire.LoanMessage;
 
@@ -31,6 +32,7 @@ public final class Leases {
   public static final class Claim {
     private final Identity lender;
     private final long ticket;
+    private int renewalTicks;
     private int silentTicks;
     private int renewalsSinceResult;
     private boolean parked;
@@ -58,7 +60,12 @@ public final class Leases {
     /** A lender that has a hint, and wants no more, renews rarely. */
     public void sentResult(boolean parks) {
       parked = parks;
-      silentTicks = 0;
+      silentTicks = Math.min(0, silentTicks);
+    }
+
+    /** Whether its lender hears late of what is not sent unasked. */
+    public boolean isRenewedSeldom() {
+      return renewalTicks > 1;
     }
 
     private boolean isSilent() {
@@ -135,7 +142,8 @@ public final class Leases {
         claims.putFirst(ticket, claim);
         heir = null;
       }
-      claim.silentTicks = terms.getSeldom() ? 1 - Timings.SELDOM_TICKS : 0;
+      claim.renewalTicks = Math.clamp(terms.getRenewalTicks(), 1, JobPace.MOST_TICKS);
+      claim.silentTicks = 1 - claim.renewalTicks;
       claim.resting = terms.getResting();
       claim.parked &= !terms.getCertify();
     }

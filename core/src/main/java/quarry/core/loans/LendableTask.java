@@ -21,9 +21,9 @@ public interface LendableTask {
   /** Whether it has a hint, and its holder only keeps the proof in case that is wanted. */
   boolean isParked();
 
-  /** Whether other lenders watch its holder, so that this one need not ask every tick. */
-  default boolean isRenewedSeldom() {
-    return false;
+  /** How many ticks may pass between two renewals. */
+  default int renewalTicks() {
+    return 1;
   }
 
   BackupDeadline.Pace pace();

@@ -148,10 +148,9 @@ public final class Lender {
         }
       } else if (gone || loan.unanswered >= Timings.LOST_TICKS) {
         loan.lending.lose(loan);
-      } else if (ticks % Timings.SELDOM_TICKS == 0
-          || !loan.confirmed
+      } else if (!loan.confirmed
           || loan.unanswered > 0
-          || !loan.seldom) {
+          || ++loan.quietTicks >= Math.min(loan.renewalTicks, lent.renewalTicks())) {
         loan.unanswered++;
         renewSoon(loan);
       }
@@ -172,7 +171,8 @@ public final class Lender {
     for (Loan loan : toRenew) {
       LendableTask lent = loan.lending.lent;
       LoanMessage.Terms terms = lent.terms();
-      loan.seldom = terms.getSeldom();
+      loan.renewalTicks = terms.getRenewalTicks();
+      loan.quietTicks = 0;
       byHolder
           .computeIfAbsent(loan.holder, _ -> LoanMessage.Renew.newBuilder())
           .addEntriesBuilder()

@@ -31,8 +31,10 @@ public final class Loan {
   /** Whether the holder has ever said that it holds the task. */
   boolean confirmed;
 
-  /** Whether its last renewal said that the next may take some ticks. */
-  boolean seldom;
+  /** What its last renewal said of the next, and the ticks since. */
+  int renewalTicks;
+
+  int quietTicks;
 
   /** Whether this peer made it because another was late. */
   boolean backup;

@@ -443,7 +443,7 @@ final class Place implements QueuedStep.Errand {
       timer = site.env().clock().after(heavyMs, () -> placement.timed(node, 1000 * heavyMs));
     }
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
-    int stretch = node.isWanted() ? site.account().stretch(site.nowMs()) : 1;
+    int stretch = node.isWanted() ? site.account().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();

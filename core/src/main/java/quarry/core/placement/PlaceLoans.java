@@ -197,20 +197,30 @@ final class PlaceLoans implements LendableTask {
         .setCertify(node.isWanted())
         .setLenderTaskId(node.root().node().id().bytes())
         .setResting(node.root().isResting())
-        .setSeldom(isRenewedSeldom())
+        .setRenewalTicks(renewalTicks())
         .setCrowdedOut(node.root().isCrowdedOut())
         .setUnhurried(isUnhurried)
         .setAttainedMicros(site.account().attainedMicros())
         .build();
   }
 
-  /** Nothing waits for news of a subtree while a long job has other work here. */
+  /**
+   * No core waits for news of it while this peer has other work. A young loan may be in no ledger
+   * yet, so its holder must soon notice that its lender has gone.
+   */
   @Override
-  public boolean isRenewedSeldom() {
-    return placement.isBusy()
-        && all().size() == 1
-        && all().getFirst().hasSpawned()
-        && site.account().ticksAtRisk(site.env().clock().wallMs()) >= Timings.SELDOM_TICKS;
+  public int renewalTicks() {
+    boolean isBusy = placement.isBusy() || site.services().scheduler().idleSlots() == 0;
+    boolean feedsStatus = node.root().node().id().equals(site.job().rootId());
+    if (!isBusy
+        || feedsStatus
+        || node.root().isCrowdedOut()
+        || all().size() != 1
+        || !all().getFirst().isConfirmed()) {
+      return 1;
+    }
+    long heldTicks = (site.nowMs() - all().getFirst().sinceMs()) / Timings.TICK_MS;
+    return Math.clamp(2 * heldTicks, 1, site.account().pace().ticks());
   }
 
   @Override

@@ -2,6 +2,7 @@ package quarry.core.stealing;
 
 import java.util.List;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.wire.StealingMessage.Directions;

@@ -3,6 +3,7 @@ package quarry.core.stealing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.wire.StealingMessage;
@@ -140,6 +141,7 @@ final class BoardReporter {
     }
     heldVersion = notice.getIdleVersion();
     standing = Math.max(0, standing - notice.getThievesCount());
+    earliestTimer.cancel();
     poke();
     return true;
   }
@@ -230,8 +232,14 @@ final class BoardReporter {
       report.addAllIdle(source.idle());
     }
     if (nowMs + GAP_MS >= usageSentMs + source.periodMs()) {
-      usageSentMs = nowMs + env.clock().period(source.periodMs()) - source.periodMs();
       report.setUsage(source.usage());
+      // On the common beat, all busy peers would hear figures that are a period old, and act at
+      // once.
+      long untilNextMs =
+          report.getUsage().getResearchersCount() > 0
+              ? env.clock().ownPeriod(source.periodMs())
+              : env.clock().period(source.periodMs());
+      usageSentMs = nowMs + untilNextMs - source.periodMs();
     }
     for (int i = 0; i <= silentHolders && i < holders.size(); i++) {
       answerByMs = Math.min(answerByMs, nowMs + patienceMs);

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.model.Hash;

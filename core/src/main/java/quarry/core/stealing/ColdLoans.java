@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.stealing.Workload.Surplus;

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;

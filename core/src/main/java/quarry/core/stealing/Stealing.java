@@ -9,7 +9,6 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Repeater;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
@@ -44,13 +43,11 @@ public final class Stealing implements WorkMatcher {
 
   private static final long YOUNG_LOOK_MS = 200;
   private static final long LOST_LOOK_MS = 40;
-  private static final long LOOK_MS = 1_000;
 
   private static final int MAX_REQUESTS_PER_OWNER_S = 2_000;
   private static final int COUNTED_OWNERS = 64;
 
   private final Env env;
-  private final Repeater looks;
   private final Members members;
   private final Workload workload;
   private final Shares shares;
@@ -81,7 +78,6 @@ public final class Stealing implements WorkMatcher {
 
   public Stealing(Env env, Members members, Workload workload) {
     this.env = env;
-    looks = new Repeater(env.clock(), this::untilNextLookMs, () -> true, this::lookAround);
     this.members = members;
     this.workload = workload;
     shares = new Shares(env.clock(), env.trust()::sharesOf);
@@ -108,8 +104,7 @@ public final class Stealing implements WorkMatcher {
       long delayMs = FIRST_LISTING_MS + LISTING_STAGGER_MS * ((first + tree) % BoardPosition.TREES);
       listings.add(new BoardEntry(env, members, subject, tree, delayMs));
     }
-    lookAround();
-    looks.keepGoing();
+    keepLooking();
   }
 
   @Override
@@ -440,9 +435,16 @@ public final class Stealing implements WorkMatcher {
     changed();
   }
 
-  private long untilNextLookMs() {
-    long youngLookMs = members.settled() ? YOUNG_LOOK_MS : LOST_LOOK_MS;
-    return env.clock().nowMs() < movedMs + YOUNG_MS ? youngLookMs : env.clock().period(LOOK_MS);
+  private void keepLooking() {
+    try {
+      lookAround();
+    } finally {
+      if (env.clock().nowMs() < movedMs + YOUNG_MS) {
+        env.clock().after(members.settled() ? YOUNG_LOOK_MS : LOST_LOOK_MS, this::keepLooking);
+      } else {
+        env.clock().atTick(this::keepLooking);
+      }
+    }
   }
 
   private static int checkCount(int tasks) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.wire.StealingMessage;

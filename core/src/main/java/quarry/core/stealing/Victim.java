@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Backups;
@@ -336,9 +337,13 @@ final class Victim {
     while (tasks > 0 && open.size() < wanted && offerToParked(nowMs)) {}
     // Parked thieves may all have found work since, so late tasks do not wait for their answers.
     referredThieves.invite(onOffer(), late ? wanted : wanted - open.size(), late);
-    if ((tasks > 0 && !parked.isEmpty()) || referredThieves.hasNames()) {
+    if (referredThieves.hasNames() || parked.values().stream().anyMatch(this::mayFit)) {
       earliestTimer.ringBy(nowMs + RETRY_MS);
     }
+  }
+
+  private boolean mayFit(Parked thief) {
+    return surplus.stream().anyMatch(it -> it.tasks() > 0 && thief.room().fits(it.demand()));
   }
 
   /**

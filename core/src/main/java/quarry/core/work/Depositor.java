@@ -74,7 +74,7 @@ final class Depositor {
   }
 
   void deposit(Ledger ledger) {
-    ledgerWriter.update(ledger);
+    ledgerWriter.update(ledger, jobShare.site.account().pace());
     root.node().setStored();
     root.deposited(env.clock().nowMs());
   }
@@ -100,7 +100,7 @@ final class Depositor {
     if (ticks > 1
         && isDue
         && hasLedger()
-        && ticks - depositedTick >= jobShare.site.account().ticksAtRisk(env.clock().wallMs())) {
+        && ticks - depositedTick >= jobShare.site.account().pace().ticks()) {
       depositedTick = ticks;
       depositedMicros = micros;
       deposit(ledger(Set.of()));

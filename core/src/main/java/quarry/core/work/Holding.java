@@ -63,6 +63,7 @@ final class Holding {
   private Lead toldBest = Lead.getDefaultInstance();
 
   private Progress reported = Progress.getDefaultInstance();
+  private LoanMessage.Stage toldStage = LoanMessage.Stage.FIRST_STEP;
   private int reportsInTick;
   private int orphanTicks;
   private int restingTicks;
@@ -158,10 +159,7 @@ final class Holding {
   }
 
   LoanMessage.Report.Entry report(long ticket) {
-    LoanMessage.Stage stage =
-        node().outcome() != null || (node().isOpen() && root.isOneStep())
-            ? LoanMessage.Stage.CHECKING
-            : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
+    toldStage = stage();
     // Adding it up takes time in step with the graph, and anyone can ask.
     reported = reportsInTick++ < MAX_REPORTS_IN_TICK ? progress().build() : reported;
     Progress progress = reported;
@@ -172,9 +170,15 @@ final class Holding {
     }
     return LoanMessage.Report.Entry.newBuilder()
         .setTicket(ticket)
-        .setStage(stage)
+        .setStage(toldStage)
         .setProgress(progress)
         .build();
+  }
+
+  private LoanMessage.Stage stage() {
+    return node().outcome() != null || (node().isOpen() && root.isOneStep())
+        ? LoanMessage.Stage.CHECKING
+        : node().isOpen() ? LoanMessage.Stage.SPAWNED : LoanMessage.Stage.FIRST_STEP;
   }
 
   void sendReport(PeerId lender, long ticket) {
@@ -264,6 +268,13 @@ final class Holding {
     for (Leases.Claim claim : claims.isAwaited() ? List.<Leases.Claim>of() : claims.unheard()) {
       sendReport(claim.lender(), claim.ticket());
     }
+    // The lender would otherwise back up a first step that has long ended.
+    if (stage() == LoanMessage.Stage.SPAWNED
+        && toldStage == LoanMessage.Stage.FIRST_STEP
+        && !isJobRoot()
+        && claims.all().stream().anyMatch(Leases.Claim::isRenewedSeldom)) {
+      reportToAll();
+    }
     boolean forsaken =
         released || claims.isEmpty() || (!claims.isAwaited() && !claims.unheard().isEmpty());
     forsakenTicks = forsaken && !(node().evidence() instanceof Certified) ? forsakenTicks + 1 : 0;
@@ -274,7 +285,8 @@ final class Holding {
     if (!Ledgers.isParked(node())) {
       tend();
     }
-    if (orphanTicks > Timings.ORPHAN_TICKS && orphanTicks > graceTicks()) {
+    if (orphanTicks > Timings.ORPHAN_TICKS
+        && orphanTicks >= graceTicks() + share.site.account().pace().ticks()) {
       env.monitor().count("loans_orphans_abandoned", 1);
       end(true);
     }

@@ -186,7 +186,7 @@ final class KeptRoot implements LendableTask, Offering {
         Tally.add(sum, last);
       }
       status.explain(
-          sum, isRenewedSeldom(), () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
+          sum, renewalTicks() > 1, () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
     }
     if (voided != null) {
       long againMicros = sum.getCpuMicros();
@@ -346,7 +346,7 @@ final class KeptRoot implements LendableTask, Offering {
   public LoanMessage.Terms terms() {
     return LoanMessage.Terms.newBuilder()
         .setCertify(true)
-        .setSeldom(isRenewedSeldom())
+        .setRenewalTicks(renewalTicks())
         .setAttainedMicros(account.attainedMicros())
         .build();
   }
@@ -365,8 +365,8 @@ final class KeptRoot implements LendableTask, Offering {
 
   /** Whichever of the first two lies, a true report is fresh. */
   @Override
-  public boolean isRenewedSeldom() {
-    return rank() >= WATCHFUL_KEEPERS;
+  public int renewalTicks() {
+    return rank() < WATCHFUL_KEEPERS ? 1 : Timings.LATER_KEEPERS_TICKS;
   }
 
   @Override

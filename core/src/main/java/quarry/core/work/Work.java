@@ -336,7 +336,7 @@ public final class Work {
     if (!ticking && !(isIdle && maybeEnded.isEmpty())) {
       ticking = true;
       awakeAtMs = env.clock().wallMs();
-      env.clock().after(env.clock().period(Timings.TICK_MS), this::tick);
+      env.clock().atTick(this::tick);
     }
     noticeSleep();
   }

@@ -48,6 +48,11 @@ public final class Loop implements Clock, Executor, AutoCloseable {
     return Clock.untilBeat(wallMs(), aboutMs);
   }
 
+  @Override
+  public long ownPeriod(long aboutMs) {
+    return Clock.untilBeat(nowMs(), aboutMs);
+  }
+
   /** Repeats for ever. After a sleep it runs once, and does not catch up. */
   public void every(long periodMs, Runnable action) {
     after(

@@ -122,7 +122,7 @@ public final class Daemon {
   }
 
   private void tick(Peer peer, Clock clock) {
-    clock.after(LinkRules.TICK_MS, () -> tick(peer, clock));
+    clock.atTick(() -> tick(peer, clock));
     long perDay = terms.trafficBytesPerDay();
     transport()
         .tick(

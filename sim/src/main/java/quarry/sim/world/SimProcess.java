@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.Tick;
 
 /** One run of a program, from boot to crash: its thread, its clocks and its workers. */
 final class SimProcess implements Clock {
@@ -17,6 +18,7 @@ final class SimProcess implements Clock {
   boolean alive = true;
 
   private final Lane lane;
+  private final Tick tick = new Tick(Clock.super::atTick);
   private final ArrayDeque<ProcessEvent> waiting = new ArrayDeque<>(2);
 
   /** A monotonic clock's zero means nothing, so it differs from boot to boot. */
@@ -51,6 +53,16 @@ final class SimProcess implements Clock {
   @Override
   public long period(long aboutMs) {
     return machine.world().keepsBeat ? Clock.untilBeat(wallMs(), aboutMs) : aboutMs;
+  }
+
+  @Override
+  public long ownPeriod(long aboutMs) {
+    return machine.world().keepsBeat ? Clock.untilBeat(nowMs(), aboutMs) : aboutMs;
+  }
+
+  @Override
+  public Timer atTick(Runnable action) {
+    return machine.world().keepsBeat ? tick.add(action) : Clock.super.atTick(action);
   }
 
   Timer afterUs(long delayUs, Runnable action) {

@@ -102,8 +102,9 @@ class ClaimsTest {
 
   @Test
   void aLenderThatRenewsSeldomIsNotSilentBetweenRenewals() {
-    claims.renew(script.who(1), 1, PLAIN.toBuilder().setSeldom(true).build());
-    assertThat(tick(Timings.SELDOM_TICKS)).containsOnly(false);
+    claims.renew(
+        script.who(1), 1, PLAIN.toBuilder().setRenewalTicks(Timings.LATER_KEEPERS_TICKS).build());
+    assertThat(tick(Timings.LATER_KEEPERS_TICKS)).containsOnly(false);
     assertThat(claims.isAwaited()).isTrue();
     assertThat(tick(Timings.SILENT_TICKS)).contains(true);
   }

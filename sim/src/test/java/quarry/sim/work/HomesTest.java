@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -142,7 +144,36 @@ class HomesTest {
     int eachSecond = 30 * 3 * grid.hosts().size();
     assertThat(messages)
         .filteredOn(HomeMessage::hasDeposit)
-        .hasSizeBetween(eachSecond / 10, eachSecond / 3);
+        .hasSizeBetween(eachSecond / 30, eachSecond / 6);
+  }
+
+  @Test
+  void anOldJobsSmallOutcomesGoToOneHomeAndItsLoansAreRenewedSeldom() {
+    grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16_384, 1000), 1);
+    grid.world().runFor(300_000);
+    Map<List<Object>, Integer> copies = new HashMap<>();
+    ByteString root = grid.orders().getFirst().chain().job().rootId().bytes();
+    int[] renewals = new int[1];
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          HomeMessage.Deposit deposit = message.getWork().getHome().getDeposit();
+          for (Ledger.Entry entry : deposit.getChanges().getEntriesList()) {
+            if (entry.getFact().hasOutcome() && entry.getCost().getCpuMicros() < 10_000_000) {
+              copies.merge(List.of(from, deposit.getTaskId(), entry.getTask()), 1, Integer::sum);
+            }
+          }
+          renewals[0] +=
+              (int)
+                  message.getWork().getLoan().getRenew().getEntriesList().stream()
+                      .map(it -> it.getTerms().getLenderTaskId())
+                      .filter(it -> !it.isEmpty() && !it.equals(root))
+                      .count();
+          return true;
+        });
+    grid.world().runFor(120_000);
+    assertThat(copies.values()).hasSizeGreaterThan(50).containsOnly(1);
+    assertThat(renewals[0]).isBetween(1, 120 * grid.hosts().size() / 4);
   }
 
   /** Runs a job that is long enough for deposits, and then lets the homes empty. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.facts.Facts;
 import quarry.core.identity.OwnerId;
+import quarry.core.kernel.JobPace;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -27,9 +29,11 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.liars.Cast;
 import quarry.sim.liars.Liar;
 import quarry.sim.liars.Lie;
+import quarry.sim.world.Machine;
 import quarry.wire.Charter;
 import quarry.wire.Fact;
 import quarry.wire.Ledger;
+import quarry.wire.LoanMessage;
 import quarry.wire.Task;
 
 /** Finished work outlives the whole grid's processes, and its own job. All times are simulated. */
@@ -37,6 +41,11 @@ class KeptWorkTest {
   private static final int PEERS = 16;
   private static final long STOP_MS = 45_000;
   private static final long AT_RISK_MS = 15_000;
+
+  /** From then on a job has its slowest pace, and so much more is at risk. */
+  private static final long OLD_MS = 320_000;
+
+  private static final long OLD_AT_RISK_MS = AT_RISK_MS + 2 * JobPace.MOST_TICKS * 1000;
 
   /** Notes when each task had been run and checked, and which of those then ran again. */
   private static final class Watch {
@@ -58,9 +67,13 @@ class KeptWorkTest {
     }
 
     void assertOnlyTheLatestWorkWasRedone() {
-      assertThat(checkedMs.values().stream().filter(ms -> stoppedMs - ms > AT_RISK_MS).count())
+      assertNoneWasRedoneThatWasOlderThan(AT_RISK_MS);
+    }
+
+    void assertNoneWasRedoneThatWasOlderThan(long atRiskMs) {
+      assertThat(checkedMs.values().stream().filter(ms -> stoppedMs - ms > atRiskMs).count())
           .isGreaterThan(100);
-      assertThat(redone.values().stream().filter(ageMs -> ageMs > AT_RISK_MS).count())
+      assertThat(redone.values().stream().filter(ageMs -> ageMs > atRiskMs).count())
           .as("tasks that were redone, and older than that")
           .isZero();
     }
@@ -70,6 +83,73 @@ class KeptWorkTest {
   @CsvSource({"BINARY, 3", "BINARY, 9", "SKEWED, 12", "WIDE, 4", "ROUNDS, 1", "BULKY, 1"})
   void aPowerCutOfTheWholeGridCostsOnlyTheLatestWork(Shape shape, int seed) {
     stopAll(shape, seed, (_, faults) -> faults.blackout(10_000));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BINARY", "SKEWED", "WIDE"})
+  void itCostsAnOldJobHalfAMinuteMore(Shape shape) {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    Watch watch = new Watch(grid);
+    ageAJob(grid, shape);
+    watch.stoppedMs = grid.world().nowMs();
+    new Faults(grid).blackout(10_000);
+    finish(grid);
+    watch.assertNoneWasRedoneThatWasOlderThan(OLD_AT_RISK_MS);
+  }
+
+  /** The ledgers below the result are cleared, and no ledger above it has it yet. */
+  @Test
+  void aLenderThatDiesJustBeforeItsNextDepositLosesNoLargeResult() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    Watch watch = new Watch(grid);
+    ageAJob(grid, Shape.BINARY);
+    List<Machine> lenders = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          LoanMessage.Result result = message.getWork().getLoan().getResult();
+          if (result.hasCertified() && result.getProgress().getElapsedMs() > 2 * OLD_AT_RISK_MS) {
+            lenders.add(to);
+          }
+          return lenders.isEmpty()
+              || from != lenders.getFirst()
+              || !message.getWork().getHome().hasDeposit();
+        });
+    assertThat(grid.world().runUntil(() -> !lenders.isEmpty(), OLD_MS)).isTrue();
+    watch.stoppedMs = grid.world().nowMs();
+    grid.world().runFor(JobPace.MOST_TICKS * 1000 - 1000);
+    new Faults(grid).destroy(grid.hostOf(lenders.getFirst()), true);
+    finish(grid);
+    watch.assertNoneWasRedoneThatWasOlderThan(OLD_AT_RISK_MS);
+  }
+
+  /** Only the first home has the small outcomes. */
+  @Test
+  void theHolderOfAnOldJobsRootAndItsFirstHomeMayGoTogether() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    Watch watch = new Watch(grid);
+    ByteString root = ageAJob(grid, Shape.BINARY).chain().job().rootId().bytes();
+    List<Machine> pair = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          if (pair.isEmpty() && message.getWork().getHome().getDeposit().getTaskId().equals(root)) {
+            pair.addAll(List.of(from, to));
+          }
+          return true;
+        });
+    assertThat(grid.world().runUntil(() -> !pair.isEmpty(), OLD_MS)).isTrue();
+    watch.stoppedMs = grid.world().nowMs();
+    pair.forEach(it -> new Faults(grid).destroy(grid.hostOf(it), true));
+    finish(grid);
+    assertThat(watch.redone.size()).isLessThan(watch.checkedMs.size() / 50);
+  }
+
+  private static Order ageAJob(Grid grid, Shape shape) {
+    Order order = grid.newResearcher(0).submit(JobSpec.of(shape, 4500, 1000), 1);
+    grid.world().runFor(OLD_MS);
+    assertThat(order.isClosed()).isFalse();
+    return order;
   }
 
   /** In about one seed of twenty, the homes list an earlier holder's ledger last. */

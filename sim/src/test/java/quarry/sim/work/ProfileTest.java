@@ -154,6 +154,9 @@ class ProfileTest {
     Host lost =
         grid.pick(1, it -> it.machine().identity().peer().bytes().equals(holder)).getFirst();
     others.remove(lost);
+    // A backup that came before the loss was noticed would leave nothing to recover.
+    others.forEach(it -> new Faults(grid).withdrawCores(it, 0, 10_000));
+    grid.world().runFor(100);
     new Faults(grid).crash(lost, true, 600_000);
     grid.world().runFor(30_000);
     assertThat(read(grid, order, others.getFirst()).progress().getRecoveries()).isEqualTo(1);

@@ -1,21 +1,20 @@
-package quarry.core.stealing;
+package quarry.core.kernel;
 
 import org.jspecify.annotations.Nullable;
-import quarry.core.kernel.Clock;
 
 /** One timer that rings at the earliest time asked for. Asking for a later one costs nothing. */
-final class EarliestTimer {
+public final class EarliestTimer {
   private final Clock clock;
   private final Runnable action;
   private Clock.@Nullable Timer timer;
   private long dueMs;
 
-  EarliestTimer(Clock clock, Runnable action) {
+  public EarliestTimer(Clock clock, Runnable action) {
     this.clock = clock;
     this.action = action;
   }
 
-  void ringBy(long timeMs) {
+  public void ringBy(long timeMs) {
     if (timer != null && dueMs <= timeMs) {
       return;
     }
@@ -24,7 +23,7 @@ final class EarliestTimer {
     timer = clock.after(Math.max(0, timeMs - clock.nowMs()), this::ring);
   }
 
-  void cancel() {
+  public void cancel() {
     if (timer != null) {
       timer.cancel();
       timer = null;
