@@ -67,7 +67,9 @@ QUARRY_IMPORT(done) quarry_step quarry_done(quarry_value value);
 
 // Ends the task at once, from any function.
 QUARRY_IMPORT(fail) __attribute__((noreturn)) void quarry_fail_(quarry_value message);
+#ifndef QUARRY_PROGRAM_
 #define quarry_fail(message) quarry_fail_(quarry_text(message))
+#endif
 
 // quarry_spawn(task, &state) adds `quarry_step task(const State *)` to the next of these joins.
 #define quarry_spawn(task, ...) quarry_spawn_(QUARRY_CALL_(task, (__VA_ARGS__), __VA_ARGS__))
@@ -284,6 +286,8 @@ static inline void *quarry_state_of_(quarry_value state) {
 __attribute__((weak)) uintptr_t __stack_chk_guard = 0x9E3779B9;
 __attribute__((weak)) void __stack_chk_fail(void) { __builtin_trap(); }
 
+// The build links the rest of this file into a program with a main too.
+#ifndef QUARRY_PROGRAM_
 QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {
   int argc = 1 + (int)quarry_length(args);
   char **argv = (char **)calloc(argc + 1, sizeof *argv);
@@ -300,6 +304,7 @@ quarry_step quarry_run(quarry_function function, quarry_value state, quarry_valu
                             : ((quarry_step(*)(quarry_value))function)(input);
   return quarry_end_(step);
 }
+#endif
 
 #ifdef __cplusplus
 }

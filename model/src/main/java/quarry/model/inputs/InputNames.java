@@ -4,6 +4,9 @@ import java.text.Normalizer;
 
 /** Systems spell an accent as part of its letter or as a separate mark. Both are one name here. */
 public final class InputNames {
+  /** The input that a program with a {@code main} reads as its standard input. */
+  public static final String STDIN = "stdin";
+
   /** Text below the first combining mark is composed already, and needs no tables loaded. */
   private static final char FIRST_MARK = 0x300;
 

@@ -26,7 +26,6 @@ public record Region(int address, Rule rule, String name) {
   public static byte[] addTo(byte[] module, List<Region> regions) throws IOException {
     ByteString.Output section = ByteString.newOutput();
     CodedOutputStream out = CodedOutputStream.newInstance(section);
-    out.writeStringNoTag(SECTION);
     out.writeUInt32NoTag(regions.size());
     for (Region region : regions) {
       out.writeUInt32NoTag(region.address);
@@ -34,13 +33,6 @@ public record Region(int address, Rule rule, String name) {
       out.writeStringNoTag(region.name);
     }
     out.flush();
-    byte[] whole =
-        new byte
-            [module.length + 1 + CodedOutputStream.computeBytesSizeNoTag(section.toByteString())];
-    out = CodedOutputStream.newInstance(whole);
-    out.writeRawBytes(module);
-    out.writeRawByte(0);
-    out.writeBytesNoTag(section.toByteString());
-    return whole;
+    return WasmModule.withSection(module, SECTION, section.toByteString());
   }
 }

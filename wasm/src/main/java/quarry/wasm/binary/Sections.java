@@ -52,6 +52,7 @@ final class Sections {
           case "name" -> names(section);
           case Region.SECTION ->
               module.regions = section.vector(MAX_ENTRIES, "globals", () -> region(section));
+          case WasmModule.STILL_CLOCK -> module.hasStillClock = true;
           default -> {}
         }
       }

@@ -1,6 +1,8 @@
 package quarry.wasm.binary;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +19,9 @@ public final class WasmModule {
 
   /** Of parameters, and of results. */
   public static final int MAX_ARITY = 100;
+
+  /** The empty section that {@code --still-clock} adds. */
+  public static final String STILL_CLOCK = "quarry.still-clock";
 
   /** 1 GiB. */
   static final int MAX_PAGES = 1 << 14;
@@ -56,6 +61,7 @@ public final class WasmModule {
   public List<Region> regions = List.of();
 
   public OptionalInt start = OptionalInt.empty();
+  public boolean hasStillClock;
   public boolean hasTable;
   public boolean hasMemory;
   public int pages;
@@ -68,6 +74,20 @@ public final class WasmModule {
   public Type address = Type.I32;
 
   WasmModule() {}
+
+  /** Adds a custom section at the end. */
+  public static byte[] withSection(byte[] code, String name, ByteString contents)
+      throws IOException {
+    ByteString.Output whole = ByteString.newOutput();
+    CodedOutputStream out = CodedOutputStream.newInstance(whole);
+    out.writeRawBytes(code);
+    out.writeRawByte(0);
+    out.writeUInt32NoTag(CodedOutputStream.computeStringSizeNoTag(name) + contents.size());
+    out.writeStringNoTag(name);
+    out.writeRawBytes(contents);
+    out.flush();
+    return whole.toByteString().toByteArray();
+  }
 
   public static boolean hasMagic(byte[] code) {
     return Arrays.equals(code, 0, Math.min(code.length, MAGIC.length), MAGIC, 0, MAGIC.length);

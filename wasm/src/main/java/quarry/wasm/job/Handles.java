@@ -99,11 +99,15 @@ final class Handles {
       return add(array);
     }
     reserve(count);
-    short[] wide = new short[count];
-    for (int i = 0; i < count; i++) {
+    return add(widen(array));
+  }
+
+  static short[] widen(byte[] array) {
+    short[] wide = new short[array.length];
+    for (int i = 0; i < wide.length; i++) {
       wide[i] = (short) Byte.toUnsignedInt(array[i]);
     }
-    return add(wide);
+    return wide;
   }
 
   /** Nobody prints a state's bytes, so they travel as bytes. */

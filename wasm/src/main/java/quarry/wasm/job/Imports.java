@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quarry.api.Inputs;
 import quarry.runtime.codec.TaskFailure;
 import quarry.wasm.binary.BadModule;
@@ -14,7 +15,7 @@ import quarry.wasm.bridge.Call;
 
 /** All that a module may import. {@code quarry.h} says what each of the grid's functions does. */
 final class Imports {
-  private static final String WASI = "wasi_snapshot_preview1";
+  static final String WASI = "wasi_snapshot_preview1";
 
   /** What it gives is dropped if the function has no result. */
   interface Body {
@@ -97,18 +98,23 @@ final class Imports {
 
   /** A C library imports much that its program never calls, so the rest of WASI only traps. */
   static Body resolve(WasmModule.Import wanted) {
-    String name = wanted.module() + "." + wanted.name();
-    Function function = ALL.get(name);
-    if (function != null) {
-      BadModule.unless(
-          function.signature.equals(wanted.signature()),
-          "it imports " + name + " with the wrong type");
-      return function.body;
+    Function function = ALL.get(wanted.module() + "." + wanted.name());
+    check(wanted, function == null ? null : function.signature);
+    return function != null
+        ? function.body
+        : (_, _) -> {
+          throw Wasi.forbidden(wanted.name());
+        };
+  }
+
+  /** {@code offered} is the type that the function has here, if it is there at all. */
+  static void check(WasmModule.Import wanted, @Nullable Signature offered) {
+    String start = "it imports " + wanted.module() + "." + wanted.name();
+    if (offered == null) {
+      BadModule.unless(wanted.module().equals(WASI), start + ", which no peer has");
+    } else {
+      BadModule.unless(offered.equals(wanted.signature()), start + " with the wrong type");
     }
-    BadModule.unless(wanted.module().equals(WASI), "it imports " + name + ", which no peer has");
-    return (_, _) -> {
-      throw Wasi.forbidden(wanted.name());
-    };
   }
 
   private static String text(TaskRun run, int handle) {

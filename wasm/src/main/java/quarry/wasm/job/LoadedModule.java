@@ -47,9 +47,12 @@ final class LoadedModule implements ForeignCode {
   }
 
   /** Call it on a step thread, whose meter it replaces. */
-  static LoadedModule load(byte[] code, JobCode bridge, Runnable checkpoint) throws Refusal {
+  static ForeignCode load(byte[] code, JobCode bridge, Runnable checkpoint) throws Refusal {
     try {
       WasmModule module = WasmModule.read(code);
+      if (LoadedProgram.isProgram(module)) {
+        return new LoadedProgram(module, checkpoint);
+      }
       BadModule.supports(module.pages <= MAX_INITIAL_PAGES, TOO_LARGE);
       LinkedModule linked = new LinkedModule(module, checkpoint);
       bridge.installMeter(used -> allowance(used, checkpoint), _ -> {}).begin(0);
@@ -102,7 +105,10 @@ final class LoadedModule implements ForeignCode {
 
   @Override
   public String title(List<String> args) {
-    return Titles.clip(
-        (linked.module.name + " " + String.join(" ", args)).strip(), MAX_TITLE_CHARS);
+    return title(linked.module, args);
+  }
+
+  static String title(WasmModule module, List<String> args) {
+    return Titles.clip((module.name + " " + String.join(" ", args)).strip(), MAX_TITLE_CHARS);
   }
 }

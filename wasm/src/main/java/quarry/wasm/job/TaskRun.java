@@ -3,33 +3,19 @@ package quarry.wasm.job;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.TaskFailure;
-import quarry.runtime.sandbox.support.Meter;
 import quarry.wasm.binary.Region;
 import quarry.wasm.binary.Region.Rule;
-import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
 import quarry.wasm.machine.Instance;
-import quarry.wasm.machine.Trap;
-import quarry.wasm.translate.Translation;
 
 /** One run of a task, a continuation or the initialisers, on the thread's meter. */
-final class TaskRun extends Instance {
-  static final int FUEL_PER_IMPORT = 200;
+final class TaskRun extends Run {
   private static final int FUEL_PER_RANGE = 20;
-
-  /** The JVM cuts a trace off at 1,024 frames, and how many of those are its own may vary. */
-  private static final int MAX_FUNCTIONS = 200;
-
-  private interface Entry {
-    int enter() throws Throwable;
-  }
 
   /** As {@link Call} takes it. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -42,13 +28,12 @@ final class TaskRun extends Instance {
 
   private final Globals initial;
   private final LinkedModule linked;
-  private final Meter meter = Meter.current();
 
   /** The function and the state of each task that is to be in the next join. */
   private final List<Object> spawned = new ArrayList<>();
 
   TaskRun(LinkedModule linked, State state, Globals initial, List<Object> constants) {
-    super(state);
+    super(linked.module, state);
     this.initial = initial;
     handles = new Handles(this, constants);
     this.linked = linked;
@@ -96,62 +81,10 @@ final class TaskRun extends Instance {
         && IntStream.range(0, step.length / 2).anyMatch(i -> step[2 * i + 1].equals(function));
   }
 
-  private int enter(Entry entry) {
-    try {
-      int result = entry.enter();
-      refuel(fuel);
-      return result;
-    } catch (RuntimeException e) {
-      meter.throwIfStopped();
-      refuel(fuel);
-      throw failureOf(e);
-    } catch (Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("translated code throws no checked exception", e);
-    }
-  }
-
-  /** Its stack trace is that of the module's functions, which {@code replay} shows as a job's. */
-  private TaskFailure failureOf(RuntimeException thrown) {
-    WasmModule module = linked.module;
-    List<String> functions =
-        Translation.functionsIn(thrown).stream()
-            .filter(function -> function >= module.imports.size())
-            .limit(MAX_FUNCTIONS)
-            .map(module::nameOf)
-            .toList();
-    // The innermost functions are often the C library's, such as abort.
-    String place = String.join(", from ", functions.stream().distinct().limit(4).toList());
-    TaskFailure failure =
-        thrown instanceof TaskFailure worded
-            ? worded
-            : new TaskFailure("trap", Trap.of(thrown).getMessage() + ": in " + place);
-    failure.setStackTrace(
-        functions.stream()
-            .map(name ->
-                new StackTraceElement("job", null, null, module.name, name, "WebAssembly", -1))
-            .toArray(StackTraceElement[]::new));
-    return failure;
-  }
-
-  @Override
-  protected void burn(long used) {
-    meter.charge(used);
-  }
-
   @Override
   public long callHost(int function, long[] args) {
     spend(FUEL_PER_IMPORT);
     return linked.imports.get(function).call(this, new Imports.Args(args));
-  }
-
-  /** A part of the memory, paid for. It traps if that lies outside. */
-  ByteBuffer range(int address, long bytes) {
-    ByteBuffer range =
-        ByteBuffer.wrap(memory).slice(address, (int) Math.clamp(bytes, -1, Integer.MAX_VALUE));
-    charge(bytes);
-    return range.order(ByteOrder.LITTLE_ENDIAN);
   }
 
   String text(int address, int bytes) {

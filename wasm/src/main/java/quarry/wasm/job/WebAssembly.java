@@ -1,5 +1,6 @@
 package quarry.wasm.job;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,10 +50,11 @@ public final class WebAssembly implements Language {
 
   @Override
   public byte[] mark(byte[] code, JobFlags flags) throws Refusal, IOException {
-    if (flags.stillClock()) {
-      throw new Refusal("--still-clock is only for jobs in Java");
+    WasmModule module = read(code);
+    if (flags.stillClock() && !LoadedProgram.isProgram(module)) {
+      throw new Refusal("--still-clock is only for jobs in Java, and programs with a main");
     }
-    List<Region> regions = new ArrayList<>(regionsOf(code));
+    List<Region> regions = new ArrayList<>(module.regions);
     if (regions.isEmpty() && !flags.unchecked()) {
       throw new Refusal(
           "this module lacks the checks that quarry build adds, and without them a global, a pointer or a long can give a wrong value. Give Quarry the sources or the Cargo folder, or take that risk with --unchecked");
@@ -69,12 +71,15 @@ public final class WebAssembly implements Language {
       regions.replaceAll(
           it -> isNamed.test(it) ? new Region(it.address(), Rule.PER_TASK, it.name()) : it);
     }
-    return flags.isEmpty() ? code : Region.addTo(code, regions);
+    byte[] marked = flags.isEmpty() ? code : Region.addTo(code, regions);
+    return flags.stillClock()
+        ? WasmModule.withSection(marked, WasmModule.STILL_CLOCK, ByteString.EMPTY)
+        : marked;
   }
 
-  private static List<Region> regionsOf(byte[] code) throws Refusal {
+  private static WasmModule read(byte[] code) throws Refusal {
     try {
-      return WasmModule.read(code).regions;
+      return WasmModule.read(code);
     } catch (BadModule e) {
       throw new Refusal("the WebAssembly module cannot run: " + e.getMessage());
     }

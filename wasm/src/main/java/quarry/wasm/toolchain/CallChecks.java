@@ -9,10 +9,14 @@ import quarry.wasm.toolchain.Places.Place;
 /** Lets {@code checks.c} see the calls that draw random numbers, or that make a {@code long}. */
 final class CallChecks {
   /** The linker sends every call of these to {@code checks.c}, also one through a pointer. */
-  static final List<String> WRAPPED =
+  static final List<String> OF_RANDOMNESS =
       Workshop.words(
           "rand srand random srandom initstate drand48 lrand48 mrand48 srand48 seed48 lcong48"
-              + " atol strtol strtoul lround lroundf lrint lrintf vfscanf __intscan _ZNSt3__28__rs_getEv");
+              + " _ZNSt3__28__rs_getEv");
+
+  /** The same for {@code quarry-longs.h}. */
+  static final List<String> OF_LONGS =
+      Workshop.words("atol strtol strtoul lround lroundf lrint lrintf vfscanf __intscan");
 
   private static final Pattern CALL =
       Pattern.compile(
@@ -20,7 +24,7 @@ final class CallChecks {
 
   private static final Pattern MAY_FAIL =
       Pattern.compile(
-          String.join("|", WRAPPED)
+          String.join("|", Workshop.plus(OF_RANDOMNESS, OF_LONGS))
               + "|v?[sf]scanf|_ZNSt3__\\w(\\dsto|rs|14random_shuffle|.*(Ers|_engineI)).*");
 
   private static final String OF_ENGINE = "_ZNSt3__\\w\\d+[a-z_]+_engineI.*";

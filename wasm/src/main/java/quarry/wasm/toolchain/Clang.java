@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quarry.runtime.sandbox.classes.Refusal;
@@ -19,20 +20,35 @@ import quarry.wasm.toolchain.Workshop.Printed;
 final class Clang {
   /** The stack lies first, so that filling it traps and overwrites no data. */
   private static final String FLAGS =
-      "--target=wasm32-wasi -Wno-deprecated -O2 -fno-exceptions -mbulk-memory"
+      "--target=wasm32-wasi -Wno-deprecated -O2 -mbulk-memory"
           + " -msign-ext -mnontrapping-fptoint -DQUARRY_WITH_CHECKS_ -iquote ."
           + " -Werror=sizeof-array-argument -Werror=incompatible-pointer-types"
           + " -Werror=shift-count-overflow -Wno-unused-command-line-argument"
           + " -Wno-error=incompatible-pointer-types-discards-qualifiers"
-          + " -Wl,--strip-debug,--compress-relocations,--stack-first,-z,stack-size=1048576";
+          + " -Wl,--strip-debug,--compress-relocations,--stack-first";
+
+  private static final String OF_A_JOB =
+      "-fno-exceptions -Wl,-z,stack-size=1048576,--wrap="
+          + String.join(",--wrap=", CallChecks.OF_RANDOMNESS);
+
+  /** Linux's stack, and what gcc allows in older sources with a warning. */
+  private static final String OF_A_PROGRAM =
+      "-fexceptions -fignore-exceptions -Wl,-z,stack-size=8388608 -Wno-error=implicit-int"
+          + " -Wno-deprecated-non-prototype"
+          + " -Wno-error=c++11-narrowing -Wno-error=register -Wno-reserved-user-defined-literal"
+          + " -D_WASI_EMULATED_SIGNAL -D_WASI_EMULATED_PROCESS_CLOCKS -D_WASI_EMULATED_MMAN"
+          + " -lwasi-emulated-signal -lwasi-emulated-mman";
+
+  private static final List<String> POSIX_HEADERS =
+      words("stdio.h unistd.h sys/resource.h sys/unistd.h fstream");
 
   private static final String AS_TEXT =
       " -g -fstandalone-debug -fno-lto -fsyntax-only -Xclang -emit-llvm -Xclang -o -Xclang -";
 
   /** The checks rest on the files' order, which a whole-program build gives up. */
   private static final String LINK =
-      "-fno-lto -lc-printscan-long-double -mexec-model=reactor -Wl,--wrap="
-          + String.join(",--wrap=", CallChecks.WRAPPED);
+      "-fno-lto -lc-printscan-long-double -Wl,--wrap="
+          + String.join(",--wrap=", CallChecks.OF_LONGS);
 
   private static final String ADVICE =
       """
@@ -44,6 +60,8 @@ final class Clang {
   private static final String ALL_SOURCES =
       "Every source in the job's folder and its subfolders is compiled. Move other programs and build folders out, or begin their names with a dot. The sources are: ";
 
+  private static final Pattern MAIN = Pattern.compile("(?m)^define .* @(main|__main_argc_argv)\\(");
+
   private Clang() {}
 
   static boolean compiles(String name) {
@@ -54,8 +72,16 @@ final class Clang {
     shop.unpack("/sdk/c/quarry.h", "quarry.h", "");
     shop.unpack("bits-stdint.h", "bits/stdint.h", "");
     shop.unpack("inttypes.h", "inttypes.h", "");
-    List<String> clang = new ArrayList<>(words(FLAGS));
-    clang.addAll(0, List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString()));
+    shop.unpack("quarry-longs.h", "quarry-longs.h", "");
+    boolean isProgram = !shop.mentions(sources, "quarry_main");
+    for (String header : isProgram ? POSIX_HEADERS : List.<String>of()) {
+      shop.unpack("posix/" + header, header, "");
+    }
+    List<String> clang =
+        new ArrayList<>(words(FLAGS + " " + (isProgram ? OF_A_PROGRAM : OF_A_JOB)));
+    clang.addAll(
+        0,
+        List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString(), "-idirafter", "."));
     List<String> flags = words(setting("QUARRY_CFLAGS", ""));
 
     List<String> survey = plus(plus(clang, sources.stream().map(it -> "./" + it).toList()), flags);
@@ -63,6 +89,9 @@ final class Clang {
     Printed surveyed = shop.run(plus(survey, words(unoptimised)), Map.of(), ADVICE);
     NarrowNumbers.refuseWarnedOf(surveyed.errors());
     List<LlvmFile> files = LlvmFile.split(surveyed.output());
+    if (isProgram && files.stream().noneMatch(it -> MAIN.matcher(it.text).find())) {
+      throw new Refusal("it has neither a main nor a quarry_main");
+    }
     Places places = new Places();
     for (LlvmFile file : files) {
       String text = LongChecks.addTo(CallChecks.addTo(file, files, places), file, places);
@@ -74,9 +103,11 @@ final class Clang {
     NarrowNumbers.refuseCalledIn(optimised);
     // The user's flags, such as -std, must fit the language of the checks.
     boolean hasCpp = !sources.stream().allMatch(it -> it.endsWith(".c"));
-    String checks = PointerChecks.source(files, optimised) + places.source();
-    clang.add(shop.unpack("checks.c", hasCpp ? "checks.cpp" : "checks.c", checks));
+    String checks = (isProgram ? "" : PointerChecks.source(files, optimised)) + places.source();
+    String support = isProgram ? "program.c" : "checks.c";
+    clang.add(shop.unpack(support, hasCpp ? "checks.cpp" : "checks.c", checks));
     clang.addAll(plus(flags, words(hasCpp ? "-lc++ -lc++abi " + LINK : LINK)));
+    clang.add(isProgram ? "-mexec-model=command" : "-mexec-model=reactor");
     clang.addAll(List.of("-o", shop.module.toString(), "-Xlinker", "-Map=" + shop.map));
     try {
       shop.run(clang, Map.of(), ADVICE);

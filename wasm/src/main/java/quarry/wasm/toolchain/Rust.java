@@ -5,14 +5,20 @@ import static quarry.wasm.toolchain.Workshop.setting;
 import static quarry.wasm.toolchain.Workshop.words;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.wasm.binary.Region;
 
-/** Builds Rust twice: with nothing inlined, to see what the job can call, and then for speed. */
+/**
+ * Builds a job in Rust twice: with nothing inlined, to see what it can call, and then for speed. A
+ * program's library is never inlined, so that the worker can tell who asks for random bytes.
+ */
 final class Rust {
   private static final String TARGET = "--target=wasm32-unknown-unknown";
 
@@ -27,16 +33,27 @@ final class Rust {
       QUARRY_RUSTC names another rustc than that on the PATH, with cargo beside it.\
       """;
 
+  private static final String PROGRAM_ADVICE =
+      ADVICE.replace("A job", "A program with a main").replace("unknown-unknown", "wasip1");
+
   private static final Pattern SYSTEM_CALL =
       Pattern.compile(
           "  (<?std::(fs::|net::(tcp|udp)::|io::stdio::stdin|process::Command|env::args"
               + "|path::Path>?::(exists|try_exists|is_file|is_dir|is_symlink|metadata|read_dir)).*)");
 
+  private static final String USES_SDK = "(?sm).*(^\\s*|dependencies\\.)quarry\\s*[=.\\]].*";
   private static final Pattern ARTIFACT = Pattern.compile("(?s).*\"([^\"]*\\.wasm)\".*");
 
   private Rust() {}
 
   static byte[] buildFile(Workshop shop, String source) throws Refusal, IOException {
+    if (!shop.mentions(List.of(source), "main!")) {
+      List<String> program = plus(List.of(rustc(), wasiTarget(shop), "./" + source), words(FLAGS));
+      List<String> output =
+          List.of("-Copt-level=3", "--edition=2021", "-o", shop.module.toString());
+      shop.run(plus(program, output), Map.of(), PROGRAM_ADVICE);
+      return markedAsBuilt(shop.module);
+    }
     String sdk = shop.unpack("/sdk/rust/src/lib.rs", "quarry.rs", "");
     List<String> rustc =
         plus(
@@ -54,6 +71,11 @@ final class Rust {
   }
 
   static byte[] buildCrate(Workshop shop) throws Refusal, IOException {
+    if (Files.exists(shop.folder.resolve("src/main.rs"))
+        && !Workshop.textOf(shop.folder.resolve("Cargo.toml")).matches(USES_SDK)) {
+      Path target = shop.folder.resolve("target/quarry/program");
+      return markedAsBuilt(cargo(shop, target, List.of("build", wasiTarget(shop)), "", "false"));
+    }
     // Cargo links nothing if nothing has changed, so each map stays with its module.
     Path survey = shop.folder.resolve("target", "quarry", "survey", "linked.map");
     Path map = shop.folder.resolve("target", "quarry", "job", "linked.map");
@@ -63,24 +85,41 @@ final class Rust {
   }
 
   private static Path cargo(Workshop shop, Path map, String flags) throws Refusal, IOException {
+    List<String> command =
+        List.of("rustc", TARGET, "--lib", "--crate-type=cdylib", "--", "-Clink-arg=-Map=" + map);
+    return cargo(shop, map.resolveSibling(""), command, flags, String.valueOf(flags.isEmpty()));
+  }
+
+  private static Path cargo(
+      Workshop shop, Path target, List<String> command, String flags, String lto)
+      throws Refusal, IOException {
     List<String> rustFlags =
         plus(
             words(setting("RUSTFLAGS", "") + " " + FLAGS + " " + flags),
             List.of("--remap-path-prefix=" + System.getProperty("user.home") + "=~"));
-    List<String> command =
-        plus(
-            List.of(Path.of(rustc()).resolveSibling("cargo").toString(), "rustc", TARGET),
-            words(
-                "-q --release --lib --crate-type=cdylib --message-format=json-render-diagnostics"));
+    List<String> whole = new ArrayList<>(command);
+    whole.addAll(1, words("-q --release --message-format=json-render-diagnostics"));
+    whole.addFirst(Path.of(rustc()).resolveSibling("cargo").toString());
     Map<String, String> settings =
         Map.of(
             "RUSTC", rustc(),
-            "CARGO_TARGET_DIR", map.resolveSibling("").toString(),
-            "CARGO_PROFILE_RELEASE_LTO", String.valueOf(flags.isEmpty()),
+            "CARGO_TARGET_DIR", target.toString(),
+            "CARGO_PROFILE_RELEASE_LTO", lto,
             "CARGO_ENCODED_RUSTFLAGS", String.join("\u001f", rustFlags));
-    String made =
-        shop.run(plus(command, List.of("--", "-Clink-arg=-Map=" + map)), settings, ADVICE).output();
-    return Path.of(ARTIFACT.matcher(made).replaceFirst("$1"));
+    String advice = command.contains(TARGET) ? ADVICE : PROGRAM_ADVICE;
+    return Path.of(ARTIFACT.matcher(shop.run(whole, settings, advice).output()).replaceFirst("$1"));
+  }
+
+  /** Rust 1.78 gave it a new name. */
+  private static String wasiTarget(Workshop shop) throws Refusal, IOException {
+    String all =
+        shop.run(List.of(rustc(), "--print=target-list"), Map.of(), PROGRAM_ADVICE).output();
+    return all.contains("wasm32-wasip1") ? "--target=wasm32-wasip1" : "--target=wasm32-wasi";
+  }
+
+  /** A program is one task, so none of its memory is frozen. */
+  private static byte[] markedAsBuilt(Path module) throws Refusal, IOException {
+    return Region.addTo(Workshop.read(module), List.of(new Region(0, Region.Rule.PER_TASK, "")));
   }
 
   private static String rustc() {

@@ -1,0 +1,2 @@
+// Linux has this second name for it.
+#include <unistd.h>

@@ -1,0 +1,153 @@
+package quarry.wasm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quarry.runtime.job.JobFlags;
+import quarry.runtime.job.SequentialRun;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A program with a {@code main} does what it does natively, or fails and says why. */
+class ProgramsTest {
+  private static final Path PROGRAMS = Tools.ROOT.resolve("wasm/src/test/programs");
+  private static final List<String> ARGS = List.of("", "two words", "-é");
+  private static final String HEADERS =
+      "#include <assert.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <time.h>\n#include <unistd.h>\n";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"gcc, files.c", "gcc, random.c", "g++, streams.cpp"})
+  void itsValueIsWhatANativeRunLeaves(String compiler, String name) throws Exception {
+    assertLikeNative(compiler, PROGRAMS.resolve(name));
+  }
+
+  /** The compiler of the other tests has no target for WASI. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "QUARRY_RUSTC", matches = "/usr/bin/rustc")
+  void soIsThatOfOneInRust() throws Exception {
+    assertLikeNative("/usr/bin/rustc", PROGRAMS.resolve("words.rs"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.c   | getchar();                                         | give it with --stdin FILE
+          a.c   | srand(time(0));                                    | give --still-clock
+          a.c   | fopen("/dev/urandom", "r");                        | a job cannot have randomness
+          a.c   | getentropy(&c, sizeof c);                          | a job cannot have randomness
+          a.c   | fopen("data.txt", "w");                            | changes its input data.txt
+          a.c   | FILE *f = fopen("data.txt", "a"); fputc(c, f);     | changes its input data.txt
+          a.c   | system("ls");                                      | cannot start another
+          a.c   | sleep(1);                                          | cannot sleep
+          a.c   | assert(c == 2);                                    | Assertion failed: c == 2
+          a.c   | long n = 100000L * c; printf("%ld", n * n);        | a.c:6: a long overflows
+          a.c   | for (;;) printf("%999999d", c);                    | may take 120 MiB
+          a.c   | ftruncate(fileno(tmpfile()), 1LL << 40);           | may take 120 MiB
+          a.c   | for (;;) fclose(tmpfile());                        | may make 100,000 files
+          a.c   | putchar(200); putchar(65);                         | "stdout":[200,65]
+          a.cpp | try { throw c; } catch (int) {}                    | throws a C++ exception
+          """)
+  void whatItCannotDoFailsIt(String name, String body, String end) throws Exception {
+    assertThat(run(program(name, body), JobFlags.NONE, write("data.txt", "x"))).contains(end);
+  }
+
+  @Test
+  void roomComesBackWhenAFileIsGone() throws Exception {
+    String body =
+        "for (int i = 0; i < 5; i++) { FILE *f = tmpfile(); ftruncate(fileno(f), 100 << 20); fclose(f); }";
+    assertThat(run(program("a.c", body), JobFlags.NONE)).contains("\"status\":0");
+  }
+
+  @Test
+  void theTimeOfDayStandsStillIfThatIsAskedFor() throws Exception {
+    Path job = program("a.c", "printf(\"%d\", (int)time(0));");
+    assertThat(run(job, new JobFlags(List.of(), true))).startsWith("{\"stdout\":\"0\"");
+  }
+
+  @Test
+  void cpuTimeIsTheSameInEveryRun() throws Exception {
+    Path job = program("a.c", "while (clock() < CLOCKS_PER_SEC / 20) c++; printf(\"%d\", c);");
+    assertThat(run(job, JobFlags.NONE)).contains("\"status\":0").isEqualTo(run(job, JobFlags.NONE));
+  }
+
+  @Test
+  void sourcesWithNoEntryAreRefused() throws Exception {
+    assertThat(Tools.endOf(write("a.c", "int f(void) { return 1; }")))
+        .contains("neither a main nor a quarry_main");
+  }
+
+  private Path program(String name, String body) throws Exception {
+    return write(name, HEADERS + "int main(int c, char **v) { " + body + " }");
+  }
+
+  private Path write(String name, String text) throws Exception {
+    return Files.writeString(folder.resolve(name), text);
+  }
+
+  private static String run(Path job, JobFlags flags, Path... inputs) throws Exception {
+    return run(job, List.of(), flags, inputs);
+  }
+
+  private static String run(Path job, List<String> args, JobFlags flags, Path... inputs)
+      throws Exception {
+    return Tools.text(
+        SequentialRun.run(Tools.prepare(job, args, flags, inputs), Tools.SILENT).outcome());
+  }
+
+  private void assertLikeNative(String compiler, Path source) throws Exception {
+    Path home = Files.createDirectory(folder.resolve("home"));
+    Path data = write("home/data.txt", "first line\nend\n");
+    Path input = write("stdin", "to be or\nnot to be\n");
+    String value = run(source, ARGS, JobFlags.NONE, data, input);
+
+    String program = folder.resolve("native").toString();
+    Process build = new ProcessBuilder(compiler, source + "", "-o", program).inheritIO().start();
+    assertThat(build.waitFor()).isZero();
+    List<String> command = new ArrayList<>(ARGS);
+    command.addFirst(program);
+    Path output = folder.resolve("stdout");
+    Path errors = folder.resolve("stderr");
+    int status =
+        new ProcessBuilder(command)
+            .directory(home.toFile())
+            .redirectInput(input.toFile())
+            .redirectOutput(output.toFile())
+            .redirectError(errors.toFile())
+            .start()
+            .waitFor();
+    Files.delete(data);
+    Map<String, String> files = new TreeMap<>();
+    try (Stream<Path> all = Files.walk(home)) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        files.put(home.relativize(file).toString(), Files.readString(file));
+      }
+    }
+    assertThat(value).startsWith("{");
+    assertThat(JsonMapper.shared().readValue(value, Object.class))
+        .isEqualTo(
+            Map.of(
+                "stdout",
+                Files.readString(output),
+                "stderr",
+                Files.readString(errors),
+                "status",
+                status,
+                "files",
+                files));
+  }
+}
