@@ -87,8 +87,7 @@ class ProgramsTest {
 
   @Test
   void sourcesWithNoEntryAreRefused() throws Exception {
-    assertThat(Tools.endOf(write("a.c", "int f(void) { return 1; }")))
-        .contains("neither a main nor a quarry_main");
+    assertThat(Tools.endOf(write("a.c", "int f(void) { return 1; }"))).contains("has no main");
   }
 
   private Path program(String name, String body) throws Exception {

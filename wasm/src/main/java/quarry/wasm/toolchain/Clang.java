@@ -21,7 +21,7 @@ final class Clang {
   /** The stack lies first, so that filling it traps and overwrites no data. */
   private static final String FLAGS =
       "--target=wasm32-wasi -Wno-deprecated -O2 -mbulk-memory"
-          + " -msign-ext -mnontrapping-fptoint -DQUARRY_WITH_CHECKS_ -iquote ."
+          + " -msign-ext -mnontrapping-fptoint -DQUARRY_WITH_CHECKS_ -iquote . -idirafter ."
           + " -Werror=sizeof-array-argument -Werror=incompatible-pointer-types"
           + " -Werror=shift-count-overflow -Wno-unused-command-line-argument"
           + " -Wno-error=incompatible-pointer-types-discards-qualifiers"
@@ -60,6 +60,9 @@ final class Clang {
   private static final String ALL_SOURCES =
       "Every source in the job's folder and its subfolders is compiled. Move other programs and build folders out, or begin their names with a dot. The sources are: ";
 
+  /** A job includes it, and a program does not. */
+  private static final Pattern SDK = Pattern.compile("[ /\\\\]quarry\\.h\\s");
+
   private static final Pattern MAIN = Pattern.compile("(?m)^define .* @(main|__main_argc_argv)\\(");
 
   private Clang() {}
@@ -73,24 +76,24 @@ final class Clang {
     shop.unpack("bits-stdint.h", "bits/stdint.h", "");
     shop.unpack("inttypes.h", "inttypes.h", "");
     shop.unpack("quarry-longs.h", "quarry-longs.h", "");
-    boolean isProgram = !shop.mentions(sources, "quarry_main");
+    List<String> clang = new ArrayList<>(words(FLAGS));
+    clang.addAll(0, List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString()));
+    List<String> flags = words(setting("QUARRY_CFLAGS", ""));
+    List<String> given = plus(sources.stream().map(it -> "./" + it).toList(), flags);
+    List<String> listing = plus(plus(clang, given), words(OF_A_PROGRAM + " -MM -MG"));
+    boolean isProgram = !SDK.matcher(shop.run(listing, Map.of(), ADVICE).output()).find();
     for (String header : isProgram ? POSIX_HEADERS : List.<String>of()) {
       shop.unpack("posix/" + header, header, "");
     }
-    List<String> clang =
-        new ArrayList<>(words(FLAGS + " " + (isProgram ? OF_A_PROGRAM : OF_A_JOB)));
-    clang.addAll(
-        0,
-        List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString(), "-idirafter", "."));
-    List<String> flags = words(setting("QUARRY_CFLAGS", ""));
+    clang.addAll(words(isProgram ? OF_A_PROGRAM : OF_A_JOB));
 
-    List<String> survey = plus(plus(clang, sources.stream().map(it -> "./" + it).toList()), flags);
+    List<String> survey = plus(clang, given);
     String unoptimised = LongChecks.FLAGS + AS_TEXT + " -Xclang -disable-llvm-passes";
     Printed surveyed = shop.run(plus(survey, words(unoptimised)), Map.of(), ADVICE);
     NarrowNumbers.refuseWarnedOf(surveyed.errors());
     List<LlvmFile> files = LlvmFile.split(surveyed.output());
     if (isProgram && files.stream().noneMatch(it -> MAIN.matcher(it.text).find())) {
-      throw new Refusal("it has neither a main nor a quarry_main");
+      throw new Refusal("it has no main, and does not include quarry.h");
     }
     Places places = new Places();
     for (LlvmFile file : files) {

@@ -47,7 +47,8 @@ final class Rust {
   private Rust() {}
 
   static byte[] buildFile(Workshop shop, String source) throws Refusal, IOException {
-    if (!shop.mentions(List.of(source), "main!")) {
+    String text = Workshop.textOf(shop.folder.resolve(source));
+    if (text.contains("fn main") && !text.contains("main!")) {
       List<String> program = plus(List.of(rustc(), wasiTarget(shop), "./" + source), words(FLAGS));
       List<String> output =
           List.of("-Copt-level=3", "--edition=2021", "-o", shop.module.toString());

@@ -58,16 +58,6 @@ final class Workshop implements AutoCloseable {
     return new Printed(textOf(output), said);
   }
 
-  /** Whether one of these files, in the job's folder, has the text. */
-  boolean mentions(List<String> files, String text) throws IOException {
-    for (String file : files) {
-      if (textOf(folder.resolve(file)).contains(text)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   static String textOf(Path file) throws IOException {
     return new String(Files.readAllBytes(file), UTF_8);
   }
