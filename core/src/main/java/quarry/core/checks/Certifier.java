@@ -57,8 +57,8 @@ public final class Certifier {
   /** A host runs no further ahead of its checks than this, for each slot. */
   private static final int AHEAD_BATCHES = 4;
 
-  /** A crew's members have seconds of checks queued, and most hosts have none to run meanwhile. */
-  private static final int AHEAD_BATCHES_IN_CREWS = 8;
+  /** In a full grid, hosts have seconds of each other's checks queued. */
+  private static final int AHEAD_BATCHES_IF_DIVIDED = 8;
 
   private static final long AHEAD_MICROS = 1_000_000;
   private static final int MAX_BATCHES = 12;
@@ -82,7 +82,6 @@ public final class Certifier {
   private Consumer<Specimen> onProof = _ -> {};
   private Optional<Screening> screening = Optional.empty();
   private int disputes;
-  private int inCrews;
 
   public Certifier(
       Env env,
@@ -152,6 +151,7 @@ public final class Certifier {
 
   /** Questions that need no other vote are settled before this returns. */
   public void certify(Job job, List<PendingClaim> questions, boolean awaited) {
+    decks.matcher().needsCheckers(job.owner());
     questions.forEach(pendingClaim -> itemTimes.ran(job, pendingClaim.item.getCpuMicros() / 1000));
     questions.forEach(
         pendingClaim -> pendingClaim.whenWithdrawn(() -> pursueDissent(job, pendingClaim)));
@@ -384,6 +384,8 @@ public final class Certifier {
 
   void closed(VoteCollector inquiry) {
     inquiries.remove(inquiry.id);
+    env.monitor().count("checks_batches", 1);
+    env.monitor().count("checks_batches_ms", env.clock().nowMs() - inquiry.sinceMs);
     tally(inquiry, -1);
     library.close(inquiry.account.job());
     scheduler.close(inquiry.account);
@@ -399,7 +401,6 @@ public final class Certifier {
   }
 
   private void tally(VoteCollector inquiry, int sign) {
-    inCrews += inquiry.isInCrew ? sign : 0;
     disputes += inquiry.purpose == VoteCollector.Purpose.DISPUTE ? sign : 0;
   }
 
@@ -409,13 +410,10 @@ public final class Certifier {
 
   private boolean isFarAheadFor(@Nullable JobQueue account) {
     return isOver(MAX_BATCHES, account)
-        || (isOver(waitsForCrews() ? AHEAD_BATCHES_IN_CREWS : AHEAD_BATCHES, account)
+        || (isOver(AHEAD_BATCHES, account)
+            && (isOver(AHEAD_BATCHES_IF_DIVIDED, account) || !decks.matcher().isGridDivided())
             && inTheWayOf(account).mapToLong(inquiry -> inquiry.micros).sum()
                 > AHEAD_MICROS * scheduler.slots().count());
-  }
-
-  private boolean waitsForCrews() {
-    return 2 * inCrews > inquiries.size();
   }
 
   private boolean isOver(int batchesPerSlot, @Nullable JobQueue account) {

@@ -16,8 +16,8 @@ final class CheckQuotas {
   /** In a small grid each owner needs a larger part. */
   private static final int MAX_PARTS = 8;
 
-  /** A host has few checkers in a crew, so each gives its checks of that job so much more time. */
-  static final int CREW_FACTOR = 4;
+  /** A job's hosts need half of each other's time, and have few others to share that among. */
+  static final int FELLOW_HOST_FACTOR = 4;
 
   private static final double SPARE_PARTS = 0.25;
 

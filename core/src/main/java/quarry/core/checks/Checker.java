@@ -33,6 +33,7 @@ import quarry.core.kernel.Heap;
 import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Weight;
@@ -77,7 +78,7 @@ public final class Checker {
   }
 
   /** Only an audit has an auditor. */
-  private record Key(PeerId requester, long inquiry, @Nullable Auditor auditor) {
+  private record Key(PeerId requester, OwnerId owner, long inquiry, @Nullable Auditor auditor) {
     boolean isAudit() {
       return auditor != null;
     }
@@ -136,7 +137,7 @@ public final class Checker {
   }
 
   public void receive(Identity from, CheckMessage message) {
-    Key key = new Key(from.peer(), message.getInquiry(), null);
+    Key key = new Key(from.peer(), from.owner(), message.getInquiry(), null);
     switch (message.getKindCase()) {
       case ASK -> bid(from, key, message.getAsk());
       case REQUEST -> accept(from, key, message.getRequest());
@@ -174,7 +175,7 @@ public final class Checker {
 
   /** The host cannot withdraw it. */
   void audit(Identity host, CheckMessage.Request request, Auditor auditor) {
-    accept(host, new Key(host.peer(), env.random().nextLong(), auditor), request);
+    accept(host, new Key(host.peer(), host.owner(), env.random().nextLong(), auditor), request);
   }
 
   boolean hasRoomFor(Identity from, Job job, long bytes) {
@@ -238,13 +239,14 @@ public final class Checker {
       certifier.tellOfRecalls(job, from.peer());
     }
     long bytes = Weight.of(request);
+    env.monitor().count("checks_requests", 1);
     if (job == null
         || !job.reliesOn(from, env.trust())
         || !hasRoomFor(from, job, bytes)
-        || (!key.isAudit()
-            && backlog.isLong(from.owner(), job.collusion(), backlogMicros(job, request)))
+        || (!key.isAudit() && backlog.isLong(from.owner(), job.collusion(), backlogMicros(request)))
         || (!key.isAudit() && !mayFetch(from, job))
         || (!request.getDispute() && certifier.awaitsScreening(job))) {
+      env.monitor().count("checks_requests_refused", 1);
       reply(key, CheckMessage.newBuilder().setRefuse(true));
       key.over(false);
       return;
@@ -271,6 +273,9 @@ public final class Checker {
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
+    if (!request.getDispute()) {
+      matcher().checksFor(from.peer(), job.owner());
+    }
     batches.put(key, batch);
     batch.askLater(Timings.STILL_WANTED_MS);
     loadedJobs.open(job, from.peer(), batch::begin);
@@ -280,15 +285,19 @@ public final class Checker {
   }
 
   private boolean mayFetch(Identity from, Job job) {
-    return !certifier.decks.isOutsideCrewOf(job)
+    return !matcher().isGridLarge()
         || loadedJobs.has(job)
         || outsideFetches.admit(from.owner(), job);
   }
 
-  private long backlogMicros(Job job, CheckMessage.Request request) {
-    return !request.getDispute() && certifier.decks.isInCrewOf(job)
-        ? Timings.CREW_BACKLOG_MICROS
+  private long backlogMicros(CheckMessage.Request request) {
+    return !request.getDispute() && matcher().isGridDivided()
+        ? Timings.HOSTS_BACKLOG_MICROS
         : Timings.BACKLOG_MICROS;
+  }
+
+  private WorkMatcher matcher() {
+    return certifier.decks.matcher();
   }
 
   /** How many of the steps that the owner has asked for have begun and not ended. */
@@ -327,7 +336,10 @@ public final class Checker {
 
   private void reply(Key key, CheckMessage.Builder message) {
     if (!key.isAudit()) {
-      WorkMessages.send(env, key.requester(), message.setInquiry(key.inquiry()));
+      // In a small grid, cores that nothing else wants are given beyond the ration.
+      long fullMs = checkQuotas.isGridSmall() ? 0 : checkQuotas.delayMs(key.owner());
+      message.setInquiry(key.inquiry()).setCores(slots.count()).setFullMs((int) fullMs);
+      WorkMessages.send(env, key.requester(), message);
     }
   }
 
@@ -539,8 +551,8 @@ public final class Checker {
       // A step also pays for the slots that its memory has kept from the job's other steps.
       long roomMicros = stepMicros * slots.count() / env.workers().stepsThatFit(job);
       long micros = Math.max(stepMicros, roomMicros) - paidMicros;
-      checkQuotas.charge(
-          owner, certifier.decks.isInCrewOf(job) ? micros / CheckQuotas.CREW_FACTOR : micros);
+      boolean isFellow = matcher().isGridDivided() && matcher().isHosting(job.owner());
+      checkQuotas.charge(owner, isFellow ? micros / CheckQuotas.FELLOW_HOST_FACTOR : micros);
     }
 
     /** Its host would wait out the ration, since it hears that this peer is still at it. */

@@ -2,6 +2,7 @@ package quarry.core.checks;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -16,9 +17,10 @@ import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.members.Abilities;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
-import quarry.core.stealing.Crew;
+import quarry.wire.CheckMessage;
 
 /**
  * The peers that this one has drawn to check its jobs of one runtime, and has not used yet. Each
@@ -34,13 +36,8 @@ final class CheckerDraw {
   /** Each checker of a host comes to fetch all the inputs that this host reads again and again. */
   private static final int POOL_SIZE_FOR_LARGE_INPUTS = 3;
 
-  private static final double WIDENING = 1.4;
-
-  /** A crew is widened until a host has so many others to draw from. */
-  private static final int MIN_POOL = 4;
-
-  /** For so long, a crew that seems empty may only be one whose names have yet to come. */
-  private static final long NAMES_MS = 5_000;
+  /** A host has a card for each core, so that all give the same part of their time. */
+  private static final int MAX_CARDS_EACH = 4;
 
   /** A draw that has lost so many times to one that could start sooner is used as it is. */
   private static final int MAX_PASSES = 16;
@@ -62,22 +59,21 @@ final class CheckerDraw {
   private final List<Member> pool = new ArrayList<>();
   private final List<Card> cards = new ArrayList<>();
 
-  /** Peers that have lately let a check wait, and until when they are left out of the pool. */
-  private final Lru<PeerId, Long> benchedMs = new Lru<>(POOL_SIZE);
+  /** Peers that have no room or have let a check wait, and until when they are not drawn. */
+  private final Lru<PeerId, Long> benchedMs = new Lru<>(4 * POOL_SIZE);
+
+  /**
+   * Hosts that have said that a check must wait there, and until when their cards are kept back.
+   */
+  private final Lru<PeerId, Long> busyMs = new Lru<>(2 * POOL_SIZE);
+
+  private final Lru<PeerId, Integer> cores = new Lru<>(4 * POOL_SIZE);
 
   /** Peers that have been outbid since their last check. */
   private final Lru<PeerId, Boolean> outbid = new Lru<>(2 * POOL_SIZE);
 
   private long replacedMs;
-  private Crew crew = Crew.WHOLE_GRID;
-
-  private @Nullable Supplier<List<PeerId>> only;
-
-  /** How many times the crew it draws from. */
-  private double reach = 1;
-
-  private long widenedMs;
-  private long narrowsFromMs = Long.MIN_VALUE;
+  private @Nullable Supplier<List<PeerId>> hosts;
 
   /** The witness that is shown every batch for now, and how many items it has seen. */
   private @Nullable Member witness;
@@ -93,18 +89,11 @@ final class CheckerDraw {
     this.env = env;
     this.members = members;
     this.runtime = runtime;
-    widenedMs = env.clock().nowMs();
   }
 
-  /** Later draws are from this crew. */
-  CheckerDraw from(Crew crew) {
-    this.crew = crew;
-    return this;
-  }
-
-  /** All draws are from those whom this names, unless they are benched. */
-  CheckerDraw among(Supplier<List<PeerId>> peers) {
-    only = peers;
+  /** All draws are from those whom this names, and not from the whole grid. */
+  CheckerDraw among(Supplier<List<PeerId>> hosts) {
+    this.hosts = hosts;
     return this;
   }
 
@@ -113,12 +102,8 @@ final class CheckerDraw {
     return sample(most, it -> wanted.test(it.identity())).size();
   }
 
-  boolean isWarm() {
-    return only != null;
-  }
-
-  boolean isOfCrew() {
-    return !crew.isWholeGrid();
+  boolean isOfHosts() {
+    return hosts != null;
   }
 
   /** Takes up to {@code count} cards of different people, all of them wanted. */
@@ -127,31 +112,26 @@ final class CheckerDraw {
     Set<Person> taken = new HashSet<>();
     Predicate<Member> fit = it -> wanted.test(it.identity()) && !taken.contains(it.person());
     List<Card> drawn = new ArrayList<>();
-    for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
-      Card card = each.next();
-      if (fit.test(card.member())) {
-        each.remove();
-        taken.add(card.member().person());
-        drawn.add(card);
+    for (Predicate<Member> now : List.of(fit.and(it -> isOver(busyMs, it)), fit)) {
+      for (Iterator<Card> each = cards.iterator(); each.hasNext() && drawn.size() < count; ) {
+        Card card = each.next();
+        if (now.test(card.member())) {
+          each.remove();
+          taken.add(card.member().person());
+          drawn.add(card);
+        }
       }
     }
     if (drawn.isEmpty()) {
       sample(count, fit).forEach(member -> drawn.add(new Card(member, 0)));
     }
-    if (drawn.isEmpty()) {
-      if (sample(MIN_POOL, _ -> true).size() == MIN_POOL) {
-        // They are enough, and it is this batch that has used them all up.
-        narrowsFromMs = env.clock().nowMs() + Timings.WIDENED_MS;
-      }
-      widen();
-      if (crew.times(reach).isWholeGrid()) {
-        members.sampleFurther();
-      }
+    if (drawn.isEmpty() && !isOfHosts()) {
+      members.sampleFurther();
     }
     return drawn;
   }
 
-  /** Straight from the grid or the crew, since a pool is too small for so many. */
+  /** Past the pool, which is too small for so many. */
   List<Card> drawMany(int count, Predicate<Identity> wanted) {
     List<Member> many = sample(count, it -> wanted.test(it.identity()));
     return many.isEmpty() ? draw(count, wanted) : many.stream().map(it -> new Card(it, 0)).toList();
@@ -199,9 +179,20 @@ final class CheckerDraw {
     outbid.remove(peer);
   }
 
-  /** A warm peer is soon asked again, since whoever stands in for it must start a worker. */
+  /** What a checker says of itself with each answer. Only a draw among hosts heeds it. */
+  void heard(PeerId peer, CheckMessage answer) {
+    if (isOfHosts()) {
+      cores.put(peer, Math.clamp(answer.getCores(), 1, MAX_CARDS_EACH));
+      busyMs.put(peer, env.clock().nowMs() + Integer.toUnsignedLong(answer.getWaitMs()));
+      if (answer.getFullMs() > 0) {
+        bench(peer, answer.getFullMs());
+      }
+    }
+  }
+
+  /** A host is soon asked again, since whoever stands in for it must load the job. */
   void refused(PeerId peer) {
-    bench(peer, (isWarm() ? 1 : POOL_SIZE) * Timings.POOL_MS);
+    bench(peer, (isOfHosts() ? 1 : POOL_SIZE) * Timings.POOL_MS);
   }
 
   /** The peer has kept a check waiting, or has not done it. */
@@ -216,58 +207,32 @@ final class CheckerDraw {
     cards.removeIf(card -> card.member().peer().equals(peer));
   }
 
+  /** Loans mostly stay on a campus, whose machines are the likeliest to share a bug. */
   private List<Member> sample(int count, Predicate<Member> wanted) {
-    if (only == null) {
-      return crew.times(reach).sample(members, env.random(), runtime, count, wanted);
+    if (hosts == null) {
+      return members.sampleWith(runtime, count, wanted);
     }
-    List<PeerId> peers = new ArrayList<>(only.get());
+    List<PeerId> peers = new ArrayList<>(hosts.get());
     Collections.shuffle(peers, env.random());
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     return peers.stream()
         .map(members::find)
         .filter(Objects::nonNull)
-        .filter(it -> it.abilities().has(runtime) && env.trust().reliesOn(it.identity()))
-        .filter(it -> isOffBench(it) && wanted.test(it) && taken.add(it.person()))
+        .sorted(Comparator.comparing(it -> it.identity().campus().equals(env.self().campus())))
+        .filter(it -> it.abilities().has(runtime) || it.abilities().equals(Abilities.UNSAID))
+        .filter(it -> env.trust().reliesOn(it.identity()) && isOver(benchedMs, it))
+        .filter(it -> wanted.test(it) && taken.add(it.person()))
         .limit(count)
         .toList();
   }
 
-  /** Too few of the crew can be had. All hosts of a job turn to the same next members. */
-  private void widen() {
-    long nowMs = env.clock().nowMs();
-    Crew reached = crew.times(reach);
-    if (nowMs - widenedMs >= Timings.TICK_MS
-        && !reached.isWholeGrid()
-        && (nowMs - widenedMs >= NAMES_MS
-            || !reached.sample(members, env.random(), "", 1, _ -> true).isEmpty())) {
-      widenedMs = nowMs;
-      reach *= WIDENING;
-    }
-  }
-
-  /**
-   * Each member beyond the crew must fetch the job, so they are left once the nearer ones will do.
-   */
-  private void narrow() {
-    long nowMs = env.clock().nowMs();
-    while (reach > 1
-        && nowMs >= narrowsFromMs
-        && crew.times(reach / WIDENING)
-                .sample(members, env.random(), runtime, MIN_POOL, this::isOffBench)
-                .size()
-            == MIN_POOL) {
-      reach = Math.max(1, reach / WIDENING);
-    }
-  }
-
-  private boolean isOffBench(Member member) {
-    return benchedMs.getOrDefault(member.peer(), Long.MIN_VALUE) <= env.clock().nowMs();
+  private boolean isOver(Lru<PeerId, Long> untilMs, Member member) {
+    return untilMs.getOrDefault(member.peer(), Long.MIN_VALUE) <= env.clock().nowMs();
   }
 
   private void refresh() {
-    narrow();
-    if (only != null) {
-      List<PeerId> peers = only.get();
+    if (hosts != null) {
+      List<PeerId> peers = hosts.get();
       pool.removeIf(member -> !peers.contains(member.peer()));
       cards.removeIf(card -> !peers.contains(card.member().peer()));
     }
@@ -277,7 +242,7 @@ final class CheckerDraw {
     if (pool.isEmpty()) {
       replacedMs = nowMs;
     } else if (nowMs - replacedMs
-        >= (isOfCrew() || isForLargeInputs ? Timings.CREW_POOL_MS : Timings.POOL_MS)) {
+        >= (isOfHosts() || isForLargeInputs ? Timings.HOSTS_POOL_MS : Timings.POOL_MS)) {
       replacedMs = nowMs;
       pool.removeFirst();
     }
@@ -287,18 +252,17 @@ final class CheckerDraw {
     Set<Person> taken = new HashSet<>(Set.of(env.self().person()));
     pool.forEach(member -> taken.add(member.person()));
     int size = isForLargeInputs ? POOL_SIZE_FOR_LARGE_INPUTS : POOL_SIZE;
-    pool.addAll(sample(size - pool.size(), it -> !taken.contains(it.person()) && isOffBench(it)));
-    if (isOfCrew() && pool.size() < MIN_POOL && sample(MIN_POOL, _ -> true).size() < MIN_POOL) {
-      widen();
+    pool.addAll(
+        sample(size - pool.size(), it -> !taken.contains(it.person()) && isOver(benchedMs, it)));
+    List<Card> round = new ArrayList<>();
+    for (Member member : pool) {
+      round.addAll(Collections.nCopies(cores.getOrDefault(member.peer(), 1), new Card(member, 0)));
     }
-    List<Member> round = new ArrayList<>(pool);
     Collections.shuffle(round, env.random());
-    round.forEach(member -> cards.add(new Card(member, 0)));
+    cards.addAll(round);
   }
 
   private boolean isGone(Member member) {
-    return !crew.times(reach * WIDENING).contains(member.owner())
-        || !members.isAlive(member.peer())
-        || !env.trust().reliesOn(member.identity());
+    return !members.isAlive(member.peer()) || !env.trust().reliesOn(member.identity());
   }
 }

@@ -22,12 +22,6 @@ import quarry.wire.CheckMessage;
  * the check, asks a few more how soon they could start and takes the soonest.
  */
 final class CheckerSearch {
-  private static final int SPARE_CARDS = 3;
-  private static final int SPARE_CARDS_IF_LONG = 7;
-
-  /** A crew is so small that asking all of it for each batch would cost more than the batches. */
-  private static final int SPARE_CARDS_IN_CREW = 2;
-
   private static final int MAX_STILL_WELCOME = 128;
 
   /**
@@ -77,17 +71,9 @@ final class CheckerSearch {
   /**
    * Draws cards, and says whether there were any. With no {@code ask}, they are taken as they come.
    */
-  boolean start(int needed, Predicate<Identity> wanted, CheckMessage.@Nullable Builder ask) {
-    int spare =
-        ask == null
-            ? 0
-            : ask.getAsk().getMicros() >= Timings.LONG_CHECK_MICROS
-                ? SPARE_CARDS_IF_LONG
-                : SPARE_CARDS;
-    List<CheckerDraw.Card> cards =
-        checkerDraw.draw(
-            needed + (checkerDraw.isOfCrew() ? Math.min(spare, SPARE_CARDS_IN_CREW) : spare),
-            wanted);
+  boolean start(
+      int needed, int spare, Predicate<Identity> wanted, CheckMessage.@Nullable Builder ask) {
+    List<CheckerDraw.Card> cards = checkerDraw.draw(needed + (ask == null ? 0 : spare), wanted);
     return canvass(cards, needed, ask);
   }
 

@@ -7,8 +7,8 @@ import quarry.core.kernel.Clock;
 import quarry.model.Hash;
 
 /**
- * Rations the code that one member's checks make this peer fetch, for jobs in whose crews it is
- * not. The first job is never refused, so an honest member's panel is still a fair sample. See
+ * Rations the code that one member's checks make this peer fetch, in a large grid. The first job is
+ * never refused, so an honest member's panel is still a fair sample. See
  * journal/volunteers-traffic.md.
  */
 final class OutsideFetches {

@@ -70,8 +70,10 @@ final class VoteCollector {
 
   private static final long TINY_JOB_BYTES = 64 << 10;
 
-  /** A crew that has no room gains none by being asked faster, and each try may cost a link. */
-  private static final int REFUSALS_PER_PAUSE = 3;
+  /** So many more are asked for bids than are needed. */
+  private static final int SPARE_CARDS = 3;
+
+  private static final int SPARE_CARDS_IF_LONG = 7;
 
   private static final class Engagement {
     final CheckerDraw.Card card;
@@ -107,7 +109,6 @@ final class VoteCollector {
   final Purpose purpose;
   final long sinceMs;
   final long micros;
-  final boolean isInCrew;
   private final Certifier certifier;
   private final Env env;
   private final Job job;
@@ -151,8 +152,7 @@ final class VoteCollector {
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
     voteCount = new VoteCount(job, env.trust(), certifier.standing, certifier.scrutiny);
-    checkerDraw = certifier.decks.of(job);
-    isInCrew = checkerDraw.isOfCrew();
+    checkerDraw = certifier.decks.ofGrid(job);
     voterRounds = new VoterRounds(env.clock());
     checkerSearch = new CheckerSearch(env, checkerDraw, voterRounds);
     witnessed =
@@ -199,6 +199,7 @@ final class VoteCollector {
 
   void receive(Identity from, CheckMessage message) {
     voterRounds.replied(from.peer());
+    checkerDraw.heard(from.peer(), message);
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
@@ -271,11 +272,7 @@ final class VoteCollector {
       checkerDraw.refused(peer);
       certifier.decks.matcher().refusedBy(peer, job.owner());
       refusals++;
-      if (checkerDraw.isOfCrew()
-          && refusals % REFUSALS_PER_PAUSE == 0
-          && purpose == Purpose.ROUTINE) {
-        voterRounds.pause();
-      } else if (!checkerDraw.isOfCrew() && refusals >= MANY_REFUSALS) {
+      if (refusals >= MANY_REFUSALS) {
         certifier.standing.members().sampleFurther();
       }
     }
@@ -393,7 +390,7 @@ final class VoteCollector {
     voterRounds.advance();
     // Everyone would refuse a peer that is shunned, which says nothing of who is left.
     boolean mayAsk = voteCount.counts(env.self()) && !voterRounds.isPaused();
-    while (mayAsk && missing > 0 && !checkerSearch.isUnderWay()) {
+    while (mayAsk && missing > 0 && !checkerSearch.isUnderWay() && chooseDeck()) {
       if (!startCanvass(missing)) {
         ranOut(nowMs);
         break;
@@ -538,27 +535,52 @@ final class VoteCollector {
     return isHasty ? voteCount.of(pendingClaim, false) : verdict;
   }
 
+  private boolean isWanted(Identity checker) {
+    return voterRounds.mayAsk(checker.person()) && voteCount.counts(checker);
+  }
+
+  /** Says false if the batch is to wait until one of the job's hosts has room. */
+  private boolean chooseDeck() {
+    CheckerDraw next;
+    if (open().stream().anyMatch(PendingClaim::isContested)) {
+      // A few liars may be most of a job's hosts, a pool, the idle, or those who are just back.
+      next = new CheckerDraw(env, certifier.standing.members(), job.runtime());
+    } else if (contestedMs != Long.MAX_VALUE) {
+      next = checkerDraw;
+    } else if (witnessed || engagements >= 2 * Math.max(1, job.collusion())) {
+      // Anyone can pose as a host, so only two of them in turn may keep a vote waiting.
+      next = certifier.decks.ofGrid(job);
+    } else {
+      boolean mayWait = isUnhurried() && env.clock().nowMs() < sinceMs + Timings.HOSTS_FIRST_MS;
+      next = certifier.decks.forCheck(account, this::isWanted, mayWait);
+    }
+    if (next != null) {
+      checkerDraw = next;
+      checkerSearch.drawFrom(next);
+    }
+    return next != null;
+  }
+
+  /** Whether bids would cost more traffic than the check, and a stranger more than a wait. */
+  private boolean isUnhurried() {
+    return purpose == Purpose.ROUTINE && certifier.decks.matcher().isGridDivided();
+  }
+
   private boolean startCanvass(int missing) {
-    Predicate<Identity> wanted = it -> voterRounds.mayAsk(it.person()) && voteCount.counts(it);
+    Predicate<Identity> wanted = this::isWanted;
     if (witnessed) {
       return checkerSearch.startWithWitness(wanted);
     } else if (open().stream().anyMatch(PendingClaim::isContested)) {
-      // A few liars may be most of a crew, of a pool, of the idle, or of those who are just back.
-      checkerDraw = new CheckerDraw(env, certifier.standing.members(), job.runtime());
-      checkerSearch.drawFrom(checkerDraw);
       if (voterRounds.isResting()) {
         return false;
       } else if (open().stream().noneMatch(it -> it.mayBeMadeUp)) {
-        return checkerSearch.start(missing, wanted, null);
+        return checkerSearch.start(missing, 0, wanted, null);
       }
     }
-    if (contestedMs == Long.MAX_VALUE && env.workers().tenants().startMs() > 0) {
-      checkerDraw = certifier.decks.forCheck(account, wanted);
-      checkerSearch.drawFrom(checkerDraw);
-      if (!checkerDraw.isWarm() && refusals < FEW_REFUSALS) {
-        // While bids came, the job's next batch would draw a second checker that must start.
-        return checkerSearch.start(missing, wanted, null);
-      }
+    boolean isStranger = contestedMs == Long.MAX_VALUE && !checkerDraw.isOfHosts();
+    if (isStranger && certifier.decks.areStrangersCostly() && refusals < FEW_REFUSALS) {
+      // While bids came, the job's next batch would draw a second stranger.
+      return checkerSearch.start(missing, 0, wanted, null);
     }
     long openMicros = micros(open());
     // A short check runs beside the slots.
@@ -571,14 +593,15 @@ final class VoteCollector {
         .setCollusion(job.collusion())
         .setAttainedMicros(account.attainedMicros())
         .addAllLongSteps(Items.longSteps(open().stream().map(it -> it.item)));
-    if (refusals >= FEW_REFUSALS && !checkerDraw.isOfCrew() && contestedMs == Long.MAX_VALUE) {
+    if (refusals >= FEW_REFUSALS && isStranger) {
       // No more than have refused, so a quick liar's odds at most double.
       return checkerSearch.startWidely(missing, Math.min(refusals, MAX_ASKED_AT_ONCE), wanted, ask);
     }
-    // Bids in a crew would cost more traffic than its checks. Its busy members refuse instead.
-    boolean isOfCrew = checkerDraw.isWarm() ? isInCrew : checkerDraw.isOfCrew();
-    boolean takesBids = openMicros >= worthMicros && !(purpose == Purpose.ROUTINE && isOfCrew);
-    return checkerSearch.start(missing, wanted, takesBids ? ask : null);
+    boolean isLong = openMicros >= Timings.LONG_CHECK_MICROS;
+    int spare =
+        isLong && !certifier.decks.matcher().isGridDivided() ? SPARE_CARDS_IF_LONG : SPARE_CARDS;
+    boolean takesBids = openMicros >= worthMicros && !(isUnhurried() && checkerDraw.isOfHosts());
+    return checkerSearch.start(missing, spare, wanted, takesBids ? ask : null);
   }
 
   private void endCanvass() {

@@ -226,10 +226,11 @@ public final class Timings {
    */
   public static final long BACKLOG_MICROS = 30_000_000;
 
-  /**
-   * The same for a crew's checks. Crews overlap, and a member of several cannot serve all alike.
-   */
-  public static final long CREW_BACKLOG_MICROS = 6_000_000;
+  /** The same where a job's hosts check each other, and a refusal costs no stranger a fetch. */
+  public static final long HOSTS_BACKLOG_MICROS = 6_000_000;
+
+  /** There, a batch that nothing waits for goes to a stranger only after this long. */
+  public static final long HOSTS_FIRST_MS = 5_000;
 
   public static final long BID_MS = 300;
 
@@ -254,11 +255,8 @@ public final class Timings {
   /** One of the peers that a host draws its checkers from is replaced this often. */
   public static final long POOL_MS = 3_000;
 
-  /** The same within a crew, where each new checker costs a link, and the inputs that it lacks. */
-  public static final long CREW_POOL_MS = 15_000;
-
-  /** A crew that a batch has used up stays widened for so long, which outlasts its rests. */
-  public static final long WIDENED_MS = 15_000;
+  /** The same among a job's hosts, where each new checker costs a link, and the inputs it lacks. */
+  public static final long HOSTS_POOL_MS = 30_000;
 
   /** A bulletin reaches most peers that are awake within this. */
   public static final long BULLETIN_MS = 1_000;

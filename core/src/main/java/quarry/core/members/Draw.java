@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 
-/** One random draw of peers, in which each owner on an arc has the same odds, listed or not. */
+/** One random draw of peers, in which each owner has the same odds, listed or not. */
 final class Draw {
   private static final int MAX_WALK = 512;
   private static final int MAX_FREE_TRIES = 512;
@@ -17,16 +17,12 @@ final class Draw {
   private final Env env;
   private final Roster roster;
   private final Samples.Sample unlisted;
-  private final int listedBefore;
-  private final int listedOwners;
   private final Map<PeerId, Member> drawn = new LinkedHashMap<>();
 
-  Draw(Env env, Roster roster, Arc arc, Samples.Sample unlisted) {
+  Draw(Env env, Roster roster, Samples.Sample unlisted) {
     this.env = env;
     this.roster = roster;
     this.unlisted = unlisted;
-    listedBefore = roster.ownersBefore(Group.LIVE, arc.first());
-    listedOwners = roster.ownersIn(Group.LIVE, arc);
   }
 
   /**
@@ -36,7 +32,7 @@ final class Draw {
   List<Member> take(String runtime, int count, Predicate<Member> anyWanted) {
     Predicate<Member> wanted = member -> member.abilities().has(runtime) && anyWanted.test(member);
     int known = roster.live + unlisted.owners().size();
-    if (known <= 1 || listedOwners + unlisted.owners().size() == 0) {
+    if (known <= 1) {
       return new ArrayList<>();
     }
     int freeTries = MAX_FREE_TRIES;
@@ -51,11 +47,7 @@ final class Draw {
     }
     // Few are wanted or few are left, so look in order. That finds all of them in a small grid.
     walk(unlisted.owners().size(), unlisted.owners()::get, count, wanted);
-    if (listedOwners == roster.liveOwners) {
-      walk(roster.live, index -> List.of(roster.at(index, true)), count, wanted);
-    } else {
-      walk(listedOwners, this::listedOwner, count, wanted);
-    }
+    walk(roster.live, index -> List.of(roster.at(index, true)), count, wanted);
     return new ArrayList<>(drawn.values());
   }
 
@@ -68,13 +60,9 @@ final class Draw {
 
   private List<Listing> anyOwner() {
     double standFor = unlisted.weight() * unlisted.owners().size();
-    return standFor > 0 && env.random().nextDouble(standFor + listedOwners) < standFor
+    return standFor > 0 && env.random().nextDouble(standFor + roster.liveOwners) < standFor
         ? unlisted.owners().get(env.random().nextInt(unlisted.owners().size()))
-        : listedOwner(env.random().nextInt(listedOwners));
-  }
-
-  private List<Listing> listedOwner(int index) {
-    return roster.owner(Group.LIVE, (listedBefore + index) % roster.liveOwners);
+        : roster.owner(Group.LIVE, env.random().nextInt(roster.liveOwners));
   }
 
   private void walk(int size, IntFunction<List<Listing>> at, int count, Predicate<Member> wanted) {

@@ -187,7 +187,7 @@ final class MemberList {
 
   /** Draws from the listed peers alone. */
   List<Member> sample(int count, Predicate<Member> wanted) {
-    return new Draw(env, roster, Arc.ALL, Samples.Sample.NOBODY).take("", count, wanted);
+    return new Draw(env, roster, Samples.Sample.NOBODY).take("", count, wanted);
   }
 
   ClosestPeers picker(Hash key, int count, Predicate<Member> wanted) {

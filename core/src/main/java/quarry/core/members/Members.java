@@ -102,20 +102,6 @@ public interface Members {
     return sample(count, wanted.and(member -> member.abilities().has(runtime)));
   }
 
-  /**
-   * As {@link #sampleWith}, among the owners on the arc. In a large grid it finds nobody until the
-   * arc's registrars have answered. That takes a round trip or two after the first call, and longer
-   * for a peer that turns to many arcs.
-   */
-  default List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
-    return sampleWith(runtime, count, it -> arc.contains(it.owner()) && wanted.test(it));
-  }
-
-  /** A random number that stays the same, by which a caller can keep to one of several arcs. */
-  default long lot() {
-    return 0;
-  }
-
   /** A draw from the whole grid has found nobody, so later ones should see other unlisted peers. */
   default void sampleFurther() {}
 

@@ -568,7 +568,7 @@ public final class Membership {
     } else if (!samples.isReady()
         || (unlistedEstimate.unlisted() > 0
             && env.random().nextLong(IDLE_SAMPLE_GAP_MS) < list.beatMs())) {
-      samples.of(Arc.ALL, 0, listSync.settled());
+      samples.get(listSync.settled());
     }
   }
 

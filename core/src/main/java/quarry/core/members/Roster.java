@@ -264,11 +264,6 @@ final class Roster {
     return count + countOwners(group, node.listings, end);
   }
 
-  int ownersIn(Group group, Arc arc) {
-    int upToLast = arc.last() == -1 ? owners(group) : ownersBefore(group, arc.last() + 1);
-    return upToLast - ownersBefore(group, arc.first()) + (arc.wraps() ? owners(group) : 0);
-  }
-
   /** The group's machines of the owner that comes at this index among those who have any. */
   List<Listing> owner(Group group, int index) {
     int left = index;

@@ -2,34 +2,19 @@ package quarry.core.members;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cache.Lru;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 
 /**
- * Keeps the segments from which this peer draws unlisted peers. Of the whole grid it holds a few,
- * and replaces them one by one. Of an arc it holds just enough for the draw. Each segment is as
- * likely to be held as any other, and so is each owner.
+ * Keeps the segments from which this peer draws unlisted peers. It holds a few, and replaces them
+ * one by one. Each segment is as likely to be held as any other, and so is each owner.
  */
 final class Samples {
   private static final int OF_GRID = 8;
-  private static final int MAX_PER_ARC = 16;
-  private static final int MAX_OF_ARCS = 64;
-  private static final int SPARE_OWNERS = 4;
 
-  /** Each new segment costs two registrars a handshake, and there are 20 peers for each of them. */
-  private static final long FETCH_GAP_MS = 4000;
-
-  private static final int FETCH_BURST = 16;
-
-  /** A caller that finds nobody may try ever wider arcs, which must wait for the first. */
-  private static final int MAX_AWAITED = 5;
-
-  /** At most one segment is renewed in this time, however many arcs are in use. */
+  /** At most one segment is renewed in this time. */
   private static final long RENEWAL_GAP_MS = 45_000;
 
   /** A search pauses for this part of its age, from a tick up to the gap between renewals. */
@@ -37,12 +22,11 @@ final class Samples {
 
   private static final long FRESH_MS = 120_000;
   private static final long OUTDATED_MS = 3_600_000;
-  private static final long RETRY_MS = 10_000;
 
   /**
    * Unlisted owners to draw from.
    *
-   * @param weight how many of the arc's owners each stands for
+   * @param weight how many of the grid's owners each stands for
    */
   record Sample(List<List<Listing>> owners, double weight) {
     static final Sample NOBODY = new Sample(List.of(), 0);
@@ -53,11 +37,7 @@ final class Samples {
   private final UnlistedEstimate unlistedEstimate;
   private final SegmentQueries queries;
   private final List<Segment> ofGrid = new ArrayList<>();
-  private final Lru<Arc, Segment> ofArcs = new Lru<>(MAX_OF_ARCS);
   private final Sweep sweep;
-  private long salt;
-  private int awaited;
-  private long fetchesPaidMs = Long.MIN_VALUE;
   private long renewalDueMs = Long.MIN_VALUE;
   private long searchSinceMs;
   private long searchDueMs = Long.MIN_VALUE;
@@ -102,24 +82,24 @@ final class Samples {
    *
    * @param mayFetch false while the list is too incomplete to say where the segments are
    */
-  @Nullable Sample of(Arc arc, int count, boolean mayFetch) {
+  @Nullable Sample get(boolean mayFetch) {
     if (!isNeeded()) {
       return Sample.NOBODY;
-    } else if (arc.last() + 1 != arc.first()) {
-      return mayFetch ? ofArc(arc, count + SPARE_OWNERS) : null;
     }
     int segments = Registrars.count(list.roster());
     if (mayFetch) {
       ofGrid.removeIf(segment -> segment.state == Segment.State.UNANSWERED);
       if (count(ofGrid, Segment.State.KNOWN) == OF_GRID) {
-        renew(ofGrid, ofGrid::remove);
+        renew();
       }
       while (ofGrid.size() < OF_GRID) {
         ofGrid.add(fetch(randomSegment()));
       }
     }
     return isMostlyIn(ofGrid)
-        ? sample(arc, ofGrid, (double) segments / count(ofGrid, Segment.State.KNOWN))
+        ? new Sample(
+            ofGrid.stream().flatMap(it -> it.owners.stream()).toList(),
+            (double) segments / count(ofGrid, Segment.State.KNOWN))
         : null;
   }
 
@@ -153,69 +133,9 @@ final class Samples {
     return new Segment(Registrars.segment(roster, env.random().nextInt(Registrars.count(roster))));
   }
 
-  private @Nullable Sample ofArc(Arc arc, int owners) {
-    Roster roster = list.roster();
-    int spanned = Math.min(Registrars.count(roster), roster.ownersIn(Group.REGISTRARS, arc) + 1);
-    int first = Registrars.rankAt(roster, arc.first());
-    int start = startIn(arc, spanned);
-    List<Segment> held = new ArrayList<>();
-    long found = 0;
-    while (found < owners && held.size() < Math.min(spanned, MAX_PER_ARC)) {
-      Segment segment = hold(Registrars.segment(roster, first + (start + held.size()) % spanned));
-      if (segment == null) {
-        return null;
-      }
-      held.add(segment);
-      // Its registrar is an owner too.
-      found +=
-          1
-              + (segment.state == Segment.State.AWAITED
-                  ? unlistedEstimate.unlisted() / Registrars.count(roster)
-                  : segment.owners.stream()
-                      .filter(it -> arc.contains(it.getFirst().position))
-                      .count());
-    }
-    renew(held, this::fetch);
-    return count(held, Segment.State.AWAITED) > 0
-        ? null
-        : sample(arc, held, (double) spanned / held.size());
-  }
-
-  long lot() {
-    salt = salt == 0 ? env.random().nextLong() : salt;
-    return salt;
-  }
-
-  /** A random one of the arc's segments, which mostly stays the same while the arc grows. */
-  private int startIn(Arc arc, int spanned) {
-    SplittableRandom lots = new SplittableRandom(lot() ^ arc.first());
-    int start = 0;
-    // Jump consistent hashing.
-    for (double next = 0; next < spanned; next = (start + 1) / (1 - lots.nextDouble())) {
-      start = (int) next;
-    }
-    return start;
-  }
-
-  /** Null if the segment is not held, and may not be fetched yet. */
-  private @Nullable Segment hold(Arc arc) {
-    Segment segment = ofArcs.get(arc);
-    if (segment != null
-        && !(segment.state == Segment.State.UNANSWERED && ageMs(segment) > RETRY_MS)) {
-      return segment;
-    }
-    long nowMs = env.clock().nowMs();
-    fetchesPaidMs = Math.max(fetchesPaidMs, nowMs - FETCH_BURST * FETCH_GAP_MS);
-    if (awaited < MAX_AWAITED && fetchesPaidMs + FETCH_GAP_MS <= nowMs) {
-      fetchesPaidMs += FETCH_GAP_MS;
-      segment = fetch(ofArcs.computeIfAbsent(arc, Segment::new));
-    }
-    return segment;
-  }
-
-  private void renew(List<Segment> segments, Consumer<Segment> renewal) {
-    Segment oldest = segments.getFirst();
-    for (Segment segment : segments) {
+  private void renew() {
+    Segment oldest = ofGrid.getFirst();
+    for (Segment segment : ofGrid) {
       if (segment.state == Segment.State.KNOWN
           && (ageMs(segment) > OUTDATED_MS
               || unlistedEstimate.unlisted() > 2 * segment.askedAmong)) {
@@ -225,7 +145,7 @@ final class Samples {
     }
     if (ageMs(oldest) > FRESH_MS && env.clock().nowMs() >= renewalDueMs) {
       renewalDueMs = env.clock().nowMs() + RENEWAL_GAP_MS;
-      renewal.accept(oldest);
+      ofGrid.remove(oldest);
     }
   }
 
@@ -239,26 +159,8 @@ final class Samples {
 
   private Segment fetch(Segment segment, Runnable done) {
     segment.askedAmong = unlistedEstimate.unlisted();
-    awaited++;
     env.monitor().count("members_segments_fetched", 1);
-    queries.fetch(
-        segment,
-        () -> {
-          awaited--;
-          done.run();
-        });
+    queries.fetch(segment, done);
     return segment;
-  }
-
-  private static Sample sample(Arc arc, List<Segment> segments, double weight) {
-    List<List<Listing>> owners = new ArrayList<>();
-    for (Segment segment : segments) {
-      for (List<Listing> machines : segment.owners) {
-        if (arc.contains(machines.getFirst().position)) {
-          owners.add(machines);
-        }
-      }
-    }
-    return new Sample(owners, weight);
   }
 }

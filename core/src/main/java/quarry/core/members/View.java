@@ -62,7 +62,7 @@ record View(
 
   @Override
   public boolean hasOtherThan(Person person) {
-    return !draw(Arc.ALL, "", 1, member -> !member.person().equals(person)).isEmpty();
+    return !draw("", 1, member -> !member.person().equals(person)).isEmpty();
   }
 
   @Override
@@ -160,34 +160,24 @@ record View(
 
   @Override
   public List<Member> sampleWith(String runtime, int count, Predicate<Member> wanted) {
-    return sampleIn(Arc.ALL, runtime, count, wanted);
+    return draw(runtime, count, narrowed(wanted));
   }
 
-  @Override
-  public List<Member> sampleIn(Arc arc, String runtime, int count, Predicate<Member> wanted) {
-    return draw(arc, runtime, count, narrowed(wanted));
-  }
-
-  private List<Member> draw(Arc arc, String runtime, int count, Predicate<Member> wanted) {
-    Samples.Sample unlisted = samples.of(arc, count, repair.settled());
+  private List<Member> draw(String runtime, int count, Predicate<Member> wanted) {
+    Samples.Sample unlisted = samples.get(repair.settled());
     if (unlisted == null) {
       return new ArrayList<>();
     }
-    Draw draw = new Draw(env, list.roster(), arc, unlisted);
+    Draw draw = new Draw(env, list.roster(), unlisted);
     Predicate<Member> fit = member -> !isAbsent(member.peer()) && wanted.test(member);
     List<Member> drawn = draw.take(runtime, count, fit);
-    if (drawn.isEmpty() && arc.last() + 1 == arc.first()) {
+    if (drawn.isEmpty()) {
       drawn = draw.takeFrom(samples.further(), runtime, count, fit);
     }
     if (!unlisted.owners().isEmpty() || !samples.further().isEmpty()) {
       drawn.stream().filter(it -> list.standing(it.peer()) == null).forEach(acquaintances::drawn);
     }
     return drawn;
-  }
-
-  @Override
-  public long lot() {
-    return samples.lot();
   }
 
   @Override

@@ -54,7 +54,7 @@ final class BoardReporter {
     /** It has no use for a peer with less. */
     int memoryMib();
 
-    /** The least {@link Crews#costOfJoining} of the jobs that it speaks for. */
+    /** The least {@link JobFetches#costOfJoining} of the jobs that it speaks for. */
     int cost();
 
     Usage usage();

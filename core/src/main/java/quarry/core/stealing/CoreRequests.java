@@ -67,7 +67,7 @@ final class CoreRequests {
   private final Env env;
   private final Members members;
   private final Lifelines lifelines;
-  private final Crews crews;
+  private final JobFetches fetches;
   private final WarmPeers warmPeers;
   private final PledgedCores pledged;
   private final EarliestTimer earliestTimer;
@@ -78,12 +78,12 @@ final class CoreRequests {
       Env env,
       Members members,
       Lifelines lifelines,
-      Crews crews,
+      JobFetches fetches,
       WarmPeers warmPeers,
       PledgedCores pledged,
       Runnable wake) {
     this.warmPeers = warmPeers;
-    this.crews = crews;
+    this.fetches = fetches;
     this.env = env;
     this.members = members;
     this.lifelines = lifelines;
@@ -174,14 +174,20 @@ final class CoreRequests {
       send(call, draw(spare.demand().job(), Math.min(spare.tasks(), CALLED_WHEN_HELD_UP)));
     }
     int size = (int) Math.min(MAX_CIRCLE, CIRCLE * Math.sqrt(call.getAttainedMicros() / 1e6));
-    send(call.setInCircle(true), circle(spare.demand().job(), size, call.getAttainedMicros()));
+    // Where a share is many peers, a job that has outgrown its circle is left to claims.
+    if (size < MAX_CIRCLE || !fetches.divideTheGrid()) {
+      send(call.setInCircle(true), circle(spare.demand(), size, call.getAttainedMicros()));
+    }
   }
 
   /** Peers that have a worker for the job come first, and others only once it pays for theirs. */
-  private List<PeerId> circle(Job job, int size, long attainedMicros) {
+  private List<PeerId> circle(Demand demand, int size, long attainedMicros) {
+    Job job = demand.job();
     List<PeerId> warm =
         warmPeers.of(job.owner()).stream().sorted(nearestTo(job)).limit(2L + size).toList();
-    if (size == 0 || attainedMicros / 1000 < CIRCLE_STARTS * env.workers().tenants().startMs()) {
+    if (size == 0
+        || (fetches.divideTheGrid() && !fetches.lacksHosts(demand))
+        || attainedMicros / 1000 < CIRCLE_STARTS * env.workers().tenants().startMs()) {
       return warm;
     }
     return Stream.concat(warm.stream(), closestTo(job, 1 + size).stream())
@@ -201,20 +207,13 @@ final class CoreRequests {
     return Comparator.comparingLong(peer -> peer.key().a() ^ job.id().a());
   }
 
-  /** The same for all of the job's hosts. A crew loads the job in any case, to check it. */
+  /** The same for all of the job's hosts, unless that would give the listed peers every job. */
   private List<PeerId> closestTo(Job job, int size) {
-    Crew crew = crews.of(job);
-    return crew.isWholeGrid()
-        ? members.closest(job.id(), size, it -> it.abilities().has(job.runtime())).stream()
-            .map(Member::peer)
-            .toList()
-        : peersOf(crew.times(Math.min(1, size / (crew.fraction() * members.size()))), job, size);
-  }
-
-  private List<PeerId> peersOf(Crew crew, Job job, int count) {
-    return crew.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
-        .map(Member::peer)
-        .toList();
+    List<Member> peers =
+        fetches.divideTheGrid()
+            ? members.sampleWith(job.runtime(), size, _ -> true)
+            : members.closest(job.id(), size, it -> it.abilities().has(job.runtime()));
+    return peers.stream().map(Member::peer).toList();
   }
 
   /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
@@ -244,13 +243,17 @@ final class CoreRequests {
         .setHasRoot(cause.hasRoot);
   }
 
-  /** Lifelines go first, as their links may be open. */
+  /**
+   * Where peers serve few jobs, warm ones go first. Lifelines are next, as their links are open.
+   */
   private List<PeerId> draw(Job job, int count) {
-    if (!crews.of(job).isWholeGrid()) {
-      return peersOf(crews.of(job), job, count);
-    }
     List<PeerId> called = new ArrayList<>(lifelines.peers());
     Collections.shuffle(called, env.random());
+    if (fetches.divideTheGrid()) {
+      List<PeerId> warm = warmPeers.of(job.owner());
+      called.removeAll(warm);
+      called.addAll(0, warm);
+    }
     if (called.size() < count) {
       members
           .sampleWith(job.runtime(), count - called.size(), member -> !lifelines.has(member.peer()))

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
@@ -46,9 +45,6 @@ final class Lifelines {
 
     /** When it last lent this peer a task, borrowed one, or had it check one. */
     long workedWithMs = Long.MIN_VALUE;
-
-    /** Whose task it last lent to this peer, or borrowed from it. */
-    @Nullable OwnerId researcher;
 
     Lifeline(boolean near) {
       this.near = near;
@@ -106,20 +102,8 @@ final class Lifelines {
     Objects.requireNonNull(lifelines.get(peer)).workedWithMs = env.clock().nowMs();
   }
 
-  void shareLoanWith(PeerId peer, OwnerId researcher) {
-    workedWith(peer);
-    Objects.requireNonNull(lifelines.get(peer)).researcher = researcher;
-  }
-
-  /** With a researcher, one that has run their tasks. */
-  Optional<PeerId> anyColleague(@Nullable OwnerId researcher) {
-    List<PeerId> all =
-        lifelines.keySet().stream()
-            .filter(this::isColleague)
-            .filter(it ->
-                researcher == null
-                    || researcher.equals(Objects.requireNonNull(lifelines.get(it)).researcher))
-            .toList();
+  Optional<PeerId> anyColleague() {
+    List<PeerId> all = lifelines.keySet().stream().filter(this::isColleague).toList();
     return all.isEmpty()
         ? Optional.empty()
         : Optional.of(all.get(env.random().nextInt(all.size())));

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
-import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
@@ -35,8 +34,10 @@ final class ShareRebalancer {
   /** The chance of a local change of turn at each census, for a gain of 100%. */
   private static final double TURN_CHANCE = 0.05;
 
-  /** In a small crew each peer must act sooner: the chance is so many cores over a share. */
-  private static final double CREW_TURN_CORES = 3.3;
+  /**
+   * Where shares are small, each peer must act sooner: the chance is so many cores over a share.
+   */
+  private static final double SMALL_SHARE_TURN_CORES = 3.3;
 
   /** Claims at each census for each e-fold of debt; more where a share is only a few cores. */
   private static final double CLAIMS_PER_DEBT = 0.3;
@@ -52,13 +53,15 @@ final class ShareRebalancer {
   private static final double MOST_URGENCY = 4;
 
   /**
-   * Peers outside a crew fetch a job only for a share that misses its mark by so many cores, for so
-   * long.
+   * Strangers fetch a job that has hosts only for a share that misses its mark by so many cores,
+   * for so long.
    */
   private static final double ROUGH_CORES = 1.5;
 
-  private static final long CREW_FIRST_MS = 10_000;
-  private static final int STRANGERS_TURN = 2;
+  private static final long HOSTS_FIRST_MS = 10_000;
+
+  /** Strangers grant most claims, and at the full pace the shares would swing. */
+  private static final int STRANGERS_TURN = 4;
 
   /** A busy peer starts a worker for a researcher who has missed the core time of so many. */
   private static final int OWED_STARTS = 20;
@@ -82,7 +85,7 @@ final class ShareRebalancer {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
-  private final Crews crews;
+  private final JobFetches fetches;
   private final Lifelines lifelines;
   private final WarmPeers warmPeers;
   private final Thief thief;
@@ -96,13 +99,13 @@ final class ShareRebalancer {
       Members members,
       Workload workload,
       Shares shares,
-      Crews crews,
+      JobFetches fetches,
       Lifelines lifelines,
       WarmPeers warmPeers,
       Thief thief) {
     this.warmPeers = warmPeers;
     this.lifelines = lifelines;
-    this.crews = crews;
+    this.fetches = fetches;
     this.env = env;
     this.members = members;
     this.workload = workload;
@@ -164,9 +167,9 @@ final class ShareRebalancer {
                 .setResearcher(researcher.bytes())
                 .addAllOnlyFor(
                     (thief.hasUnclaimedSlot() && !claim.getBackup())
-                            || crews.mayFetchFor(researcher)
+                            || fetches.mayFetchFor(researcher)
                         ? List.of()
-                        : crews.preferredJobs())
+                        : fetches.preferredJobs())
                 .setBackups(claim.getBackup()))) {
       grantedMs = env.clock().nowMs();
       shares.favour(researcher);
@@ -201,16 +204,16 @@ final class ShareRebalancer {
       return;
     }
     boolean mayFetch =
-        !crews.divideTheGrid() || (cores > mark + ROUGH_CORES && crews.mayFetchForAnyone());
+        !fetches.divideTheGrid() || (cores > mark + ROUGH_CORES && fetches.mayFetchForAnyone());
     Ask.Builder ask =
         Ask.newBuilder()
-            .addAllOnlyFor(mayFetch ? List.of() : crews.preferredJobs())
+            .addAllOnlyFor(mayFetch ? List.of() : fetches.preferredJobs())
             .setBelowCenticores((int) (100 * level));
     thief.idleMs().ifPresent(ask::setIdleMs);
     Optional<PeerId> lender =
         mayFetch
             ? members.sample(1, _ -> true).stream().map(Member::peer).findFirst()
-            : lifelines.anyColleague(null);
+            : lifelines.anyColleague();
     if (lender.isPresent() && thief.askWhileBusy(lender.get(), ask)) {
       askedForPoorer = lender.get();
     }
@@ -222,7 +225,9 @@ final class ShareRebalancer {
     double gain = (richest(running) - worth(cores)) / (cores + 0.1);
     // Few others can act in the place of a machine that is itself about as large as a share.
     double chance =
-        Math.max(TURN_CHANCE, crews.divideTheGrid() ? CREW_TURN_CORES / (1 + shares.level()) : 0)
+        Math.max(
+                TURN_CHANCE,
+                fetches.divideTheGrid() ? SMALL_SHARE_TURN_CORES / (1 + shares.level()) : 0)
             + (running.size() - 1) / (4 * (1 + cores));
     if (env.trust().charter().getBody().getSharesCount() > 0) {
       // The many peers of a large share would together give a small one far more than it lacks.
@@ -259,35 +264,30 @@ final class ShareRebalancer {
             .setOwedMs(Math.clamp(owedMs, 0, Integer.MAX_VALUE))
             .setTurn(spare.demand().turn())
             .setBackup(spare.tasks() == 0);
-    Job job = spare.demand().job();
     boolean isNeedy =
         spare.tasks() > 0
-            && owedMs >= CREW_FIRST_MS
+            && owedMs >= HOSTS_FIRST_MS
             && (cores == 0 || cores + ROUGH_CORES < Shares.OWED_BELOW * level);
-    for (PeerId peer : count == 0 ? List.<PeerId>of() : drawClaimed(job, count, isNeedy)) {
+    for (PeerId peer : count == 0 ? List.<PeerId>of() : drawClaimed(spare, count, isNeedy)) {
       env.monitor().count("stealing_claims_sent", 1);
       StealingMessages.send(env, peer, StealingMessage.newBuilder().setClaim(claim));
     }
     return count;
   }
 
-  /** Those who have a worker for the job or its files: its crew, and others who have run it. */
-  private List<PeerId> drawClaimed(Job job, int count, boolean isNeedy) {
-    Crew crew = crews.of(job);
-    Crew among =
-        isNeedy && !crew.isWholeGrid() && env.random().nextInt(STRANGERS_TURN) == 0
-            ? Crew.WHOLE_GRID
-            : crew;
-    List<PeerId> warm = new ArrayList<>(warmPeers.of(job.owner()));
+  /** Those who have a worker for the job, and strangers unless those will do. */
+  private List<PeerId> drawClaimed(Surplus spare, int count, boolean isNeedy) {
+    Demand demand = spare.demand();
+    List<PeerId> warm = new ArrayList<>(warmPeers.of(demand.researcher()));
     Collections.shuffle(warm, env.random());
-    return Stream.of(
-            warm.stream().limit(count),
-            among.sample(members, env.random(), job.runtime(), count, _ -> true).stream()
-                .map(Member::peer),
-            Stream.generate(() -> lifelines.anyColleague(job.owner()))
-                .limit(crew.isWholeGrid() ? 0 : count)
-                .flatMap(Optional::stream))
-        .flatMap(peers -> peers)
+    boolean takesStrangers =
+        !fetches.divideTheGrid()
+            || fetches.standsStill(demand)
+            || ((isNeedy || (spare.tasks() > 0 && fetches.lacksHosts(demand)))
+                && env.random().nextInt(STRANGERS_TURN) == 0);
+    List<Member> strangers =
+        takesStrangers ? members.sampleWith(demand.job().runtime(), count, _ -> true) : List.of();
+    return Stream.concat(warm.stream().limit(count), strangers.stream().map(Member::peer))
         .distinct()
         .toList();
   }

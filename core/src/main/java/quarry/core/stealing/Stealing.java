@@ -51,8 +51,9 @@ public final class Stealing implements WorkMatcher {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
-  private final Crews crews;
+  private final JobFetches fetches;
   private final WarmPeers warmPeers;
+  private final HostSearch hostSearch;
   private final ColdLoans coldLoans;
   private final Thief thief;
   private final Lifelines lifelines;
@@ -81,18 +82,19 @@ public final class Stealing implements WorkMatcher {
     this.members = members;
     this.workload = workload;
     shares = new Shares(env.clock(), env.trust()::sharesOf);
-    crews = new Crews(env, members, shares);
     lifelines = new Lifelines(env, members);
     warmPeers = new WarmPeers(env, members);
+    fetches = new JobFetches(env, members, shares, warmPeers);
+    hostSearch = new HostSearch(env, members, warmPeers);
     coldLoans = new ColdLoans(env, warmPeers, this::changed);
-    thief = new Thief(env, members, workload, lifelines, crews);
+    thief = new Thief(env, members, workload, lifelines, fetches);
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
     coreRequests =
-        new CoreRequests(env, members, lifelines, crews, warmPeers, pledged, this::changed);
+        new CoreRequests(env, members, lifelines, fetches, warmPeers, pledged, this::changed);
     shareRebalancer =
-        new ShareRebalancer(env, members, workload, shares, crews, lifelines, warmPeers, thief);
-    victim = new Victim(env, members, workload, shares, crews, lifelines, warmPeers, coldLoans);
+        new ShareRebalancer(env, members, workload, shares, fetches, lifelines, warmPeers, thief);
+    victim = new Victim(env, members, workload, shares, fetches, lifelines, warmPeers, coldLoans);
     boards = new Boards(env, members);
   }
 
@@ -116,7 +118,7 @@ public final class Stealing implements WorkMatcher {
     List<Surplus> surplus = pushToPledged();
     coldLoans.changed(surplus);
     List<Demand> running = workload.running();
-    running.forEach(step -> crews.used(step.job()));
+    running.forEach(step -> fetches.used(step.job()));
     shares.changed(running, surplus);
     thief.seek();
     pledges.changed();
@@ -140,12 +142,12 @@ public final class Stealing implements WorkMatcher {
   @Override
   public void borrowed(Identity lender, Job job) {
     if (workload.idleSlots() == 0) {
-      crews.yieldedTo(job);
+      fetches.yieldedTo(job);
     }
-    crews.used(job);
+    fetches.used(job);
     // Its first batch is not to wait for the names of its checkers.
-    crews.of(job).sample(members, env.random(), job.runtime(), 0, _ -> true);
-    thief.borrowed(lender.peer(), job.owner());
+    hostSearch.hosts(job.owner());
+    thief.borrowed(lender.peer());
     shareRebalancer.borrowed(lender.peer(), job.owner());
     if (madeRoom) {
       coreRequests.joined(job);
@@ -200,7 +202,7 @@ public final class Stealing implements WorkMatcher {
 
   @Override
   public long sendsTo(PeerId peer, OwnerId researcher) {
-    return warmPeers.sendsTo(peer, researcher);
+    return warmPeers.sendsTo(peer, researcher, false);
   }
 
   @Override
@@ -214,13 +216,29 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
-  public Crew crewOf(Job job) {
-    return crews.of(job);
+  public boolean isGridLarge() {
+    return members.size() > Lifelines.SMALL_GRID;
   }
 
   @Override
-  public void checksFor(PeerId host) {
-    if (crews.divideTheGrid()) {
+  public boolean isGridDivided() {
+    return fetches.divideTheGrid();
+  }
+
+  @Override
+  public void needsCheckers(OwnerId researcher) {
+    hostSearch.hosts(researcher);
+  }
+
+  @Override
+  public boolean isHosting(OwnerId researcher) {
+    return hostSearch.isHosting(researcher);
+  }
+
+  @Override
+  public void checksFor(PeerId host, OwnerId researcher) {
+    warmPeers.hosts(host, researcher);
+    if (fetches.divideTheGrid()) {
       lifelines.workedWith(host);
     }
   }
@@ -259,6 +277,12 @@ public final class Stealing implements WorkMatcher {
         return;
       }
       case NOTICE -> noticed(from.peer(), message.getNotice());
+      case WHO_HOSTS -> {
+        if (admits(from)) {
+          hostSearch.asked(from.peer(), message.getWhoHosts());
+        }
+      }
+      case HOSTS -> hostSearch.answered(from.peer(), message.getHosts());
       case LOST -> {
         if (admits(from)) {
           BoardLocator.answer(env, members, from.peer(), message.getLost());
@@ -324,7 +348,7 @@ public final class Stealing implements WorkMatcher {
                 && coldLoans.allow(to.peer(), Long.MIN_VALUE, demand)
                 && (job == null
                     ? coreRequests.hasGathered(demand.job())
-                        || crews.isWorthFetching(demand, to.owner())
+                        || fetches.isWorthFetching(demand, to.peer(), false)
                     : job.equals(demand.job().id())));
   }
 
@@ -335,7 +359,7 @@ public final class Stealing implements WorkMatcher {
     if (admits(from)) {
       pledges.called(
           from.peer(),
-          call.getInCircle() && !crews.mayFetchFor(researcher)
+          call.getInCircle() && !fetches.mayFetchFor(researcher)
               ? call.toBuilder().clearInCircle().build()
               : call);
     }

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
-import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
@@ -75,7 +74,7 @@ final class Thief {
   private final Workload workload;
   private final Lifelines lifelines;
   private final EarliestTimer earliestTimer;
-  private final Crews crews;
+  private final JobFetches fetches;
 
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
   private final Lru<PeerId, Pending> welcome = new Lru<>(Lifelines.SMALL_GRID);
@@ -96,8 +95,8 @@ final class Thief {
   /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
   private @Nullable Passed passedUp;
 
-  Thief(Env env, Members members, Workload workload, Lifelines lifelines, Crews crews) {
-    this.crews = crews;
+  Thief(Env env, Members members, Workload workload, Lifelines lifelines, JobFetches fetches) {
+    this.fetches = fetches;
     this.lifelines = lifelines;
     this.env = env;
     this.members = members;
@@ -166,7 +165,7 @@ final class Thief {
       endSpell();
     } else if (idleSinceMs == NEVER) {
       idleSinceMs = nowMs;
-      onlyFor = crews.preferredJobs();
+      onlyFor = fetches.preferredJobs();
       anyJobFromMs = nowMs + (onlyFor.isEmpty() ? 0 : LOADED_ONLY_MS);
     }
     if (!onlyFor.isEmpty() && nowMs < anyJobFromMs) {
@@ -282,9 +281,9 @@ final class Thief {
     return true;
   }
 
-  void borrowed(PeerId lender, OwnerId researcher) {
+  void borrowed(PeerId lender) {
     settle(lender, 1);
-    lifelines.shareLoanWith(lender, researcher);
+    lifelines.workedWith(lender);
     isFedByPatron = lender.equals(patron);
     endSpell();
   }
@@ -375,7 +374,7 @@ final class Thief {
   }
 
   private void ask(PeerId victim, Ask.Builder ask) {
-    ask.addAllLoaded(crews.preferredJobs())
+    ask.addAllLoaded(fetches.preferredJobs())
         .setAwaitsBoards(idleSinceMs > env.clock().nowMs() - BOARDS_CHOOSE_MS);
     long deadlineMs = env.clock().nowMs() + ANSWER_MS;
     pending.put(victim, new Pending(ask.getTasks(), deadlineMs));

@@ -49,7 +49,7 @@ final class Victim {
   private final Members members;
   private final Workload workload;
   private final Shares shares;
-  private final Crews crews;
+  private final JobFetches fetches;
   private final Lifelines lifelines;
   private final WarmPeers warmPeers;
   private final ColdLoans coldLoans;
@@ -74,14 +74,14 @@ final class Victim {
       Members members,
       Workload workload,
       Shares shares,
-      Crews crews,
+      JobFetches fetches,
       Lifelines lifelines,
       WarmPeers warmPeers,
       ColdLoans coldLoans) {
     this.warmPeers = warmPeers;
     this.coldLoans = coldLoans;
     this.lifelines = lifelines;
-    this.crews = crews;
+    this.fetches = fetches;
     this.env = env;
     this.members = members;
     this.workload = workload;
@@ -118,11 +118,11 @@ final class Victim {
     return least;
   }
 
-  /** The least {@link Crews#costOfJoining} of the jobs that it has tasks of. */
+  /** The least {@link JobFetches#costOfJoining} of the jobs that it has tasks of. */
   int cost() {
     return surplus.stream()
         .filter(spare -> spare.tasks() > 0)
-        .mapToInt(spare -> crews.costOfJoining(spare.demand()))
+        .mapToInt(spare -> fetches.costOfJoining(spare.demand()))
         .min()
         .orElse(0);
   }
@@ -193,8 +193,8 @@ final class Victim {
       }
       loaded.add(taken.job().id().a());
       left = left.after(taken);
-      if (crews.divideTheGrid()) {
-        lifelines.shareLoanWith(thief.peer(), taken.researcher());
+      if (fetches.divideTheGrid()) {
+        lifelines.workedWith(thief.peer());
       }
     }
 
@@ -256,12 +256,15 @@ final class Victim {
       Backups orBackup,
       boolean anyJob) {
     Predicate<Demand> isLoaded = it -> loaded.contains(it.job().id().a());
-    Predicate<Demand> isWorthIt = isLoaded.or(it -> crews.isWorthFetching(it, thief.owner()));
+    Predicate<Demand> isWorthIt =
+        isLoaded.or(it -> fetches.isWorthFetching(it, thief.peer(), false));
+    Predicate<Demand> isWorthABackup =
+        isLoaded.or(it -> fetches.isWorthFetching(it, thief.peer(), true));
     List<Demand> demands =
-        inOrder(thief, wanted, it -> isLoaded.test(it) ? 0 : crews.costOfJoining(it));
+        inOrder(thief, wanted, it -> isLoaded.test(it) ? 0 : fetches.costOfJoining(it));
     Demand lent = lendFirst(thief, demands, Backups.NONE, anyJob ? _ -> true : isWorthIt);
     return lent == null && orBackup != Backups.NONE
-        ? lendFirst(thief, demands, orBackup, isWorthIt.or(it -> anyJob && hasUnheld(it)))
+        ? lendFirst(thief, demands, orBackup, isWorthABackup.or(it -> anyJob && hasUnheld(it)))
         : lent;
   }
 
@@ -289,7 +292,7 @@ final class Victim {
       Identity thief, List<Demand> demands, Backups backups, Predicate<Demand> allowed) {
     for (Demand demand : demands) {
       if (allowed.test(demand) && workload.lend(thief, demand.job(), backups)) {
-        warmPeers.sendsTo(thief.peer(), demand.researcher());
+        warmPeers.sendsTo(thief.peer(), demand.researcher(), true);
         return demand;
       }
     }

@@ -15,7 +15,8 @@ import quarry.wire.StealingMessage;
 
 /**
  * Which peers have a worker for which researcher. A peer says so in its requests for work, and on a
- * small grid tells everyone of each change. It is a hint, which only saves starts.
+ * small grid tells everyone of each change. It also shows so by lending, borrowing or asking for a
+ * check, which makes it a <em>host</em>. It is a hint, which only saves starts and fetches.
  */
 final class WarmPeers {
   /** A peer that names more is believed for no more, so it cannot draw everyone's work. */
@@ -29,11 +30,14 @@ final class WarmPeers {
   /** Work that was sent to a peer may wait so long for its turn there. */
   private static final long SENT_MS = 10_000;
 
+  /** On a large grid, a host is taken to stay one for so long after its last sign. */
+  private static final long HOST_MS = 120_000;
+
   private record Told(List<Long> tenants, long atMs) {}
 
   private record Sent(PeerId peer, OwnerId researcher) {}
 
-  private record Times(long readyMs, long lastMs) {}
+  private record Times(long readyMs, long untilMs, long hostsUntilMs) {}
 
   private final Env env;
   private final Members members;
@@ -82,10 +86,22 @@ final class WarmPeers {
     }
   }
 
-  private void note(Sent work, long readyMs) {
+  private void note(Sent work, long readyMs, boolean hosts) {
     sent.values().removeIf(it -> !isRecent(it));
-    sent.put(work, new Times(readyMs, env.clock().nowMs()));
+    boolean isSmall = Lifelines.isSmallGrid(members);
+    long untilMs = env.clock().nowMs() + (isSmall ? SENT_MS : hosts ? HOST_MS : TOLD_MS);
+    Times before = sent.getOrDefault(work, new Times(0, untilMs, Long.MIN_VALUE));
+    sent.put(
+        work,
+        new Times(
+            readyMs, Math.max(untilMs, before.untilMs()), hosts ? untilMs : before.hostsUntilMs()));
     named = null;
+  }
+
+  /** With free starts, any peer of a small grid is as good as another. */
+  private boolean isWorthNoting(PeerId peer) {
+    return !peer.equals(env.self().peer())
+        && (env.workers().tenants().startMs() > 0 || members.size() > Lifelines.SMALL_GRID);
   }
 
   private static boolean isEnded(Sent it, Told before, List<Long> now) {
@@ -94,31 +110,43 @@ final class WarmPeers {
   }
 
   /** The peer is being sent the researcher's work. Says for how long it may yet be starting. */
-  long sendsTo(PeerId peer, OwnerId researcher) {
-    long startMs = env.workers().tenants().startMs();
-    if (startMs == 0 || peer.equals(env.self().peer())) {
+  long sendsTo(PeerId peer, OwnerId researcher, boolean isLoan) {
+    if (!isWorthNoting(peer)) {
       return 0;
     }
+    long startMs = env.workers().tenants().startMs();
     long nowMs = env.clock().nowMs();
     Times before = sent.get(new Sent(peer, researcher));
     long readyMs =
         !has(peer, researcher)
             ? nowMs + Timings.STARTS_OF_PATIENCE * startMs
             : before == null ? nowMs : before.readyMs();
-    note(new Sent(peer, researcher), readyMs);
+    note(new Sent(peer, researcher), readyMs, isLoan);
     return Math.max(0, readyMs - nowMs);
   }
 
-  /** The peer has lent this one a task that it spawned. */
+  /** The peer runs the researcher's tasks. */
   void hosts(PeerId peer, OwnerId researcher) {
-    if (env.workers().tenants().startMs() > 0 && !peer.equals(env.self().peer())) {
-      note(new Sent(peer, researcher), env.clock().nowMs());
+    if (isWorthNoting(peer)) {
+      note(new Sent(peer, researcher), env.clock().nowMs(), true);
     }
   }
 
-  /** The peer has not taken that work after all. */
+  /** Those of {@link #of} that are not only checkers, or only warm from earlier work. */
+  List<PeerId> hostsOf(OwnerId researcher) {
+    long nowMs = env.clock().nowMs();
+    return sent.entrySet().stream()
+        .filter(it -> it.getKey().researcher().equals(researcher))
+        .filter(it -> it.getValue().hostsUntilMs() > nowMs)
+        .map(it -> it.getKey().peer())
+        .filter(members::isAlive)
+        .toList();
+  }
+
+  /** The peer has not taken that work after all. A host is only busy. */
   void refusedBy(PeerId peer, OwnerId researcher) {
-    sent.remove(new Sent(peer, researcher));
+    sent.computeIfPresent(
+        new Sent(peer, researcher), (_, it) -> it.hostsUntilMs() > env.clock().nowMs() ? it : null);
   }
 
   boolean has(PeerId peer, OwnerId researcher) {
@@ -166,6 +194,6 @@ final class WarmPeers {
   }
 
   private boolean isRecent(Times times) {
-    return times.lastMs() > env.clock().nowMs() - SENT_MS;
+    return times.untilMs() > env.clock().nowMs();
   }
 }

@@ -85,11 +85,28 @@ public interface WorkMatcher {
   /** The peer has not taken the work that it was sent. */
   default void refusedBy(PeerId peer, OwnerId researcher) {}
 
-  /** Who checks the job. */
-  Crew crewOf(Job job);
+  /** Whether the grid has more peers than can all keep in touch. */
+  default boolean isGridLarge() {
+    return false;
+  }
 
-  /** The peer has asked for a check, so it has tasks of a job whose files are here. */
-  void checksFor(PeerId host);
+  /** Whether so many researchers share a large grid that a peer had best serve only a few. */
+  default boolean isGridDivided() {
+    return false;
+  }
+
+  /** This peer has a batch of the researcher's, so it should know of their other hosts. */
+  default void needsCheckers(OwnerId researcher) {}
+
+  /** Whether this peer has lately run the researcher's tasks, and not only checked them. */
+  default boolean isHosting(OwnerId researcher) {
+    return false;
+  }
+
+  /**
+   * This peer has taken a check from that one, which so has tasks of a job whose files are here.
+   */
+  default void checksFor(PeerId host, OwnerId researcher) {}
 
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);

@@ -3,7 +3,7 @@
  * peer on few jobs.
  *
  * <p>Every message is a hint, so a lost or false one costs only time. A thief asks for no more
- * tasks than it can start. A crew follows from keys that the operator made, and is only a
- * preference: a peer that stays idle takes any job.
+ * tasks than it can start. Keeping a peer to few jobs is only a preference: a peer that stays idle
+ * takes any job.
  */
 package quarry.core.stealing;

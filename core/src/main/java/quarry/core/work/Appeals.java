@@ -97,14 +97,12 @@ final class Appeals {
       waitedTicks = 0;
       gapTicks = Math.min(gapTicks + 1, MAX_GAP_TICKS);
       Job job = share.job;
-      matcher
-          .crewOf(job)
-          .sample(
-              share.site.services().standing().members(),
-              env.random(),
-              job.runtime(),
-              1,
-              it -> !hosts.containsKey(it.peer()))
+      share
+          .site
+          .services()
+          .standing()
+          .members()
+          .sampleWith(job.runtime(), 1, it -> !hosts.containsKey(it.peer()))
           .forEach(it -> asked.add(it.peer()));
     }
     asked.forEach(this::send);

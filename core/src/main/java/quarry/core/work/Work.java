@@ -286,10 +286,6 @@ public final class Work {
           certifier.receive(from, message);
       case SHOW -> batchAuditor.receive(from, message);
       case KIND_NOT_SET -> ignoreUnknown();
-      case REQUEST -> {
-        checker.receive(from, message);
-        finder().checksFor(from.peer());
-      }
       default -> checker.receive(from, message);
     }
   }

@@ -9,7 +9,6 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
-import quarry.core.stealing.Crew;
 import quarry.core.stealing.Demand;
 import quarry.core.stealing.WorkMatcher;
 import quarry.core.stealing.Workload;
@@ -70,14 +69,6 @@ final class RandomStealing implements WorkMatcher {
   public int thievesWaiting() {
     return 0;
   }
-
-  @Override
-  public Crew crewOf(Job job) {
-    return Crew.WHOLE_GRID;
-  }
-
-  @Override
-  public void checksFor(PeerId host) {}
 
   @Override
   public boolean isRich(OwnerId researcher) {

@@ -7,19 +7,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import quarry.core.Script;
-import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Person;
 import quarry.core.job.Job;
 import quarry.core.kernel.ForwardingWorkers;
-import quarry.core.kernel.Timings;
-import quarry.core.stealing.Crew;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
+import quarry.wire.CheckMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -86,7 +83,7 @@ class DeckTest {
     grid.start();
     Host own = hosts.getFirst();
     CheckerDraw mixed =
-        new CheckerDraws(own.machine().env(), own.peer().membership().members()).of(RUNTIME);
+        new CheckerDraw(own.machine().env(), own.peer().membership().members(), RUNTIME);
     for (int draw = 0; draw < 100; draw++) {
       mixed.draw(1, _ -> true);
     }
@@ -102,19 +99,30 @@ class DeckTest {
   }
 
   @Test
-  void aCrewThatIsUsedUpIsWidenedAndLaterNarrowedAgain() {
-    Grid grid = new Grid(1, Fleet.uniform(70)).start();
-    Host own = grid.hosts().getFirst();
-    Crew crew = Crew.of(own.machine().identity().owner(), 0, 0.2);
-    CheckerDraw ofCrew =
-        new CheckerDraw(own.machine().env(), own.peer().membership().members(), "").from(crew);
-    Predicate<Identity> beyond = it -> !crew.contains(it.owner());
+  void aHostHasATurnForEachOfUpToFourCoresWhateverWaitsItClaims() {
+    List<PeerId> hosts = List.of(script.id(1), script.id(2), script.id(3));
+    List<Integer> cores = List.of(1, 2, 64);
+    deck.among(() -> hosts);
+    Map<PeerId, Integer> turns = new HashMap<>();
+    for (int batch = 0; batch < 700; batch++) {
+      PeerId drawn = deck.draw(1, _ -> true).getFirst().member().peer();
+      int index = hosts.indexOf(drawn);
+      var answer = CheckMessage.newBuilder().setWaitMs(index == 2 ? 0 : 5_000);
+      deck.heard(drawn, answer.setCores(cores.get(index)).build());
+      turns.merge(drawn, 1, Integer::sum);
+    }
+    assertThat(turns.get(hosts.get(0))).isBetween(95, 105);
+    assertThat(turns.get(hosts.get(1))).isBetween(195, 205);
+    assertThat(turns.get(hosts.get(2))).isBetween(395, 405);
+  }
 
-    assertThat(ofCrew.draw(1, beyond)).isEmpty();
-    assertThat(grid.world().runUntil(() -> !ofCrew.draw(1, beyond).isEmpty(), 5_000)).isTrue();
-
-    grid.world().runFor(Timings.WIDENED_MS);
-    assertThat(ofCrew.draw(1, beyond)).isEmpty();
+  @Test
+  void aHostThatSaysThatItIsFullIsNotSentABatch() {
+    deck.among(() -> List.of(script.id(1), script.id(2)));
+    deck.heard(script.id(1), CheckMessage.newBuilder().setFullMs(5_000).build());
+    for (int draw = 0; draw < 20; draw++) {
+      assertThat(deck.draw(1, _ -> true).getFirst().member().peer()).isEqualTo(script.id(2));
+    }
   }
 
   private static void announce(Host host, List<String> names) {

@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.OwnerId;
-import quarry.core.members.Arc;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
@@ -61,18 +60,6 @@ class ChoosingTest {
         .map(Member::owner)
         .distinct()
         .toList();
-  }
-
-  @Test
-  void aDrawFromAnArcFindsItsPeersAndNoOthers() {
-    for (Hash key : keys(30).toList()) {
-      Arc arc = Arc.of(key.a(), 0.2);
-      List<Member> onIt = new ArrayList<>(view.all());
-      onIt.removeIf(it -> !arc.contains(it.owner()) || it.peer().equals(grid.machine(0).id()));
-      assertThat(onIt.stream().map(Member::owner).distinct().count()).isBetween(20L, 60L);
-      assertThat(view.sampleIn(arc, "", 1000, _ -> true)).hasSameElementsAs(onIt);
-      assertThat(view.sampleIn(arc, "", 3, _ -> true)).hasSize(3).isSubsetOf(onIt);
-    }
   }
 
   @Test

@@ -7,10 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.PeerId;
-import quarry.core.members.Arc;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.sim.world.Machine;
@@ -154,32 +152,6 @@ class UnlistedTest {
     // They are 1.8% of the grid, and 12% of the list.
     assertThat(byLiars / drawn.size()).isBetween(0.013, 0.026);
     assertThat(drawn.stream().map(Member::peer).distinct().count()).isGreaterThan(1100);
-  }
-
-  @Test
-  void anArcsPeersAreAllFound() {
-    form(STEADY);
-    Machine asker = grid.machine(700);
-    Arc arc = Arc.of(-1L << 59, 0.06);
-    grid.world.runUntil(() -> !grid.view(asker).sampleIn(arc, "", 500, _ -> true).isEmpty(), 3000);
-    assertThat(grid.view(asker).sampleIn(arc, "", 500, _ -> true).stream().map(Member::peer))
-        .hasSizeGreaterThan(50)
-        .containsExactlyInAnyOrderElementsOf(
-            grid.where(it -> arc.contains(it.identity().owner()) && !it.equals(asker)).stream()
-                .map(Machine::id)
-                .toList());
-  }
-
-  @Test
-  void aPeerThatTurnsToEverMoreArcsAsksFewRegistrars() {
-    form(STEADY);
-    Machine asker = grid.machine(700);
-    long before = asker.monitor().value("members_segments_fetched");
-    for (long first : new SplittableRandom(1).longs(600).toArray()) {
-      grid.view(asker).sampleIn(Arc.of(first, 0.1), "", 8, _ -> true);
-      grid.world.runFor(100);
-    }
-    assertThat(asker.monitor().value("members_segments_fetched") - before).isBetween(16L, 35L);
   }
 
   @Test

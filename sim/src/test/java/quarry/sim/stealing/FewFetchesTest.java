@@ -19,7 +19,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.ForwardingWorkers;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.stealing.Crew;
 import quarry.model.Hash;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -37,7 +36,7 @@ import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
 /** A full grid of whole peers, with many researchers. */
-class CrewsTest {
+class FewFetchesTest {
   private static final int PEERS = 96;
   private static final int RESEARCHERS = 16;
   private static final long FILL_MS = 20_000;
@@ -128,7 +127,7 @@ class CrewsTest {
 
   @Test
   @ExpectedToFail(
-      value = "so small a crew gives it a third to a half of its share",
+      value = "so few hosts give it a third to a half of its share",
       withExceptions = AssertionError.class)
   void andGetsMostOfItsShare() {
     assertThat(runWithMuchCode(1.5).isClosed()).isTrue();
@@ -181,8 +180,7 @@ class CrewsTest {
     }
     grid.world().runFor(3_000);
 
-    // Each peer also fetches the jobs in whose crews it may be.
-    assertThat(fetches.size()).isBetween(PEERS / 2, 4 * PEERS);
+    assertThat(fetches.size()).isBetween(PEERS / 2, 2 * PEERS);
   }
 
   private static CheckMessage.Builder checkOfWhole(Env liar, Job job) {
@@ -207,31 +205,34 @@ class CrewsTest {
   }
 
   @Test
-  void checkersComeFromTheCrewAndPanelsFromTheWholeGrid() {
+  void checkersComeFromTheHostsAndPanelsFromTheWholeGrid() {
     grid.hosts()
         .subList(PEERS - 3, PEERS)
         .forEach(host -> Cast.alone(host, Lie.ALWAYS_WRONG, Grid.SETTLE_MS + FILL_MS + 5_000));
-    fill();
+    Set<List<Object>> given = new HashSet<>();
     List<Boolean> checkers = new ArrayList<>();
     List<Boolean> panellists = new ArrayList<>();
-    Env env = grid.hosts().getFirst().machine().env();
     grid.world()
         .network()
         .filter((_, to, message) -> {
-          if (message.getWork().getCheck().hasRequest()) {
+          if (message.getWork().getLoan().hasLend()) {
+            given.add(List.of(to, message.getWork().getLoan().getLend().getSubmission()));
+          } else if (message.getWork().getCheck().hasRequest()) {
             CheckMessage.Request request = message.getWork().getCheck().getRequest();
-            Job job = Job.verify(request.getSubmission(), env.trust().signatures());
-            Crew widened = Crew.of(job.owner(), env.clock().wallMs(), 0.25);
             (request.getDispute() ? panellists : checkers)
-                .add(widened.contains(to.identity().owner()));
+                .add(!given.add(List.of(to, request.getSubmission())));
           }
           return true;
         });
+    fill();
+    checkers.clear();
     grid.world().runFor(4_000);
 
-    assertThat(checkers).filteredOn(inCrew -> !inCrew).hasSizeLessThan(checkers.size() / 20);
+    assertThat(checkers).filteredOn(hasTheJob -> !hasTheJob).hasSizeLessThan(checkers.size() / 20);
     grid.world().runFor(8_000);
-    assertThat(panellists).filteredOn(inCrew -> inCrew).hasSizeLessThan(panellists.size() / 2);
+    assertThat(panellists)
+        .filteredOn(hasTheJob -> hasTheJob)
+        .hasSizeLessThan(panellists.size() / 2);
   }
 
   private Order submit(JobSpec spec) {
