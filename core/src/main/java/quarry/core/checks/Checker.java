@@ -577,6 +577,11 @@ public final class Checker {
     }
 
     @Override
+    public List<PeerId> hosts() {
+      return List.of(key.requester());
+    }
+
+    @Override
     public boolean isOwnerServed() {
       return stepsOf(owner) > 0;
     }

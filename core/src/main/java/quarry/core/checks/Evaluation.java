@@ -7,6 +7,7 @@ import quarry.core.facts.CopyRoom;
 import quarry.core.facts.Derivation;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.facts.RemainingGraph;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Signatures;
 import quarry.core.job.Job;
 import quarry.core.kernel.Network;
@@ -27,6 +28,11 @@ final class Evaluation implements QueuedStep.Errand {
     void queue(Evaluation evaluation, List<Payload> payloads, long micros);
 
     void ran(long micros);
+
+    /** Who has run the item before. */
+    default List<PeerId> hosts() {
+      return List.of();
+    }
 
     /** Whether a step that the same owner asked for has a core. */
     boolean isOwnerServed();
@@ -156,6 +162,11 @@ final class Evaluation implements QueuedStep.Errand {
   @Override
   public boolean mayRunBeside() {
     return !batch.isOwnerCrowding();
+  }
+
+  @Override
+  public List<PeerId> readers() {
+    return batch.hosts();
   }
 
   boolean isRunning() {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.Workers;
@@ -53,6 +54,11 @@ public final class QueuedStep {
     /** Whether it may start beside the slots, if it is expected to be quick. */
     default boolean mayRunBeside() {
       return true;
+    }
+
+    /** Peers that have run the same step, and so have the inputs that it reads. */
+    default List<PeerId> readers() {
+      return List.of();
     }
 
     /** It will run here, and its payloads are on their way. */

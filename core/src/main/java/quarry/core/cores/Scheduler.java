@@ -54,7 +54,7 @@ public final class Scheduler {
     this.env = env;
     this.payloads = payloads;
     this.settle = settle;
-    inputFetcher = (job, chunks, done) -> payloads.fetchFiles(job, chunks, List.of(), done);
+    inputFetcher = payloads::fetchFiles;
     slots = new Slots(env.clock(), env.workers());
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
     tenancy =
@@ -429,7 +429,13 @@ public final class Scheduler {
           }
         };
     queuedStep.inputs =
-        new StepInputs(env, payloads, inputFetcher, queuedStep.account.job.id(), listener);
+        new StepInputs(
+            env,
+            payloads,
+            inputFetcher,
+            queuedStep.account.job.id(),
+            queuedStep.errand.readers(),
+            listener);
     step.supplyFrom(queuedStep.inputs);
   }
 

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Workers;
@@ -49,6 +50,7 @@ final class StepInputs implements Workers.InputSupply {
   private final Payloads payloads;
   private final InputFetcher fetcher;
   private final Hash job;
+  private final List<PeerId> readers;
   private final Listener listener;
   private final Deque<Payloads.Hold> prefetches = new ArrayDeque<>(0);
   private Payloads.Hold awaited = () -> {};
@@ -58,7 +60,14 @@ final class StepInputs implements Workers.InputSupply {
   private int ranges;
   private boolean closed;
 
-  StepInputs(Env env, Payloads payloads, InputFetcher fetcher, Hash job, Listener listener) {
+  StepInputs(
+      Env env,
+      Payloads payloads,
+      InputFetcher fetcher,
+      Hash job,
+      List<PeerId> readers,
+      Listener listener) {
+    this.readers = readers;
     this.fetcher = fetcher;
     this.env = env;
     this.payloads = payloads;
@@ -69,7 +78,7 @@ final class StepInputs implements Workers.InputSupply {
   @Override
   public void prefetch(List<Payload> chunks) {
     if (!closed && payloads.missingBytes(chunks) > 0) {
-      prefetches.add(fetcher.fetch(job, chunks, _ -> {}));
+      prefetches.add(fetcher.fetch(job, chunks, readers, _ -> {}));
       if (prefetches.size() > MAX_PREFETCHES) {
         prefetches.remove().release();
       }
@@ -93,6 +102,7 @@ final class StepInputs implements Workers.InputSupply {
           fetcher.fetchRange(
               job,
               range,
+              readers,
               bytes -> {
                 if (bytes.isEmpty()) {
                   whole.run();
@@ -115,7 +125,7 @@ final class StepInputs implements Workers.InputSupply {
     repeats = chunk.equals(last) ? repeats + 1 : 0;
     last = chunk;
     Payloads.Hold before = awaited;
-    awaited = fetcher.fetch(job, List.of(chunk), fetched -> ended(fetched, arrived));
+    awaited = fetcher.fetch(job, List.of(chunk), readers, fetched -> ended(fetched, arrived));
     before.release();
   }
 

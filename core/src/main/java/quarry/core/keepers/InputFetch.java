@@ -2,6 +2,7 @@ package quarry.core.keepers;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import quarry.core.identity.PeerId;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
@@ -22,13 +23,16 @@ final class InputFetch implements Payloads.Hold {
       KeeperSearch sources,
       Hash job,
       List<Payload> chunks,
+      List<PeerId> readers,
       Consumer<Payloads.Fetched> done) {
     this.payloads = payloads;
     this.sources = sources;
     this.job = job;
     this.chunks = chunks;
     this.done = done;
-    hold = payloads.fetchFiles(job, chunks, sources.likely(job), this::firstEnded);
+    List<PeerId> likely =
+        Stream.concat(readers.stream(), sources.likely(job).stream()).distinct().toList();
+    hold = payloads.fetchFiles(job, chunks, likely, this::firstEnded);
   }
 
   @Override

@@ -1,13 +1,17 @@
 package quarry.core.keepers;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.cores.InputFetcher;
@@ -25,8 +29,8 @@ import quarry.wire.Payload;
 import quarry.wire.RangeMessage;
 
 /**
- * Asks for and serves short ranges of chunks, each with its proof. It only saves bytes: whenever it
- * fails, the whole chunk is fetched.
+ * Asks for and serves short ranges of chunks, each with its proof. A host serves what it has
+ * fetched to its checkers. It only saves bytes: whenever it fails, the whole chunk is fetched.
  */
 final class InputRanges {
   private static final long PATIENCE_MS = 1_500;
@@ -34,6 +38,11 @@ final class InputRanges {
 
   /** More than the keepers that lack any one chunk, with a liar and some that are not keepers. */
   private static final int MAX_ASKED = 8;
+
+  /** Short reads that follow each other fetch so many times as much each time. */
+  private static final int READ_AHEAD_FACTOR = 2;
+
+  private static final int MAX_READ_AHEAD_BYTES = 32 << 10;
 
   private static final int MAX_SILENCES = 2;
   private static final long OVERHEAD_BYTES = 1000;
@@ -65,7 +74,8 @@ final class InputRanges {
 
   private final KeeperContext keeperContext;
   private final Lru<Payload, BlockTree> trees = new Lru<>(MAX_TREES);
-  private final Map<Long, Request> requests = new HashMap<>();
+  private final RangeCache cache = new RangeCache();
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
 
   /** By job. The next read is likely in the same segment. */
   private final Lru<Hash, PeerId> lastSource = new Lru<>(MAX_REMEMBERED);
@@ -83,28 +93,29 @@ final class InputRanges {
     this.keeperContext = keeperContext;
   }
 
-  /** The callback gets the bytes, or none. It runs once, later, unless the hold is released. */
-  Payloads.Hold fetch(Hash job, InputRange range, List<PeerId> sources, Consumer<ByteString> done) {
-    boolean isPaidFor = rents.computeIfAbsent(range.getChunk(), _ -> new Rent()).paysFor(range);
-    PeerId last = lastSource.get(job);
-    Iterator<PeerId> inOrder =
-        sources.stream()
-            .filter(peer -> !peer.equals(keeperContext.self()))
-            .sorted(
-                Comparator.<PeerId, Boolean>comparing(peer ->
-                        keeperContext.nowMs() < doubtedUntilMs.getOrDefault(peer, Long.MIN_VALUE))
-                    .thenComparing(peer -> !peer.equals(last)))
-            .limit(isPaidFor ? 0 : MAX_ASKED)
-            .toList()
-            .iterator();
-    Request request = new Request(job, range, inOrder, done);
-    request.askNext();
+  /**
+   * The callback gets the bytes, or none. It runs once, later, unless the hold is released.
+   *
+   * @param readers peers that have just read the range, and so are asked before the keepers
+   */
+  Payloads.Hold fetch(
+      Hash job,
+      InputRange range,
+      List<PeerId> readers,
+      List<PeerId> keepers,
+      Consumer<ByteString> done) {
+    Request request = new Request(job, range, readers, keepers, done);
+    // The cores of one peer mostly read side by side.
+    requests.values().stream()
+        .filter(other -> other.willBring(range))
+        .findFirst()
+        .ifPresentOrElse(other -> other.followers.add(request), request::start);
     return request;
   }
 
   void receive(Identity from, RangeMessage message) {
     if (message.hasWanted()) {
-      serve(from, message.getCall(), message.getWanted());
+      serve(from, message);
       return;
     }
     Request request = requests.get(message.getCall());
@@ -113,28 +124,46 @@ final class InputRanges {
     }
   }
 
-  private void serve(Identity asker, long call, InputRange range) {
+  private void serve(Identity asker, RangeMessage ask) {
+    InputRange range = ask.getWanted();
     Malformed.unless(BlockTree.isSound(range), "no such range");
-    RangeMessage.Builder answer = RangeMessage.newBuilder().setCall(call);
-    Consumer<@Nullable ByteString> reply =
-        chunk -> {
-          if (chunk != null && chunk.size() == range.getChunk().getSize()) {
-            answer
-                .setData(chunk.substring(range.getOffset(), range.getOffset() + range.getSize()))
-                .setProof(
-                    trees
-                        .computeIfAbsent(range.getChunk(), _ -> new BlockTree(chunk))
-                        .proof(range));
+    Consumer<RangeCache.@Nullable Piece> reply =
+        piece -> {
+          RangeMessage.Builder answer = RangeMessage.newBuilder().setCall(ask.getCall());
+          if (piece != null) {
+            int ahead = Math.clamp(ask.getAhead(), 0, MAX_READ_AHEAD_BYTES);
+            int size = range.getSize() + ahead - ahead % BlockTree.BLOCK_BYTES;
+            InputRange given = withSize(range, Math.min(size, piece.end() - range.getOffset()));
+            answer.setData(piece.bytesOf(given)).setProof(piece.tree().proof(given));
           }
           keeperContext.send(asker.peer(), KeepersMessage.newBuilder().setRange(answer));
         };
-    if (keeperContext.payloads().isHere(range.getChunk())
-        && range.getSize() <= InputFetcher.MAX_RANGE_BYTES
-        && affords(asker.owner())) {
-      keeperContext.payloads().read(range.getChunk(), reply);
-    } else {
+    RangeCache.Piece cached = cache.covering(range);
+    if ((cached == null && !keeperContext.payloads().isHere(range.getChunk()))
+        || range.getSize() > InputFetcher.MAX_RANGE_BYTES
+        || !affords(asker.owner())) {
       reply.accept(null);
+    } else if (cached != null) {
+      reply.accept(cached);
+    } else {
+      keeperContext.env().monitor().count("keepers_ranges_read", 1);
+      keeperContext
+          .payloads()
+          .read(range.getChunk(), chunk -> reply.accept(whole(range.getChunk(), chunk)));
     }
+  }
+
+  private RangeCache.@Nullable Piece whole(Payload chunk, @Nullable ByteString bytes) {
+    return bytes == null || bytes.size() != chunk.getSize()
+        ? null
+        : new RangeCache.Piece(
+            InputRange.newBuilder().setChunk(chunk).setSize(bytes.size()).build(),
+            bytes,
+            trees.computeIfAbsent(chunk, _ -> new BlockTree(bytes)));
+  }
+
+  private static InputRange withSize(InputRange range, int size) {
+    return range.toBuilder().setSize(size).build();
   }
 
   private boolean affords(OwnerId owner) {
@@ -151,24 +180,69 @@ final class InputRanges {
     private final long call = ++calls;
     private final Hash job;
     private final InputRange range;
-    private final Iterator<PeerId> sources;
+    private final List<PeerId> readers;
+    private final List<PeerId> keepers;
+    private final List<Request> followers = new ArrayList<>(0);
     private final Consumer<ByteString> done;
     private Clock.Timer timer = () -> {};
     private @Nullable PeerId asked;
+    private Iterator<PeerId> sources = Collections.emptyIterator();
+    private int ahead;
     private int silences;
 
-    Request(Hash job, InputRange range, Iterator<PeerId> sources, Consumer<ByteString> done) {
+    Request(
+        Hash job,
+        InputRange range,
+        List<PeerId> readers,
+        List<PeerId> keepers,
+        Consumer<ByteString> done) {
       this.job = job;
       this.range = range;
-      this.sources = sources;
+      this.readers = readers;
+      this.keepers = keepers;
       this.done = done;
       requests.put(call, this);
+    }
+
+    boolean willBring(InputRange other) {
+      return asked != null
+          && other.getChunk().equals(range.getChunk())
+          && other.getOffset() >= range.getOffset()
+          && other.getOffset() + other.getSize() <= range.getOffset() + range.getSize() + ahead;
+    }
+
+    void start() {
+      RangeCache.Piece cached = cache.covering(range);
+      if (cached != null) {
+        timer = keeperContext.env().clock().after(0, () -> end(cached.bytesOf(range)));
+        return;
+      }
+      int fetchedBytes =
+          Math.min(READ_AHEAD_FACTOR * cache.sizeBefore(range), MAX_READ_AHEAD_BYTES);
+      ahead = Math.max(0, fetchedBytes - range.getSize());
+      boolean isPaidFor = rents.computeIfAbsent(range.getChunk(), _ -> new Rent()).paysFor(range);
+      PeerId last = lastSource.get(job);
+      sources =
+          Stream.concat(readers.stream(), keepers.stream())
+              .distinct()
+              .filter(peer -> !peer.equals(keeperContext.self()))
+              .sorted(
+                  Comparator.<PeerId, Boolean>comparing(peer ->
+                          keeperContext.nowMs() < doubtedUntilMs.getOrDefault(peer, Long.MIN_VALUE))
+                      .thenComparing(peer -> !readers.contains(peer))
+                      .thenComparing(peer -> !peer.equals(last)))
+              .limit(isPaidFor ? 0 : MAX_ASKED)
+              .toList()
+              .iterator();
+      askNext();
     }
 
     @Override
     public void release() {
       timer.cancel();
-      requests.remove(call);
+      if (requests.remove(call, this)) {
+        followers.stream().filter(it -> requests.containsKey(it.call)).forEach(Request::start);
+      }
     }
 
     void askNext() {
@@ -179,19 +253,28 @@ final class InputRanges {
         timer = keeperContext.env().clock().after(0, () -> end(ByteString.EMPTY));
         return;
       }
-      RangeMessage.Builder ask =
-          RangeMessage.newBuilder().setCall(call).setWanted(range.toBuilder().clearBlockRoot());
+      InputRange wanted =
+          readers.contains(source) ? range : range.toBuilder().clearBlockRoot().build();
+      var ask = RangeMessage.newBuilder().setCall(call).setWanted(wanted).setAhead(ahead);
       keeperContext.send(source, KeepersMessage.newBuilder().setRange(ask));
       timer = keeperContext.env().clock().after(PATIENCE_MS, () -> passOver(source));
     }
 
     void answered(PeerId source, RangeMessage answer) {
-      if (answer.getData().isEmpty()) {
+      ByteString data = answer.getData();
+      InputRange given =
+          withSize(range, Math.clamp(data.size(), range.getSize(), range.getSize() + ahead));
+      BlockTree tree =
+          BlockTree.isSound(given) ? BlockTree.above(given, data, answer.getProof()) : null;
+      if (data.isEmpty()) {
         askNext();
-      } else if (BlockTree.proves(range, answer.getData(), answer.getProof())) {
-        lastSource.put(job, source);
+      } else if (tree != null) {
+        if (!readers.contains(source)) {
+          lastSource.put(job, source);
+        }
+        cache.add(new RangeCache.Piece(given, data, tree));
         keeperContext.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
-        end(answer.getData());
+        end(data.substring(0, range.getSize()));
       } else {
         keeperContext.env().monitor().count("keepers_false_ranges", 1);
         passOver(source);

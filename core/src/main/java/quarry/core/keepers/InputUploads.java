@@ -139,6 +139,7 @@ final class InputUploads {
         fetcher.fetch(
             Hash.from(request.getJobId()),
             List.of(part.getWhole()),
+            List.of(),
             _ -> keeperContext.env().payloadDisk().read(part, give));
     call.whenAnswered(hold::release);
     call.after(CommitteeQuery.LONGEST_MS, () -> give.accept(null));

@@ -37,13 +37,15 @@ final class KeeperSearch implements InputFetcher {
   }
 
   @Override
-  public Payloads.Hold fetch(Hash job, List<Payload> chunks, Consumer<Payloads.Fetched> done) {
-    return new InputFetch(keeperContext.payloads(), this, job, chunks, done);
+  public Payloads.Hold fetch(
+      Hash job, List<Payload> chunks, List<PeerId> readers, Consumer<Payloads.Fetched> done) {
+    return new InputFetch(keeperContext.payloads(), this, job, chunks, readers, done);
   }
 
   @Override
-  public Payloads.Hold fetchRange(Hash job, InputRange range, Consumer<ByteString> done) {
-    return ranges.fetch(job, range, likely(job), done);
+  public Payloads.Hold fetchRange(
+      Hash job, InputRange range, List<PeerId> readers, Consumer<ByteString> done) {
+    return ranges.fetch(job, range, readers, likely(job), done);
   }
 
   /** From the member list alone. */

@@ -25,19 +25,31 @@ public final class BlockTree {
   private static final byte LEAF = 0;
   private static final byte NODE = 1;
 
-  /** The hashes of each level in a row, from the leaves up to the root. */
-  private final List<byte[]> levels = new ArrayList<>();
-
-  public BlockTree(ByteString chunk) {
-    MessageDigest digest = PayloadHash.digestFor(chunk.size());
-    levels.add(leaves(chunk, digest));
-    while (levels.getLast().length > Hash.BYTES) {
-      levels.add(parents(levels.getLast(), digest));
+  /** The hashes of one level in a row, from that of the node {@code first}. */
+  private record Row(int first, byte[] hashes) {
+    void copyTo(ByteArrayOutputStream proof, int node) {
+      int at = (node - first) * Hash.BYTES;
+      if (at < hashes.length) {
+        proof.write(hashes, at, Hash.BYTES);
+      }
     }
   }
 
+  /** From the leaves up to the root. */
+  private final List<Row> levels = new ArrayList<>();
+
+  public BlockTree(ByteString chunk) {
+    MessageDigest digest = PayloadHash.digestFor(chunk.size());
+    levels.add(new Row(0, leaves(chunk, digest)));
+    while (levels.getLast().hashes().length > Hash.BYTES) {
+      levels.add(new Row(0, parents(levels.getLast().hashes(), digest)));
+    }
+  }
+
+  private BlockTree() {}
+
   public ByteString root() {
-    return ByteString.copyFrom(levels.getLast());
+    return ByteString.copyFrom(levels.getLast().hashes());
   }
 
   /**
@@ -67,17 +79,17 @@ public final class BlockTree {
         && (end == chunkBytes || (end < chunkBytes && end % BLOCK_BYTES == 0));
   }
 
-  /** For a sound range of this chunk: the hashes beside it, from the leaves up. */
+  /** For a sound range of what this is the tree of: the hashes beside it, from the leaves up. */
   public ByteString proof(InputRange range) {
     ByteArrayOutputStream proof = new ByteArrayOutputStream();
     int from = firstBlock(range);
     int to = endBlock(range);
-    for (byte[] level : levels) {
+    for (Row level : levels) {
       if (from % 2 == 1) {
-        proof.write(level, (from - 1) * Hash.BYTES, Hash.BYTES);
+        level.copyTo(proof, from - 1);
       }
-      if (to % 2 == 1 && to * Hash.BYTES < level.length) {
-        proof.write(level, to * Hash.BYTES, Hash.BYTES);
+      if (to % 2 == 1) {
+        level.copyTo(proof, to);
       }
       from /= 2;
       to = (to + 1) / 2;
@@ -87,9 +99,15 @@ public final class BlockTree {
 
   /** Whether these are a sound range's bytes. The data and the proof may be anything. */
   public static boolean proves(InputRange range, ByteString data, ByteString proof) {
+    return above(range, data, proof) != null;
+  }
+
+  /** The part of the tree that proves any part of that range, or null unless {@link #proves}. */
+  public static @Nullable BlockTree above(InputRange range, ByteString data, ByteString proof) {
     if (data.size() != range.getSize()) {
-      return false;
+      return null;
     }
+    BlockTree tree = new BlockTree();
     MessageDigest digest = PayloadHash.digestFor(data.size());
     ByteBuffer beside = proof.asReadOnlyByteBuffer();
     byte[] nodes = leaves(data, digest);
@@ -101,16 +119,18 @@ public final class BlockTree {
       int left = from % 2 * Hash.BYTES;
       int right = to < width ? to % 2 * Hash.BYTES : 0;
       if (beside.remaining() < left + right) {
-        return false;
+        return null;
       }
       byte[] row = new byte[left + nodes.length + right];
       beside.get(row, 0, left).get(row, left + nodes.length, right);
       System.arraycopy(nodes, 0, row, left, nodes.length);
+      tree.levels.add(new Row(from - from % 2, row));
       nodes = parents(row, digest);
       from /= 2;
       to = (to + 1) / 2;
     }
-    return !beside.hasRemaining() && range.getBlockRoot().equals(ByteString.copyFrom(nodes));
+    tree.levels.add(new Row(0, nodes));
+    return !beside.hasRemaining() && range.getBlockRoot().equals(tree.root()) ? tree : null;
   }
 
   private static int firstBlock(InputRange range) {

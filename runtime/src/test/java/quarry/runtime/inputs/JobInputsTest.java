@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -317,6 +318,13 @@ class JobInputsTest {
         assertThat(BlockTree.isSound(range) && BlockTree.proves(range, data, proof)).isTrue();
         assertThat(BlockTree.proves(range, noise(-i - 1, data.size()), proof)).isFalse();
         assertThat(BlockTree.proves(range, data, proof.substring(1))).isFalse();
+
+        int skipped = random.nextInt(data.size()) / BlockTree.BLOCK_BYTES * BlockTree.BLOCK_BYTES;
+        int size = Math.min(data.size() - skipped, BlockTree.BLOCK_BYTES * random.nextInt(1, 9));
+        InputRange part =
+            range.toBuilder().setOffset(range.getOffset() + skipped).setSize(size).build();
+        assertThat(Objects.requireNonNull(BlockTree.above(range, data, proof)).proof(part))
+            .isEqualTo(tree.proof(part));
       }
     }
   }
