@@ -95,7 +95,8 @@ final class JobFetches {
   boolean lacksHosts(Demand demand) {
     double coresEach = Math.max(1, shares.total() / members.size());
     double share = shares.sharesOf(demand.researcher()) * shares.level();
-    return shares.gridCores(demand) < STARVED_BELOW * shares.level() && warmPeers.of(demand.researcher()).size() * coresEach < share;
+    return shares.gridCores(demand) < STARVED_BELOW * shares.level()
+        && warmPeers.of(demand.researcher()).size() * coresEach < share;
   }
 
   /**
@@ -120,9 +121,9 @@ final class JobFetches {
     if (!divideTheGrid()
         || codeBytes(job) <= CHEAP_BYTES
         || warmPeers.has(thief, job.owner())
-        
-// A keeper knows no hosts, and its second runs would each start a new set of them.
-|| (isBackup ? standsStill(demand) : lacksHosts(demand))) {
+
+        // A keeper knows no hosts, and its second runs would each start a new set of them.
+        || (isBackup ? standsStill(demand) : lacksHosts(demand))) {
       return true;
     }
     double want = Math.max(0, 1 - shares.gridCores(demand) / shares.level());

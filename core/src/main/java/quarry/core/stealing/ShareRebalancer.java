@@ -61,7 +61,7 @@ final class ShareRebalancer {
   private static final long HOSTS_FIRST_MS = 10_000;
 
   /** Strangers grant most claims, and at the full pace the shares would swing. */
-  private static final int STRANGERS_TURN = 4;
+  private static final double STRANGERS_PART = 0.25;
 
   /** A busy peer starts a worker for a researcher who has missed the core time of so many. */
   private static final int OWED_STARTS = 20;
@@ -268,7 +268,8 @@ final class ShareRebalancer {
         spare.tasks() > 0
             && owedMs >= HOSTS_FIRST_MS
             && (cores == 0 || cores + ROUGH_CORES < Shares.OWED_BELOW * level);
-    for (PeerId peer : count == 0 ? List.<PeerId>of() : drawClaimed(spare, count, isNeedy)) {
+    for (PeerId peer :
+        count == 0 ? List.<PeerId>of() : drawClaimed(spare, count, urgency, isNeedy)) {
       env.monitor().count("stealing_claims_sent", 1);
       StealingMessages.send(env, peer, StealingMessage.newBuilder().setClaim(claim));
     }
@@ -276,17 +277,18 @@ final class ShareRebalancer {
   }
 
   /** Those who have a worker for the job, and strangers unless those will do. */
-  private List<PeerId> drawClaimed(Surplus spare, int count, boolean isNeedy) {
+  private List<PeerId> drawClaimed(Surplus spare, int count, double urgency, boolean isNeedy) {
     Demand demand = spare.demand();
     List<PeerId> warm = new ArrayList<>(warmPeers.of(demand.researcher()));
     Collections.shuffle(warm, env.random());
-    boolean takesStrangers =
-        !fetches.divideTheGrid()
-            || fetches.standsStill(demand)
-            || ((isNeedy || (spare.tasks() > 0 && fetches.lacksHosts(demand)))
-                && env.random().nextInt(STRANGERS_TURN) == 0);
-    List<Member> strangers =
-        takesStrangers ? members.sampleWith(demand.job().runtime(), count, _ -> true) : List.of();
+    double part =
+        !fetches.divideTheGrid() || fetches.standsStill(demand)
+            ? 1
+            : isNeedy || (spare.tasks() > 0 && fetches.lacksHosts(demand))
+                ? STRANGERS_PART / urgency
+                : 0;
+    int asked = (int) (part * count + env.random().nextDouble());
+    List<Member> strangers = members.sampleWith(demand.job().runtime(), asked, _ -> true);
     return Stream.concat(warm.stream().limit(count), strangers.stream().map(Member::peer))
         .distinct()
         .toList();
