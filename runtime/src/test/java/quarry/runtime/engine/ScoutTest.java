@@ -2,16 +2,16 @@ package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
-import quarry.wire.Outcome;
+import quarry.runtime.search.Memory;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.Vertex;
 
 /** A search whose best leaf is the last that a walk comes to. */
 class ScoutTest {
-  private static final int BITS = 22;
-
   /** Each zero costs more than all later ones together, so a walk from the left prunes nothing. */
   private static final String ONES =
       """
@@ -32,16 +32,29 @@ class ScoutTest {
       """;
 
   @Test
-  void theGridFindsItWithoutWalkingThere() throws Exception {
-    JobPackage job = TestJobs.source(ONES, String.valueOf(BITS));
-    Program program = TestJobs.load(job);
-    Crowd crowd = new Crowd(program, 1, 100_000).withoutLiars();
-    AtomicLong visits = new AtomicLong();
-    crowd.watcher = (_, report) -> visits.addAndGet(report.getTasks());
+  void theWorkerThatBeganItFindsThatLeafInItsNextStep() throws Exception {
+    JobPackage job = TestJobs.source(ONES, "30");
+    Program first = TestJobs.load(job);
+    Task search = firstTaskOf(step(first, job.root()));
+    StepReport begun = step(first, search);
+    Task part = firstTaskOf(begun);
 
-    Outcome outcome = TestJobs.with(program, _ -> crowd.solveInOrder(job.root()));
+    assertThat(begun.getLead().getRank()).isPositive();
+    assertThat(step(first.with(new Memory()), part).getLead().getRank()).isPositive();
+    assertThat(step(first, part).getLead().getRank()).isZero();
+  }
 
-    assertThat(TestJobs.answerOf(outcome)).isEqualTo(0.0);
-    assertThat(visits.get()).isLessThan(1 << BITS);
+  private static StepReport step(Program worker, Task task) throws Exception {
+    return TestJobs.with(
+        worker,
+        _ -> TestHost.run(worker, TestHost.order(task).setEager(true), () -> 10_000).getFirst());
+  }
+
+  private static Task firstTaskOf(StepReport report) {
+    return report.getGraph().getVerticesList().stream()
+        .filter(vertex -> vertex.getKind() == Vertex.Kind.SPAWN)
+        .findFirst()
+        .orElseThrow()
+        .getTask();
   }
 }
