@@ -1,6 +1,6 @@
 # Where a game's surplus visits come from
 
-**The problem.** `Score 7 6 32` made 4.39 billion visits on 16 cores, where the plain solver has 0.69 billion nodes, and was 2.0 times as fast. The aim was 5.3. **It is still a miss.**
+**The problem.** `Score 7 6 32` made 4.39 billion visits on 16 cores, where the plain solver has 0.69 billion nodes, and was 2.0 times as fast. The aim was 5.3. [Teams](teams.md) have since replaced this way for most games.
 [The first entry](search.md) has the design.
 
 **The method.** `GridModel`, among the runtime's tests, runs the real engine as 16 workers on one thread, each with its own table. Time is visits, a steal is free, and the proof is checked at the end.

@@ -2,7 +2,7 @@
 
 **The problem.** [Private tables](games.md) keep a game at about 2.5 times one thread on 16 workers. A model of another design reaches about 7: workers believe each other's large table entries,
 one holder keeps the top of the tree as a graph, and only the final proof is certified. But a crew of 256 holds five liars, and that model had never met one. This entry settles how a false entry is found and undone.
-**None of it is built yet.** All figures are from the model.
+All figures are from the model. [What was built](teams.md) keeps its audits, and has terms in place of its claims that name their children.
 
 ## The design that was chosen
 

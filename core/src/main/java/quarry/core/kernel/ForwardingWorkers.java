@@ -1,7 +1,9 @@
 package quarry.core.kernel;
 
 import java.util.List;
+import java.util.function.BiConsumer;
 import quarry.core.job.Job;
+import quarry.wire.Note;
 
 /** Stands before other workers, and passes on every call but {@link #run}. */
 public abstract class ForwardingWorkers implements Workers {
@@ -64,6 +66,16 @@ public abstract class ForwardingWorkers implements Workers {
   @Override
   public long longRunMs(long task) {
     return behind.longRunMs(task);
+  }
+
+  @Override
+  public void onNote(BiConsumer<Job, Note> listener) {
+    behind.onNote(listener);
+  }
+
+  @Override
+  public void hear(Job job, Note note) {
+    behind.hear(job, note);
   }
 
   @Override

@@ -2,9 +2,11 @@ package quarry.core.kernel;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import quarry.core.job.Job;
 import quarry.wire.InputRange;
+import quarry.wire.Note;
 import quarry.wire.Payload;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -77,6 +79,12 @@ public interface Workers {
   default long longRunMs(long task) {
     return 0;
   }
+
+  /** Names who takes the notes that workers send. It is called on the peer's thread. */
+  default void onNote(BiConsumer<Job, Note> listener) {}
+
+  /** Passes a note to the workers that have sent one in the job. */
+  default void hear(Job job, Note note) {}
 
   /** This peer has nothing more to do for the job, for now. */
   void forget(Job job);

@@ -445,6 +445,7 @@ final class Place implements QueuedStep.Errand {
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
     int stretch = node.isWanted() ? site.account().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
+    order.setHost(site.env().self().peer().bytes());
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
   }

@@ -76,6 +76,7 @@ public final class Work {
   private final Holdings holdings;
   private final Handover handover;
   private final Pause pause;
+  private final WorkerNotes notes;
   private final KeptRoots roots;
   private final Offers offers;
   private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
@@ -142,6 +143,7 @@ public final class Work {
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));
     handover = new Handover(env, holdings);
     pause = new Pause(env.clock(), scheduler.slots(), checker, handover);
+    notes = new WorkerNotes(env);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
     DisputeStore disputes = new DisputeStore(plain, lies);
     roots =
@@ -182,6 +184,7 @@ public final class Work {
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
     home.start();
+    env.workers().onNote(notes::send);
   }
 
   /** With no slots, running steps stop at once, and {@link Pause} gives the work up. */
@@ -242,6 +245,7 @@ public final class Work {
       case LEND -> holdings.borrow(from, message.getLend(), finder());
       case RENEW -> holdings.renew(from, message.getRenew());
       case RELEASE -> holdings.release(from, message.getRelease());
+      case NOTE -> notes.receive(from, message.getNote());
       case LEADS -> holdings.hear(from, message.getLeads());
       case APPEAL -> holdings.appealed(from, message.getAppeal());
       case GRANT -> holdings.granted(from, message.getGrant());

@@ -229,7 +229,7 @@ public final class LabPeer implements Hooks {
         env.withNetwork(recorder.wrap(network.wrap(env)))
             .withWorkers(
                 Misconduct.workers(
-                    recorded,
+                    new FalseClaims(recorded, () -> conduct.lie() != null),
                     new FalseSearches(
                         () -> conduct.lie(),
                         new Misbehaviour(() -> conduct, recorded, env),

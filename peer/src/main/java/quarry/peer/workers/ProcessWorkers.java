@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.LastTries;
@@ -21,6 +22,7 @@ import quarry.model.Join;
 import quarry.peer.disk.PayloadFiles;
 import quarry.runtime.codec.Titles;
 import quarry.runtime.worker.ChildProtocol;
+import quarry.wire.Note;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -79,6 +81,7 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
 
   private final Tenants tenants;
   private final Set<WorkerProcess> alive = ConcurrentHashMap.newKeySet();
+  private BiConsumer<Job, Note> notes = (_, _) -> {};
   private volatile boolean closed;
   private volatile String confinement = "";
 
@@ -254,6 +257,16 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
         ProcessWorkers.this.cancel(started);
       }
     };
+  }
+
+  @Override
+  public void onNote(BiConsumer<Job, Note> listener) {
+    notes = listener;
+  }
+
+  @Override
+  public void hear(Job job, Note note) {
+    alive.forEach(worker -> worker.hear(job, note));
   }
 
   @Override
@@ -468,6 +481,11 @@ public final class ProcessWorkers implements Workers, AutoCloseable {
     @Override
     public void reported(RunningStep step, StepReport report) {
       report(step, report);
+    }
+
+    @Override
+    public void said(Job job, Note note) {
+      notes.accept(job, note);
     }
 
     /** The collections of a full heap would stop every step in it for seconds. */

@@ -1,7 +1,9 @@
 package quarry.peer.workers;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import quarry.peer.disk.PayloadFiles;
 import quarry.wire.Blob;
 import quarry.wire.FromWorker;
 import quarry.wire.InputTree;
+import quarry.wire.Note;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.ToWorker;
@@ -28,6 +31,8 @@ final class WorkerProcess {
     void started(String confinement);
 
     void reported(RunningStep step, StepReport report);
+
+    void said(Job job, Note note);
 
     /** The step's task is filling the heap. */
     void crowds(RunningStep step);
@@ -70,6 +75,9 @@ final class WorkerProcess {
 
   /** By code and inputs, not by job. The one used longest ago is first. */
   private final LinkedHashMap<Program, Long> programs = new LinkedHashMap<>();
+
+  /** The jobs in which it has sent a note, and so takes them. */
+  private final Map<ByteString, Job> talksIn = new HashMap<>();
 
   private final WorkerPulse pulse = new WorkerPulse();
   private final PauseWatch pauses = new PauseWatch();
@@ -150,7 +158,15 @@ final class WorkerProcess {
     pipe.send(ToWorker.newBuilder().setCancelRun(run));
   }
 
+  void hear(Job job, Note note) {
+    if (talksIn.containsKey(job.id().bytes())) {
+      var heard = ToWorker.Heard.newBuilder().setJob(job.id().bytes()).setNote(note);
+      pipe.send(ToWorker.newBuilder().setHeard(heard));
+    }
+  }
+
   void forget(Job job) {
+    talksIn.remove(job.id().bytes());
     pipe.send(ToWorker.newBuilder().setForgetJob(job.id().bytes()));
     if (Program.of(job).bytes() > LARGE_PROGRAM_BYTES) {
       dropIfIdle(Program.of(job));
@@ -295,6 +311,10 @@ final class WorkerProcess {
       }
       return;
     }
+    if (message.hasSaid()) {
+      pass(message.getSaid());
+      return;
+    }
     if (message.hasWant()) {
       supply(message.getWant());
       return;
@@ -311,6 +331,18 @@ final class WorkerProcess {
         report = report.toBuilder().setFatal(true).build();
       }
       listener.reported(step, report);
+    }
+  }
+
+  private void pass(FromWorker.Said said) {
+    for (RunningStep step : runs.values()) {
+      if (step.job.id().bytes().equals(said.getJob())) {
+        talksIn.put(said.getJob(), step.job);
+      }
+    }
+    Job job = talksIn.get(said.getJob());
+    if (job != null) {
+      listener.said(job, said.getNote());
     }
   }
 

@@ -1,5 +1,6 @@
 package quarry.runtime.engine;
 
+import quarry.wire.Note;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 
@@ -45,6 +46,9 @@ public interface Host {
 
   /** Whether the step has become eager since it was ordered. */
   boolean isHurried();
+
+  /** Sends a note to another worker. Only a step whose order names its host does. */
+  default void post(Note note) {}
 
   /** A report with a begun vertex. The run goes on, as the step of that vertex's task. */
   void begun(StepReport report);

@@ -72,7 +72,7 @@ public final class MendedTasks {
           case EXPLORE, FINISH -> explore.getMaximise() ? Form.Goal.MAXIMUM : Form.Goal.MINIMUM;
           case NARROW, PROBE ->
               task.getNarrow().getWantsMove() ? Form.Goal.BEST_MOVE : Form.Goal.SCORE;
-          case LEAST, NEGATE, KIND_NOT_SET ->
+          case LEAST, NEGATE, CONFER, SEAT, PROOF, KIND_NOT_SET ->
               throw new Malformed("it is a part of a search that runs none of the job's code");
         };
     double limit = explore.getMaximise() ? -explore.getLimit() : explore.getLimit();

@@ -13,6 +13,7 @@ import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.search.Engine;
 import quarry.runtime.search.Incumbents;
 import quarry.runtime.search.SearchStep;
+import quarry.wire.Note;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
@@ -32,6 +33,8 @@ final class Searches implements Engine {
       return false;
     }
 
+    default void post(Note note) {}
+
     static Pacer of(Host host) {
       return new Pacer() {
         @Override
@@ -42,6 +45,11 @@ final class Searches implements Engine {
         @Override
         public boolean isHurried() {
           return host.isHurried();
+        }
+
+        @Override
+        public void post(Note note) {
+          host.post(note);
         }
       };
     }
@@ -108,6 +116,11 @@ final class Searches implements Engine {
   }
 
   @Override
+  public int depth() {
+    return running.getDepth();
+  }
+
+  @Override
   public boolean hasInput() {
     return !running.getInput().isEmpty();
   }
@@ -138,8 +151,9 @@ final class Searches implements Engine {
     caller.thrown = thrown;
     Rope input =
         shows.hasProbe() || shows.hasExplore() ? Rope.EMPTY : wire.unload(running.getInput());
-    return wire.outcome(
-        Failures.carrying(Failures.of(thrown, node), body(shows, problem).rope(), 0, input));
+    // Whether a team has tried the search is no part of its failure.
+    Rope task = body(shows.toBuilder().clearAlone().clearOrigin().build(), problem).rope();
+    return wire.outcome(Failures.carrying(Failures.of(thrown, node), task, 0, input));
   }
 
   @Override
@@ -159,6 +173,11 @@ final class Searches implements Engine {
   @Override
   public boolean isInlined() {
     return pacer.isInlined();
+  }
+
+  @Override
+  public void post(Note note) {
+    pacer.post(note);
   }
 
   @Override

@@ -30,7 +30,7 @@ final class Adviser {
     this.calls = calls;
     this.scores = scores;
     this.firstPly = firstPly;
-    leastFuel = LEAST_VISITS * (calls.fuel / calls.visits);
+    leastFuel = LEAST_VISITS * (calls.fuel / Math.max(1, calls.visits));
     maxFuel = 2 * calls.fuel + SPARE_FUEL;
   }
 
@@ -58,6 +58,11 @@ final class Adviser {
     } else {
       refutedBy(ply.moves, ply.refutation, ply.above, 0);
     }
+  }
+
+  /** For one of the positions of a proof, as if they were the moves of one. */
+  void about(int number, Object position, int above) {
+    writer.add(0, number, false, () -> at(position, above, 1));
   }
 
   void at(Object position, int above, int level) {

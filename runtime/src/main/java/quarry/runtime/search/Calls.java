@@ -29,7 +29,7 @@ final class Calls {
   private static final long VISIT_FUEL = 100;
 
   private static final int MAX_NODE_BYTES = 64 << 10;
-  private static final int MAX_BRANCHES = 1 << 20;
+  static final int MAX_BRANCHES = 1 << 20;
 
   final Fingerprint print;
 
@@ -54,6 +54,10 @@ final class Calls {
           return copy == null ? taskCodec.copy(part) : copy;
         };
     print = memory.fingerprint(codec);
+  }
+
+  Fingerprint printWith(Fingerprint.Secret secret) {
+    return new Fingerprint(codec, secret);
   }
 
   /** Precedes all that is done with nodes. */

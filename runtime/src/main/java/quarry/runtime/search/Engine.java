@@ -2,6 +2,7 @@ package quarry.runtime.search;
 
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Parcel;
+import quarry.wire.Note;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.Task;
@@ -10,6 +11,9 @@ import quarry.wire.Task;
 public interface Engine {
   /** The author's problem. */
   Parcel problem();
+
+  /** The task's. */
+  int depth();
 
   /** Whether the task waited for a value, and got one. */
   boolean hasInput();
@@ -39,6 +43,9 @@ public interface Engine {
 
   /** Whether it is part of a larger step, whose report has no place for advice. */
   boolean isInlined();
+
+  /** Sends a note to another worker. Only a step whose order names its host does. */
+  void post(Note note);
 
   /** The leaves that the step may prune with. */
   Incumbents incumbents();

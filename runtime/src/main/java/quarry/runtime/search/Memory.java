@@ -7,8 +7,8 @@ import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
 
 /**
- * What one worker has itself found or verified in one job, and keeps between steps. All of it is
- * true, and any of it may be forgotten.
+ * What one worker keeps between the steps of one job. Any of it may be forgotten. All but {@link
+ * #teams} is true, since the worker has itself found or verified it.
  */
 public final class Memory {
   private final Fingerprint.Secret secret = Fingerprint.Secret.draw(ThreadLocalRandom.current());
@@ -16,6 +16,7 @@ public final class Memory {
   private @Nullable Tables tables;
 
   public final Incumbents incumbents = new Incumbents();
+  public final Teams teams = new Teams();
 
   /** Of the steps that go on past a full frontier, each of which would find the same again. */
   public final Backoff trials = new Backoff();

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.BestMove;
 import quarry.api.Minimax;
 import quarry.model.Join;
-import quarry.model.Malformed;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.search.Fixpoint.Verdict;
 import quarry.wire.Outcome;
@@ -21,6 +20,8 @@ import quarry.wire.StepReport;
  *
  * <p>Play that can only go round in circles counts as a draw. The search fails if that alone gives
  * the score, so that neither player can force it.
+ *
+ * <p>A probe that gives no truth was too long for one core, and is left to a {@link Conference}.
  */
 final class Narrowing {
   private final SearchStep step;
@@ -60,7 +61,7 @@ final class Narrowing {
     } else if (engine.input() instanceof Boolean isAbove) {
       isMoveFound = hear(isAbove);
     } else {
-      throw new Malformed("a probe gave no truth");
+      return step.task.getAlone() ? probe() : confer();
     }
     int score = round.getLeast();
     if (score < round.getMost()) {
@@ -145,9 +146,23 @@ final class Narrowing {
     return thresholds.within(round.getLeast(), round.getMost());
   }
 
-  private StepReport.Builder probe() {
+  private StepReport.Builder confer() {
+    SearchTask.Builder task = step.task.toBuilder();
+    if (task.getOrigin() == 0) {
+      task.setOrigin(2L * engine.depth() + (round.getWantsMove() ? 2 : 1));
+    }
     GraphWriter graph = new GraphWriter(engine);
-    int isAbove = graph.spawn(step.task.toBuilder().setProbe(question()), 1);
+    graph.spawn(task.setConfer(SearchTask.Confer.newBuilder().setRound(round)), 1);
+    return report().mergeFrom(graph.report().build());
+  }
+
+  private StepReport.Builder probe() {
+    if (step.task.getOrigin() != 0 && !step.task.getAlone()) {
+      return confer();
+    }
+    GraphWriter graph = new GraphWriter(engine);
+    SearchTask.Probe.Builder asked = question().toBuilder().setTrial(!step.task.getAlone());
+    int isAbove = graph.spawn(step.task.toBuilder().setProbe(asked), 1);
     graph.afterProbe(isAbove, step.task.toBuilder().setNarrow(round));
     return report().mergeFrom(graph.report().build());
   }
@@ -158,9 +173,13 @@ final class Narrowing {
 
   private StepReport.Builder report() {
     StepReport.Builder report = StepReport.newBuilder().setFuel(calls.fuel);
-    int least = round.getLeast();
-    int most = round.getMost();
-    if (round.getProbed() && (least > -Minimax.MAX_SCORE || most < Minimax.MAX_SCORE)) {
+    return round.getProbed() ? showing(report, step, round.getLeast(), round.getMost()) : report;
+  }
+
+  /** Adds the range of the score, for people to read. */
+  static StepReport.Builder showing(
+      StepReport.Builder report, SearchStep step, int least, int most) {
+    if (least > -Minimax.MAX_SCORE || most < Minimax.MAX_SCORE) {
       String range =
           least == most
               ? String.valueOf(least)

@@ -1,5 +1,6 @@
 package quarry.runtime.search;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +39,14 @@ final class Probing {
 
   private static final int MAX_CUT_PLIES = 64;
 
+  /** What a trial gives in place of a truth, and its cut. */
+  static final Integer TOO_LONG = 0;
+
+  private static final ByteString GIVEN_UP = ByteString.copyFromUtf8("long");
+
+  /** A team takes about this long to gather and to have its answer proved. */
+  private static final long TRIAL_MS = 250;
+
   private final SearchStep step;
   private final Engine engine;
   private final Calls calls;
@@ -53,6 +62,9 @@ final class Probing {
   /** The given cut, or null if the clock is to choose one. */
   private int @Nullable [] line;
 
+  /** If it is not null, it alone says when to stop, and there is no cut. */
+  private @Nullable BooleanSupplier limit;
+
   /** Once it has stopped: how many frames the cut has, or 0 if there is no result. */
   private int cutPlies;
 
@@ -67,12 +79,12 @@ final class Probing {
   /** What the entries that were used stand for. Each counts half, since their proofs overlap. */
   private long borrowedFuel;
 
-  Probing(SearchStep step, Minimax<Object> game, StepOrder order) {
+  Probing(SearchStep step, Minimax<Object> game, StepOrder order, SearchTask.Probe probe) {
     this.step = step;
     this.order = order;
     engine = step.engine;
     calls = step.calls;
-    probe = step.task.getProbe();
+    this.probe = probe;
     visit = new Visit(game, calls);
     timer = new Timer(step, order);
     scores = new Scores(step.memory.tables(), calls.print, step.name());
@@ -100,14 +112,20 @@ final class Probing {
     validate(probe);
     Object start = step.start();
     StepReport.Builder report = null;
-    if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
+    if (probe.getTrial() && order.getCut().equals(GIVEN_UP)) {
+      report = givenUp();
+    } else if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
       line = Paths.parse(order.getCut(), MAX_CUT_PLIES);
       report = attempt(start);
     }
     if (report == null && !order.hasMaxFuel()) {
       line = null;
       timer.restart();
+      if (probe.getTrial() && !order.getHost().isEmpty()) {
+        limit = () -> timer.ageNanos > TRIAL_MS * Timer.MS;
+      }
       report = attempt(start);
+      report = report == null && limit != null ? givenUp() : report;
     }
     if (report == null) {
       report = StepReport.newBuilder().setOutOfFuel(true);
@@ -116,6 +134,22 @@ final class Probing {
         .setTasks(calls.visits)
         .setFuel(
             Cuts.fuelWithTable(order.hasMaxFuel(), calls.fuel, step.memory.staked(timer.stake)));
+  }
+
+  private StepReport.Builder givenUp() {
+    return StepReport.newBuilder().setOutcome(engine.outcome(TOO_LONG)).setCut(GIVEN_UP);
+  }
+
+  /** Whether the score is above the number just as is expected. Null if it was stopped. */
+  @Nullable Boolean finds(
+      Object position, int above, boolean isAbove, @Nullable Advice advice, BooleanSupplier stops) {
+    limit = stops;
+    int bound = search(position, above, 0, false, advice);
+    return bound == STOPPED ? null : (Boolean) (bound != FAILED && bound > above == isAbove);
+  }
+
+  Adviser adviser() {
+    return new Adviser(visit, calls, scores, probe.getPly());
   }
 
   private StepReport.@Nullable Builder attempt(Object start) {
@@ -149,7 +183,7 @@ final class Probing {
     if (order.hasMaxFuel() || engine.isInlined()) {
       return report;
     }
-    Adviser adviser = new Adviser(visit, calls, scores, probe.getPly());
+    Adviser adviser = adviser();
     if (bound == STOPPED) {
       adviser.beside(cut);
     } else if (probe.getTo() == 0) {
@@ -168,7 +202,7 @@ final class Probing {
     int ply = probe.getPly() + level;
     long lineFuel = calls.fuel;
     if (ply > Visit.MAX_PLIES) {
-      return circuit(position, above, level, outermost(level), timer.beginCircuit());
+      return circuit(position, above, level, outermost(level), beginCircuit());
     } else if (!visit.bounds(position)) {
       return failed(position, above);
     }
@@ -200,7 +234,7 @@ final class Probing {
       failure = answers.failure;
       return failure != null ? FAILED : answers.isAbove ? above + 1 : above;
     } else if (!onLine && trail.has(high, Answers.asked(low, above))) {
-      return circuit(position, above, level, level, timer.beginCircuit());
+      return circuit(position, above, level, level, beginCircuit());
     }
     long visitsBefore = calls.visits;
     long fuelBefore = calls.fuel;
@@ -259,7 +293,7 @@ final class Probing {
             probe.getPly() + goal,
             isOutermost);
     if (verdict == Verdict.STOPPED) {
-      cutPlies = line == null ? Math.min(level, MAX_CUT_PLIES) : 0;
+      cutPlies = line == null && limit == null ? Math.min(level, MAX_CUT_PLIES) : 0;
       return STOPPED;
     } else if (verdict == Verdict.UNSURE) {
       return circuit(position, above, level, outermost(level), stops);
@@ -269,6 +303,12 @@ final class Probing {
     answer = failure == null ? circuit.root().bound : FAILED;
     answerLevel = goal;
     return goal == level ? answer : OVERTAKEN;
+  }
+
+  private BooleanSupplier beginCircuit() {
+    BooleanSupplier isSpent = timer.beginCircuit();
+    BooleanSupplier given = limit;
+    return given == null ? isSpent : () -> timer.ticks() && given.getAsBoolean();
   }
 
   private int outermost(int level) {
@@ -366,7 +406,9 @@ final class Probing {
    */
   private boolean stops(int level) {
     cutPlies = 0;
-    if (line != null) {
+    if (limit != null) {
+      return limit.getAsBoolean();
+    } else if (line != null) {
       return timer.givesUp(true);
     }
     long dueMs = timer.isEager() && !step.memory.hasSetbacks ? EAGER_MS : Cuts.LAST_TASK_MS;

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quarry.api.BranchAndBound;
 import quarry.api.Form;
 import quarry.api.Minimax;
@@ -93,7 +95,10 @@ public final class SearchStep {
         case LEAST -> Bounding.least(engine);
         case FINISH -> new Bounding(this, problem(BranchAndBound.class), task.getFinish()).finish();
         case NARROW -> new Narrowing(this, problem(Minimax.class), order).run();
-        case PROBE -> new Probing(this, problem(Minimax.class), order).run();
+        case PROBE -> new Probing(this, problem(Minimax.class), order, task.getProbe()).run();
+        case CONFER -> new Conference(this, problem(Minimax.class), order).run();
+        case SEAT -> new Seat(this, problem(Minimax.class), order).run();
+        case PROOF -> new Proof(this, problem(Minimax.class), order).run();
         case NEGATE -> Probing.negate(engine);
         case KIND_NOT_SET -> throw new Malformed("a search's task has no kind");
       };
@@ -114,6 +119,24 @@ public final class SearchStep {
 
   Hash name() {
     return named().hash();
+  }
+
+  /** This worker's part in the team that searches from the start. */
+  Team team() {
+    return memory.teams.of(
+        named().add(task.getStart()).add(task.getOrigin()).hash(), memory.tables());
+  }
+
+  /**
+   * Does what hearsay has a say in. Nothing that goes wrong there may become the step's outcome.
+   */
+  <T extends @Nullable Object> T unsigned(Supplier<T> work, T otherwise) {
+    try {
+      return work.get();
+    } catch (Throwable e) {
+      calls.failed(e);
+      return otherwise;
+    }
   }
 
   /** The held node that the task starts from. */

@@ -165,7 +165,7 @@ public final class Table {
     return word ^ word >>> 32;
   }
 
-  private static int effortOf(long work) {
+  static int effortOf(long work) {
     return Long.SIZE - Long.numberOfLeadingZeros(work);
   }
 

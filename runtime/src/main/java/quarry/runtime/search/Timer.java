@@ -46,8 +46,14 @@ final class Timer {
       return false;
     }
     nextReadFuel = calls.fuel + READ_FUEL;
-    ageNanos = engine.nanos() - startNanos;
+    age();
     return true;
+  }
+
+  /** Reads the clock. */
+  long age() {
+    ageNanos = engine.nanos() - startNanos;
+    return ageNanos;
   }
 
   boolean isEager() {

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Piece;
 import quarry.wire.FromWorker;
+import quarry.wire.Note;
 import quarry.wire.ToWorker;
 
 /** The worker's standard streams. When the peer is gone, the process ends. */
@@ -61,6 +63,14 @@ final class PeerPipe {
   /** The first message. */
   void greet(String confinement) {
     send(FromWorker.newBuilder().setConfinement(confinement).setPipeVersion(Frames.PIPE_VERSION));
+  }
+
+  /** What sends the job's notes. */
+  Consumer<Note> postOf(ByteString job) {
+    return note ->
+        send(
+            FromWorker.newBuilder()
+                .setSaid(FromWorker.Said.newBuilder().setJob(job).setNote(note)));
   }
 
   void send(FromWorker.Builder message) {

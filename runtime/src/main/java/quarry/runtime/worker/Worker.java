@@ -129,6 +129,11 @@ public final class Worker {
       case PAUSE_RUN -> run(message.getPauseRun()).ifPresent(run -> run.setPaused(true));
       case RESUME_RUN -> run(message.getResumeRun()).ifPresent(run -> run.setPaused(false));
       case CANCEL_RUN -> run(message.getCancelRun()).ifPresent(WorkerRun::cancel);
+      case HEARD ->
+          Optional.ofNullable(memories.get(message.getHeard().getJob()))
+              .ifPresent(memory ->
+                  memory.teams.hear(
+                      message.getHeard().getNote(), peer.postOf(message.getHeard().getJob())));
       case FORGET_JOB -> memories.remove(message.getForgetJob());
       case DROP_PROGRAM -> Objects.requireNonNull(programs.remove(message.getDropProgram())).drop();
       default -> throw new IllegalStateException("the peer sent " + message.getKindCase());

@@ -15,6 +15,7 @@ import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Memory;
 import quarry.wire.Failure;
 import quarry.wire.FromWorker;
+import quarry.wire.Note;
 import quarry.wire.Outcome;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -128,6 +129,11 @@ final class WorkerRun implements Host {
   @Override
   public boolean isHurried() {
     return hurried;
+  }
+
+  @Override
+  public void post(Note note) {
+    peer.postOf(first.getJob()).accept(note);
   }
 
   @Override

@@ -346,8 +346,7 @@ class SearchTest {
     assertThat(visits[1]).isLessThan(visits[0] / 2);
   }
 
-  private static Task root(Program program, String kind, long seed, boolean brute)
-      throws Exception {
+  static Task root(Program program, String kind, long seed, boolean brute) throws Exception {
     return TestJobs.with(
         program,
         _ -> {
@@ -361,7 +360,7 @@ class SearchTest {
         });
   }
 
-  private static Outcome alone(Program program, Task root) throws Exception {
+  static Outcome alone(Program program, Task root) throws Exception {
     return TestJobs.with(
         program, _ -> SequentialRun.run(program, root, Limits.STANDARD, TestJobs.SILENT).outcome());
   }

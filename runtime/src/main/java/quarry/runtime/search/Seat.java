@@ -1,0 +1,109 @@
+package quarry.runtime.search;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.api.Minimax;
+import quarry.wire.Note;
+import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.TeamNote;
+
+/**
+ * Lends a team one core for one step, and spawns the same task again. The captain's seat gives true
+ * instead if its step has a cut. So a result owes nothing to hearsay, and a check takes no time.
+ */
+final class Seat {
+  private static final ByteString DONE = ByteString.copyFromUtf8("done");
+  private static final long STEP_NANOS = 600 * Timer.MS;
+
+  private final SearchStep step;
+  private final Minimax<Object> game;
+  private final StepOrder order;
+  private final SearchTask.Seat seat;
+  private @Nullable Captain led;
+
+  Seat(SearchStep step, Minimax<Object> game, StepOrder order) {
+    this.step = step;
+    this.game = game;
+    this.order = order;
+    seat = step.task.getSeat();
+  }
+
+  StepReport.Builder run() {
+    boolean isDone = !order.getCut().isEmpty();
+    if (!isDone && !order.hasMaxFuel()) {
+      isDone = order.getHost().isEmpty() || step.unsigned(() -> work(step.engine::post), true);
+    }
+    GraphWriter graph = new GraphWriter(step.engine);
+    graph.spawn(step.task.toBuilder(), 1);
+    StepReport.Builder report =
+        isDone && seat.getNumber() == 0
+            ? StepReport.newBuilder().setOutcome(step.engine.outcome(true)).setCut(DONE)
+            : graph.report();
+    if (led != null) {
+      Narrowing.showing(report, step, led.least, led.most);
+    }
+    return report.setTasks(step.calls.visits);
+  }
+
+  /** Says whether the team is to end. It does if its captain is not in this worker. */
+  private boolean work(Consumer<Note> post) {
+    Team team = step.team();
+    Timer timer = new Timer(step, order);
+    Guessing guessing = new Guessing(step, game, team, timer);
+    try {
+      if (seat.getNumber() != 0) {
+        team.follow(
+            seat.getCaptain().equals(order.getHost()) ? ByteString.EMPTY : seat.getCaptain());
+        serve(team, guessing, timer, post);
+        return false;
+      }
+      led = seat.getCaptain().equals(order.getHost()) ? team.captain : null;
+      return led == null
+          || led.lead(seat.getTeam(), new Captain.Shift(step, guessing, timer, post), STEP_NANOS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+  }
+
+  private void serve(Team team, Guessing guessing, Timer timer, Consumer<Note> post)
+      throws InterruptedException {
+    team.seat(1);
+    try {
+      while (timer.age() < STEP_NANOS) {
+        Team.Given given = team.nextErrand(post);
+        if (given != null) {
+          long startNanos = timer.age();
+          TeamNote.Report.Builder stuck = TeamNote.Report.newBuilder().setIsStuck(true);
+          TeamNote.Report.Builder report =
+              step.unsigned(() -> run(given, team, guessing, timer), stuck);
+          report.setErrand(given.errand().getId());
+          team.report(
+              given.term(), report.setMicros((int) ((timer.age() - startNanos) / 1000)), post);
+        }
+      }
+    } finally {
+      team.seat(-1);
+    }
+  }
+
+  private TeamNote.Report.Builder run(Team.Given given, Team team, Guessing guessing, Timer timer) {
+    TeamNote.Errand errand = given.errand();
+    List<Object> positions = new ArrayList<>();
+    for (ByteString bytes : errand.getPositionsList()) {
+      step.calls.begin();
+      positions.add(step.calls.hold(step.calls.open(bytes)));
+    }
+    long dueNanos = timer.age() + Math.clamp(errand.getMillis(), 1, Dealer.LONGEST_MS) * Timer.MS;
+    guessing.begin(
+        given.term(), Set.of(), () -> timer.ageNanos > dueNanos || team.isDropped(errand));
+    int above = Math.clamp(errand.getAbove(), -Minimax.MAX_SCORE - 1, Minimax.MAX_SCORE);
+    return guessing.run(positions, above, Math.clamp(errand.getPly(), 0, Guessing.MAX_PLIES));
+  }
+}

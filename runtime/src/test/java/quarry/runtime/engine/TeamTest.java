@@ -1,0 +1,305 @@
+package quarry.runtime.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.model.Join;
+import quarry.model.Values;
+import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
+import quarry.runtime.job.TestJobs;
+import quarry.runtime.search.Memory;
+import quarry.wire.ConferCut;
+import quarry.wire.Outcome;
+import quarry.wire.ProofCut;
+import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
+import quarry.wire.StepReport;
+import quarry.wire.Task;
+import quarry.wire.TeamNote;
+import quarry.wire.Vertex;
+
+/** Whatever a team is told, the outcome is that of one thread, and {@link Squad}'s checks agree. */
+class TeamTest {
+  private static JobPackage game;
+  private static Program program;
+  private static Outcome expected;
+
+  @BeforeAll
+  static void solveAlone() throws Exception {
+    game = TestJobs.prepare(TestJobs.ROOT.resolve("examples/Score.java"), "6", "5", "-");
+    program = TestJobs.load(game);
+    expected = SequentialRun.run(game, TestJobs.SILENT).outcome();
+  }
+
+  @Test
+  void anHonestTeamSharesClaimsAndItsFirstProofHolds() throws Exception {
+    Squad squad = squad();
+    AtomicInteger heard = new AtomicInteger();
+    squad.workers.getLast().ear =
+        note -> heard.addAndGet(note.hasBrief() ? note.getKeysCount() : 0);
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(heard).hasValueGreaterThan(50);
+    assertThat(proofs(squad)).isOne();
+    assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  @Test
+  void anAuditFindsAHandThatTurnsItsClaimsRound() throws Exception {
+    Squad squad = squad();
+    List<Integer> terms = new CopyOnWriteArrayList<>();
+    squad.workers.get(1).ear = note -> terms.add(note.hasBrief() ? note.getTerm() : 0);
+    squad.workers.getLast().mouth = TeamTest::turnedRound;
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(terms.stream().filter(term -> term != 0).distinct()).hasSizeGreaterThan(1);
+    assertThat(proofs(squad)).isOne();
+    assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  /** Its hands then report in good faith what rests on its lies, and are sent away for it. */
+  @Test
+  void aCaptainThatLiesToItsHandsChangesNoOutcome() throws Exception {
+    Squad squad = squad();
+    AtomicInteger lies = new AtomicInteger();
+    squad.workers.getFirst().mouth =
+        note -> {
+          lies.addAndGet(note.getKeysCount());
+          return turnedRound(note);
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(lies).hasPositiveValue();
+  }
+
+  @Test
+  void notesThatAreLostOrMakeNoSenseChangeNoOutcome() throws Exception {
+    Squad squad = squad();
+    Random random = new Random(1);
+    AtomicInteger spoilt = new AtomicInteger();
+    UnaryOperator<@Nullable TeamNote> garble =
+        note ->
+            random.nextInt(4) > 0
+                ? note
+                : spoilt.incrementAndGet() % 4 == 0 ? null : garbled(note, random);
+    squad.workers.forEach(worker -> worker.mouth = garble);
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(spoilt).hasValueGreaterThan(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "2, 0"})
+  void aTeamOutlivesAnyWorker(int victim, int setbacks) throws Exception {
+    Squad squad = squad();
+    AtomicInteger notes = new AtomicInteger();
+    squad.workers.get(victim).mouth =
+        note -> {
+          if (note.getKeysCount() > 0 && notes.incrementAndGet() == 2) {
+            squad.workers.get(victim).kill();
+          }
+          return note;
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(notes).hasValueGreaterThan(1);
+    assertThat(proofs(squad)).isOne();
+    assertThat(squad.stepped.stream().mapToInt(task -> task.getConfer().getSetbacks()).max())
+        .hasValue(setbacks);
+  }
+
+  /** If the last captain does not answer, its hands' claims rest on some that are lost. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewCaptainKeepsTheTermOnlyIfItGetsTheClaims(boolean isAnswered) throws Exception {
+    Squad squad = new Squad(program, 4, 20);
+    squad.skipsTrials = true;
+    Squad.Worker first = squad.workers.getFirst();
+    Squad.Worker heir = squad.workers.get(1);
+    Set<Integer> terms = ConcurrentHashMap.newKeySet();
+    AtomicInteger inherited = new AtomicInteger();
+    first.mouth =
+        note -> {
+          if (note.hasBrief() && note.getKeysCount() > 0) {
+            terms.add(note.getTerm());
+            squad.handOver(first, heir);
+          }
+          return note.hasBequest() && !isAnswered ? null : note;
+        };
+    heir.ear = note -> inherited.addAndGet(note.hasBequest() ? note.getKeysCount() : 0);
+    AtomicBoolean keepsTerm = new AtomicBoolean();
+    heir.mouth =
+        note -> {
+          keepsTerm.compareAndSet(false, note.hasBrief() && terms.contains(note.getTerm()));
+          return note;
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(squad.stepped).anyMatch(task -> task.getConfer().getTeams() == 2);
+    assertThat(inherited.get() > 0).isEqualTo(isAnswered);
+    assertThat(keepsTerm.get()).isEqualTo(isAnswered);
+    assertThat(proofs(squad)).isOne();
+  }
+
+  @Test
+  void aSearchWhoseCaptainsKeepDyingGoesOnAlone() throws Exception {
+    Squad squad = squad();
+    squad.watcher =
+        (task, _) -> {
+          if (Squad.searchIn(task).hasConfer()) {
+            squad.workers.getFirst().kill();
+          }
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(squad.stepped).anyMatch(SearchTask::getAlone);
+    assertThat(proofs(squad)).isZero();
+  }
+
+  /** Every probe seems long here, so each game is first left to a team. */
+  @ParameterizedTest
+  @CsvSource({"GAME, 40, true", "CYCLIC_GAME, 30, true", "FAR_GAME, 6, false"})
+  void gamesThatFailOrRepeatEndAsOnOneThread(String kind, int seeds, boolean someAreProved)
+      throws Exception {
+    Program woods = TestJobs.load(TestJobs.resource("Woods", kind, "0", "true"));
+    int proved = 0;
+    int alone = 0;
+    for (long seed = 0; seed < seeds; seed++) {
+      Task root = SearchTest.root(woods, kind, seed, false);
+      Squad squad = new Squad(woods, 3, 1);
+      squad.skipsTrials = true;
+      assertThat(squad.solve(root)).as("seed %d", seed).isEqualTo(SearchTest.alone(woods, root));
+      proved += proofs(squad);
+      alone += squad.stepped.stream().anyMatch(SearchTask::getAlone) ? 1 : 0;
+    }
+    assertThat(proved > 0).isEqualTo(someAreProved);
+    assertThat(alone).isPositive();
+  }
+
+  /** A host may name any plan. None proves a false score, and checkers agree on each. */
+  @Test
+  void noPlanProvesAFalseScore() throws Exception {
+    JobPackage small =
+        TestJobs.prepare(TestJobs.ROOT.resolve("examples/Score.java"), "5", "4", "-");
+    Program code = TestJobs.load(small);
+    Task conference = first(code, small, SearchTask::hasConfer);
+    Random random = new Random(2);
+    List<Integer> proved = new ArrayList<>();
+    for (int i = 0; i < 60; i++) {
+      ConferCut.Plan.Builder plan = ConferCut.Plan.newBuilder().setAnswer(i % 3 - 1);
+      random.ints(random.nextInt(12), -1, 6).forEach(plan::addChoices);
+      ByteString cut = ConferCut.newBuilder().setPlan(plan).build().toByteString();
+      StepReport report = check(code, TestHost.order(conference).setCut(cut));
+      assertThat(check(code, TestHost.order(conference).setCut(cut))).isEqualTo(report);
+      List<Outcome> parts = new ArrayList<>();
+      for (Vertex vertex : report.getGraph().getVerticesList()) {
+        if (vertex.getKind() == Vertex.Kind.SPAWN) {
+          parts.add(SearchTest.alone(code, vertex.getTask()));
+        }
+      }
+      if (report.hasGraph() && parts.stream().allMatch(TeamTest::isEmptyList)) {
+        proved.add(plan.getAnswer());
+      }
+    }
+    Object score = TestJobs.answerOf(SequentialRun.run(small, TestJobs.SILENT).outcome());
+    assertThat(proved).isNotEmpty().allMatch(score::equals);
+  }
+
+  /** A liar could otherwise spoil every proof, or convict the host of a true one. */
+  @Test
+  void aCheckerDoesNotConfirmThatATrueLeafIsLong() throws Exception {
+    Task part = first(program, game, SearchTask::hasProof);
+    ByteString cut = ProofCut.newBuilder().setIsLong(true).build().toByteString();
+    assertThat(check(program, TestHost.order(part).setCut(cut)).getOutOfFuel()).isTrue();
+  }
+
+  /** The first proof is of a score that is too high, as if a lie had passed every audit. */
+  @Test
+  void aProofThatFailsLeadsToAnotherTeam() throws Exception {
+    Squad squad = squad();
+    ConferCut.Plan lie = ConferCut.Plan.newBuilder().setAnswer(4).build();
+    squad.cuts =
+        task ->
+            task.hasConfer() && task.getConfer().getTeams() == 1 && !task.getConfer().hasProven()
+                ? ConferCut.newBuilder().setPlan(lie).build().toByteString()
+                : ByteString.EMPTY;
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(proofs(squad)).isEqualTo(2);
+    assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  private static Squad squad() {
+    Squad squad = new Squad(program, 4, 4);
+    squad.skipsTrials = true;
+    return squad;
+  }
+
+  private static int proofs(Squad squad) {
+    return (int) squad.stepped.stream().filter(task -> task.getConfer().hasProven()).count();
+  }
+
+  private static Task first(Program code, JobPackage job, Predicate<SearchTask> test)
+      throws Exception {
+    Squad squad = new Squad(code, 1, 1);
+    squad.skipsTrials = true;
+    List<Task> tasks = new ArrayList<>();
+    squad.watcher = (task, _) -> tasks.add(task);
+    squad.solve(job.root());
+    return tasks.stream().filter(task -> test.test(Squad.searchIn(task))).findFirst().orElseThrow();
+  }
+
+  private static StepReport check(Program code, StepOrder.Builder order) throws Exception {
+    return TestJobs.with(
+        code, _ -> TestHost.run(code.with(new Memory()), order.setMaxFuel(0), () -> 0).getFirst());
+  }
+
+  private static boolean isEmptyList(Outcome outcome) {
+    return !Join.isEndless(outcome) && outcome.getValue().equals(Values.list(List.of()));
+  }
+
+  /** "At least 3" becomes "at most -100", and "at most 3" becomes "at least 100". */
+  private static TeamNote turnedRound(TeamNote note) {
+    TeamNote.Builder told = note.toBuilder();
+    for (int at = 0; at < note.getClaimsCount(); at += 3) {
+      int flags = note.getClaims(at + 2);
+      told.setClaims(at, flags % 2 == 1 ? -100 : 100).setClaims(at + 1, 0);
+      told.setClaims(at + 2, flags ^ 1);
+    }
+    return told.build();
+  }
+
+  private static TeamNote garbled(TeamNote note, Random random) {
+    TeamNote.Builder told = note.toBuilder();
+    int junk = random.nextBoolean() ? random.nextInt() : random.nextInt(-2, 9);
+    if (note.getClaimsCount() > 0 && random.nextBoolean()) {
+      told.setClaims(random.nextInt(note.getClaimsCount()), junk);
+    } else if (note.hasReport()) {
+      TeamNote.Report.Builder report = told.getReportBuilder();
+      switch (random.nextInt(4)) {
+        case 0 -> report.setPosition(junk).setMicros(junk);
+        case 1 -> report.clearLine().addLine(junk).addLine(junk);
+        case 2 -> report.setIsStuck(true);
+        default -> report.setSeats(junk);
+      }
+    } else {
+      for (TeamNote.Errand.Builder errand : told.getBriefBuilder().getErrandsBuilderList()) {
+        switch (random.nextInt(3)) {
+          case 0 -> errand.setPly(junk).setMillis(junk);
+          case 1 -> errand.setAbove(junk);
+          default -> errand.setPositions(0, ByteString.copyFromUtf8("" + junk));
+        }
+      }
+    }
+    return told.build();
+  }
+}
