@@ -57,6 +57,26 @@ class SweepTest {
   }
 
   @Test
+  void aFailedRowShowsItsLineAndAnyRowCanBeReplayed() throws IOException {
+    Files.writeString(table(), "rate,steps\n" + "2,10\n".repeat(69) + "5,1000\n6,1000\n");
+    Shell sweep = sweep(example("Logistic"), "--json").expect(Exit.FAILED);
+    assertThat(sweep.err()).contains("failed is number 70", "--row 70");
+    String id = sweep.json().get("id").asString();
+
+    assertThat(ask("replay", id, "--row", 70).expect(Exit.FAILED).err())
+        .contains("diverged", "Logistic.java:13", "rate=5.0");
+    assertThat(ask("replay", id, "--row", 1).expect(Exit.OK).out())
+        .isEqualToIgnoringNewLines("0.5");
+    Path mended = folder.resolve("Logistic.java");
+    String source = Files.readString(Path.of(example("Logistic").toString()));
+    Files.writeString(mended, source.replaceFirst("throw .*;", "return Step.done(-rate);"));
+    assertThat(ask("replay", id, "--row", 71, "--with", mended).expect(Exit.OK).out())
+        .contains("-6.0");
+    assertThat(ask("replay", id, "--row", 72).expect(Exit.USAGE).err()).contains("from 1 to 71");
+    assertThat(ask("replay", id).expect(Exit.USAGE).err()).contains("give --row");
+  }
+
+  @Test
   void aSpreadsheetsTableIsReadAndItsTextStaysText() throws IOException {
     Path job =
         Files.writeString(

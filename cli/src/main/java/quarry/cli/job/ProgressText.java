@@ -6,6 +6,7 @@ import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.client.JobStatus;
 import quarry.core.keepers.FaultTolerance;
+import quarry.peer.client.JobProfile;
 import quarry.peer.client.JobTimes;
 import quarry.wire.Progress;
 
@@ -42,6 +43,18 @@ final class ProgressText {
       parts.add(Units.count(progress.getRecoveries(), "loan") + " recovered");
     }
     return String.join(", ", parts);
+  }
+
+  /** The start of a sweep's line. Unless its rows measure their work, all count as equally long. */
+  static String rows(long finished, long total, JobStatus status) {
+    return rows(
+        finished, total, JobTimes.of(status).left() == null ? JobProfile.elapsedMs(status) : 0);
+  }
+
+  static String rows(long finished, long total, long elapsedMs) {
+    long leftMs = finished == 0 ? 0 : elapsedMs * (total - finished) / finished;
+    return "%,d of %,d rows".formatted(finished, total)
+        + (leftMs == 0 ? "; " : ", about " + Units.time(leftMs) + " left; ");
   }
 
   static void addRows(JobStatus status, Table table) {

@@ -15,12 +15,14 @@ import quarry.core.keepers.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.runtime.engine.MendedTasks;
+import quarry.runtime.engine.RowTasks;
 import quarry.runtime.job.MendedRun;
 import quarry.runtime.job.RefusedJob;
 import quarry.runtime.job.Replay;
 import quarry.wire.Failure;
 import quarry.wire.JobListing;
 import quarry.wire.Outcome;
+import quarry.wire.Task;
 
 /** {@code quarry replay}. */
 @Command(
@@ -39,6 +41,13 @@ public final class ReplayCommand implements Callable<Integer> {
       description = "Run the task with this mended code. It keeps the values that it was joining.")
   private @Nullable Path mended;
 
+  @Option(
+      names = "--row",
+      paramLabel = "N",
+      description =
+          "Run this row of a sweep, whatever became of it. The first below the header is 1.")
+  private @Nullable Integer row;
+
   @Mixin private JobFlagOptions flags;
   @Mixin private GridOptions grid;
   @Mixin private Output output;
@@ -51,11 +60,23 @@ public final class ReplayCommand implements Callable<Integer> {
     }
     try (GridClient client = grid.connect(output)) {
       Chain chain = client.status(job.resolve(client)).chain();
+      int rows = RowTasks.countOf(chain.job().body().getRoot());
+      if (row != null) {
+        if (row < 1 || row > rows) {
+          throw Problem.usage(
+              rows == 0
+                  ? "--row is for a sweep, and this job is none"
+                  : "--row takes a number from 1 to " + rows);
+        }
+        return runRow(row - 1, Results.download(chain.job(), client));
+      }
       Outcome outcome =
           chain.state() == JobListing.State.FAILED ? client.whole(chain).outcome() : null;
       if (outcome == null) {
         throw Problem.usage(
-            "only a failed job can be replayed, and this one is " + JobJson.state(chain.state()));
+            "only a failed job can be replayed, and this one is "
+                + JobJson.state(chain.state())
+                + (rows > 0 ? ". To run one of this sweep's rows, give --row" : ""));
       }
       Results.requireCurrentRuntime(chain.job());
       if (!outcome.getFailure().hasTask()) {
@@ -72,14 +93,30 @@ public final class ReplayCommand implements Callable<Integer> {
     }
   }
 
+  private int runRow(int index, Failures.Code code) throws IOException, RefusedJob {
+    Task task = code.taskOfRow(index);
+    Failures.Code used = mended == null ? code : withMendedCode(code, mended);
+    Outcome outcome =
+        mended == null
+            ? code.run(task, System.err)
+            : MendedRun.run(code.jar(), used.jar(), code.inputs(), task, System.err);
+    return Results.show(outcome, used.traceOf(outcome.getFailure()), output);
+  }
+
+  private Failures.Code withMendedCode(Failures.Code code, Path source)
+      throws IOException, RefusedJob {
+    byte[] jar = MendedRun.compile(source, flags.get(), code.jar(), UserFolders.cache());
+    return new Failures.Code(jar, code.inputs());
+  }
+
   private int runMended(Failure failure, Failures.Code code, Path source)
       throws IOException, InterruptedException, RefusedJob {
-    byte[] jar = MendedRun.compile(source, flags.get(), code.jar(), UserFolders.cache());
-    Outcome outcome = MendedRun.run(code.jar(), jar, code.inputs(), failure.getTask(), System.err);
+    Failures.Code mendedCode = withMendedCode(code, source);
+    Outcome outcome =
+        MendedRun.run(code.jar(), mendedCode.jar(), code.inputs(), failure.getTask(), System.err);
     if (outcome.hasValue()) {
       output.note("Computed here, and not certified: " + MendedTasks.meaningOf(failure) + ".");
     }
-    Failures.Code mendedCode = new Failures.Code(jar, code.inputs());
     return Results.show(
         outcome, Failures.replayQuickly(outcome::getFailure, () -> mendedCode), output);
   }

@@ -103,7 +103,7 @@ public final class SweepCommand implements Callable<Integer> {
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash id = save(options.draft(job, client), folder, client);
         output.note("Saved as " + id.hex());
-        return follow(id, table, folder, client);
+        return follow(id, new Failures.Code(job.jar(), job.inputs()), table, folder, client);
       } catch (GridException.NoAnswer e) {
         throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". " + AGAIN);
       }
@@ -213,9 +213,10 @@ public final class SweepCommand implements Callable<Integer> {
   }
 
   /** {@code early} counts the rows that were written before the job had its outcome. */
-  private record Written(PartialResult rest, int early, int rows, int errors) {}
+  private record Written(PartialResult rest, int early, int rows, int errors, int firstFailed) {}
 
-  private int follow(Hash id, SweepTable table, SweepFolder folder, GridClient client)
+  private int follow(
+      Hash id, Failures.Code code, SweepTable table, SweepFolder folder, GridClient client)
       throws IOException, InterruptedException {
     Path file = folder.rowsSoFar();
     if (!file.equals(outputFile)) {
@@ -244,6 +245,12 @@ public final class SweepCommand implements Callable<Integer> {
     if (end.hasValue() && end.chain().hasEnded()) {
       folder.forget();
     }
+    if (written.errors() > 0) {
+      String how = Failures.describeRowQuickly(code, written.firstFailed());
+      output.note(
+          "The first row that failed is number %1$d%2$s\nTo run it here, as it is or with mended code: quarry replay %3$s --row %1$d [--with JOB]"
+              .formatted(written.firstFailed() + 1, how.isEmpty() ? "." : ": " + how, id));
+    }
     return report(written, file);
   }
 
@@ -258,7 +265,7 @@ public final class SweepCommand implements Callable<Integer> {
               + file
               + ", so it may lack rows. To write it anew, run the same command again.");
     }
-    return new Written(rest, early, rows.written(), rows.errors());
+    return new Written(rest, early, rows.written(), rows.errors(), rows.firstFailed());
   }
 
   private void addRows(JobStatus status, SweepOutput rows, Follower follower, GridClient client) {
@@ -269,8 +276,7 @@ public final class SweepCommand implements Callable<Integer> {
     try {
       PartialResult news = client.partial(status, rows.written(), Integer.MAX_VALUE);
       if (news.total() != null) {
-        follower.lead(
-            "%,d of %,d rows; ".formatted(rows.written() + news.finished(), news.total()));
+        follower.lead(ProgressText.rows(rows.written() + news.finished(), news.total(), status));
       }
       rows.add(news);
     } catch (GridException e) {

@@ -58,6 +58,7 @@ final class SweepOutput implements AutoCloseable {
   private final int columns;
   private int written;
   private int errors;
+  private int firstFailed;
 
   /** Without quotes, such a row would be read again as no row. */
   private boolean isBlankRow;
@@ -127,6 +128,11 @@ final class SweepOutput implements AutoCloseable {
     return errors;
   }
 
+  /** The index of the first row with an error, if there is one. */
+  int firstFailed() {
+    return firstFailed;
+  }
+
   /** Takes parts from {@link #written} on, up to the first that is missing. */
   void add(PartialResult result) throws IOException {
     if (result.stretches().isEmpty() || result.stretches().getFirst().getFirst() != written) {
@@ -167,7 +173,7 @@ final class SweepOutput implements AutoCloseable {
       write(rows.next().cells(), cellOf(attempt.get("value")), "");
     } else {
       write(rows.next().cells(), "", cellOf(error));
-      errors++;
+      firstFailed = errors++ == 0 ? part.index() : firstFailed;
     }
     written++;
   }

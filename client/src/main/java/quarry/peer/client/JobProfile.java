@@ -60,7 +60,7 @@ public record JobProfile(
             waits.getRecoveryMs() / 1e3));
   }
 
-  static long elapsedMs(JobStatus status) {
+  public static long elapsedMs(JobStatus status) {
     return status.chain().job().body().getEarlierMs() + JobTimes.of(status).elapsedMs();
   }
 
