@@ -72,3 +72,8 @@ Other recursions, on 8 peers of a busy machine, one run each:
 The last takes 16 s under `quarry run`, so a narrow table still loses on a grid.
 
 The 640 long shared tasks of `Lattice 20 32 50000000 1` go in rounds, which did not change. They take 14.4 to 14.6 s on the 16 cores, against 99 s in 0.4.0, with 87 to 90 s of first runs and as much of checks.
+
+## Under faults
+
+On 10 peers, with one peer and three workers killed, `Perft 15` and `Tsp 39 12` gave their plain solvers' values. `lab run search --peers 11 --duration 60s --seed 3`, with nine faults and 906 lies, ended all 33 jobs rightly.
+The machine was too busy for the times of either to mean anything. A checker does not verify that a run had to be given up, so one lying host can cost a job the gain of merging.
