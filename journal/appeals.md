@@ -1,5 +1,7 @@
 # Appeals against needless loans
 
+[Warrants](warrants.md) have since replaced appeals.
+
 **Problem.** Needless loans that are renewed for ever [cost their lender nothing](credit.md). Their parts reach every idle peer, a busy peer never steals, and so the real job kept only the peers that it had.
 
 ## Why no proof of need

@@ -1,5 +1,7 @@
 # Members who only waste
 
+[Warrants](warrants.md) have since replaced the lenders' balances. Checks still have theirs.
+
 **Problem.** A liar who signs nothing false is never convicted, and nobody can revoke 600 by hand. One such member [kept a job from ending](bugs/sitter-with-needless-loans.md).
 
 **This is only partly solved.** A liar who drops its needless loans, or whose checks fail, now runs into debt at each peer. One who renews its loans for ever does not.

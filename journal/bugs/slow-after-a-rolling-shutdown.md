@@ -1,4 +1,4 @@
-# A grid with a liar stayed slow after a rolling shutdown (open)
+# A grid with a liar stayed slow after a rolling shutdown
 
 **How it showed.** [In one run](../promise-check-0.4.md#the-grid-slowed-down-after-a-rolling-shutdown-open) of 13 peers on nine cores, few jobs ended after the shutdown. The cores stayed full when the clients had stopped, and restarts did not help. Three later runs with liars ended every job.
 
@@ -16,6 +16,6 @@ The simulator shows the same marks on 14 peers, with one small job each second a
 
 The shutdown itself changed nothing that lasted. The real run was not repeated, and its liar probably began some minutes before it slowed, so the cause is not proven.
 
-**Fix.** None. [Appeals](../appeals.md) give a wide job its cores back, and stop no needless work.
+**Fix.** [Warrants](../warrants.md) end the needless work. The real run was not repeated with them.
 
-**Test.** `EndlessLoansTest.theyDoNotKeepAnIdleGridBusyWhileTheJobRuns` is expected to fail.
+**Test.** `EndlessLoansTest.theyDoNotKeepAnIdleGridBusyWhileTheJobRuns` failed before, and passes now.

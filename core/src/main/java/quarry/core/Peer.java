@@ -73,7 +73,7 @@ public final class Peer {
     payloads.start();
     membership.listWhile(() -> !keepers.seats().isEmpty());
     membership.start(presence, contacts);
-    work.start(stealing, keepers::ifEnded, slots);
+    work.start(stealing, keepers, slots);
     stealing.start();
     keepers.start();
   }

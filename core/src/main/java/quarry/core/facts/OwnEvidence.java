@@ -130,6 +130,18 @@ public final class OwnEvidence implements Evidence.Sound {
     return cuts;
   }
 
+  /** How to run the task's own step again, if that ran here and spawned. */
+  public @Nullable StepReport spawningStep() {
+    Step step = parts.steps.get(Hash.from(claim.getTaskId()));
+    return step == null || !step.result().hasGraph()
+        ? null
+        : StepReport.newBuilder()
+            .setCut(step.cut())
+            .setFuel(step.fuel())
+            .setCpuMicros(step.cpuMicros())
+            .build();
+  }
+
   /** What a checker may have to fetch, and then some. */
   public List<Payload> payloads() {
     List<Payload> payloads = new ArrayList<>(task.getPayloadsList());

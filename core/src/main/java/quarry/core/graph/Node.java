@@ -131,6 +131,11 @@ public final class Node {
     return branches == null ? null : branches.cut;
   }
 
+  /** What shows its graph, while it is open. */
+  public @Nullable Evidence spawn() {
+    return branches == null ? null : branches.spawn;
+  }
+
   /** The most that is soundly known of it: its outcome, or else its graph. */
   public Evidence.@Nullable Sound sound() {
     Evidence best =

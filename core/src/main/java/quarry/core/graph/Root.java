@@ -22,8 +22,7 @@ public final class Root {
   boolean resting;
   boolean oneStep;
   private boolean unhurried;
-  private boolean crowdedOut;
-  private List<Integer> lenders = List.of();
+  private long defaulter;
   long progressedMs;
   private long certificates;
   private long round;
@@ -80,22 +79,13 @@ public final class Root {
     this.unhurried = unhurried;
   }
 
-  /** Whether its job is said to have far fewer cores than its researcher. */
-  public boolean isCrowdedOut() {
-    return crowdedOut;
+  /** The member above who has shown no warrant, by a part of their key, or else 0. */
+  public long defaulter() {
+    return defaulter;
   }
 
-  public void setCrowdedOut(boolean crowdedOut) {
-    this.crowdedOut = crowdedOut;
-  }
-
-  /** The members through whom it has come from the job's root, by a part of their keys. */
-  public List<Integer> lenders() {
-    return lenders;
-  }
-
-  public void setLenders(List<Integer> lenders) {
-    this.lenders = lenders;
+  public void setDefaulter(long defaulter) {
+    this.defaulter = defaulter;
   }
 
   /** Of one job's roots, those of the latest round get cores first. */

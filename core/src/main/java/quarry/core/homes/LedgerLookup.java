@@ -230,7 +230,10 @@ public final class LedgerLookup {
         if (isNew) {
           awaitedHolders.add(holder);
         }
-        WorkMessages.send(env, holder, LoanMessage.newBuilder().setTakeOver(ticket));
+        WorkMessages.send(
+            env,
+            holder,
+            LoanMessage.newBuilder().setTakeOver(ticket.toBuilder().setTaskId(taskId.bytes())));
       }
     }
   }

@@ -15,6 +15,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
+import quarry.core.work.KeeperRecords;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.wire.ClientReply;
@@ -26,7 +27,7 @@ import quarry.wire.SegmentMessage;
 import quarry.wire.Stand;
 
 /** Saves jobs, decides their ends, keeps the results, and serves clients. */
-public final class Keepers {
+public final class Keepers implements KeeperRecords {
   /** How long a gateway waits for receipts before it answers with those that it has. */
   public static final long SAVE_ANSWER_MS = CommitteeQuery.LIMIT_MS;
 
@@ -201,12 +202,25 @@ public final class Keepers {
   }
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
+  @Override
   public void ifEnded(Hash id, Consumer<Motion> action) {
     if (keeperContext.members().mayOmitPeers() && !seatManager.isRunning(id)) {
       endProbes.start(id, () -> findEnd(id, action));
     } else {
       findEnd(id, action);
     }
+  }
+
+  @Override
+  public @Nullable JobRecord recordOf(Hash id) {
+    CommitteeSeat seat = seatManager.tenure(id);
+    return seat == null ? null : seat.chain().record();
+  }
+
+  @Override
+  public List<PeerId> keepersIn(JobRecord record, Hash id) {
+    Chain chain = Chain.verify(record, keeperContext.env().trust().signatures());
+    return chain.id().equals(id) && !chain.hasEnded() ? chain.committee().peers() : List.of();
   }
 
   private void findEnd(Hash id, Consumer<Motion> action) {

@@ -61,12 +61,6 @@ public final class Credit {
     return doublings <= 0 ? 0 : FIRST_WAIT_MS << (doublings - 1);
   }
 
-  /** Whether this is a debtor's machine that was not known to be one. */
-  public boolean unmasks(Identity asker) {
-    return debtMs(asker.owner()) >= DOUBLING_MS
-        && debtorsMachines.put(asker.peer(), asker.owner()) == null;
-  }
-
   private void add(Identity asker, long ms) {
     if (ms == 0) {
       return;

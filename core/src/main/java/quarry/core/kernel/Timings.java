@@ -100,9 +100,6 @@ public final class Timings {
   /** A task that a peer holds goes first once the job's others there have had the cores so long. */
   public static final long PASSED_OVER_MS = 5_000;
 
-  /** A peer asks this often whether a job has ended that has its cores. */
-  public static final int RUNNING_ASKED_TICKS = 120;
-
   /** How long a suspect stays one in a job. An honest one was unlucky, and is wanted back. */
   public static final int SUSPECT_S = 120;
 

@@ -48,6 +48,10 @@ public final class Leases {
       return lender.peer();
     }
 
+    public Identity identity() {
+      return lender;
+    }
+
     public long ticket() {
       return ticket;
     }
@@ -66,6 +70,10 @@ public final class Leases {
     /** Whether its lender hears late of what is not sent unasked. */
     public boolean isRenewedSeldom() {
       return renewalTicks > 1;
+    }
+
+    private boolean awaits() {
+      return !resting && !isSilent();
     }
 
     private boolean isSilent() {
@@ -117,7 +125,12 @@ public final class Leases {
 
   /** Whether any lender still wants work to be done. */
   public boolean isAwaited() {
-    return claims.values().stream().anyMatch(claim -> !claim.resting && !claim.isSilent());
+    return claims.values().stream().anyMatch(Claim::awaits);
+  }
+
+  /** The claims of those lenders, the most senior first. */
+  public List<Claim> awaiting() {
+    return claims.values().stream().filter(Claim::awaits).toList();
   }
 
   /** A backup is shown the ticket, which lets it take the task over and do nothing else. */

@@ -68,6 +68,11 @@ public final class Lender {
         .mapToLong(loan -> loan.ticket);
   }
 
+  /** The open loan with this ticket. */
+  public @Nullable Loan loanOf(long ticket) {
+    return loans.get(ticket);
+  }
+
   public void reported(Identity from, LoanMessage.Report report) {
     for (LoanMessage.Report.Entry entry : report.getEntriesList()) {
       boolean held = entry.getStage() != LoanMessage.Stage.NOT_HELD;

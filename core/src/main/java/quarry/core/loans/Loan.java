@@ -3,6 +3,7 @@ package quarry.core.loans;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
+import quarry.model.Hash;
 import quarry.wire.LoanMessage;
 import quarry.wire.Outcome;
 import quarry.wire.Progress;
@@ -53,6 +54,8 @@ public final class Loan {
   /** Whether another run has won, which is not known to agree with this one. */
   boolean isOvertaken;
 
+  private @Nullable Subloans subloans;
+
   Loan(long ticket, TaskLoans lending, PeerId holder, long sinceMs) {
     this.ticket = ticket;
     this.lending = lending;
@@ -62,6 +65,16 @@ public final class Loan {
 
   public PeerId holder() {
     return holder;
+  }
+
+  public LendableTask task() {
+    return lending.lent;
+  }
+
+  /** Counts a loan that its holder has made in turn, and says whether to countersign that. */
+  public boolean admitsSubloan(Hash taskId, PeerId subholder, long nowMs) {
+    subloans = subloans == null ? new Subloans() : subloans;
+    return subloans.admit(taskId, subholder, nowMs);
   }
 
   public long sinceMs() {

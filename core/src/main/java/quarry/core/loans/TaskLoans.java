@@ -18,7 +18,8 @@ import quarry.wire.Outcome;
  * would each grow its whole subtree, so the newer is told to take the older over.
  */
 public final class TaskLoans {
-  private static final int MAX_LOANS = 3;
+  static final int MAX_LOANS = 3;
+
   private static final int MIN_TRIED = 4;
   private static final int MAX_REVIVALS = 4;
   private static final int BOUNCES = 3;

@@ -25,8 +25,11 @@ public final class Eligibility {
   }
 
   public boolean reliesOn(Job job, Identity who) {
-    return job.reliesOn(who, env.trust())
-        && distrustedUntilMs.getOrDefault(who.owner(), Long.MIN_VALUE) < env.clock().nowMs();
+    return job.reliesOn(who, env.trust()) && !distrusts(who.owner());
+  }
+
+  public boolean distrusts(OwnerId owner) {
+    return distrustedUntilMs.getOrDefault(owner, Long.MIN_VALUE) >= env.clock().nowMs();
   }
 
   /** A peer that gossip has not listed yet is given the benefit of the doubt. */

@@ -198,7 +198,7 @@ final class PlaceLoans implements LendableTask {
         .setLenderTaskId(node.root().node().id().bytes())
         .setResting(node.root().isResting())
         .setRenewalTicks(renewalTicks())
-        .setCrowdedOut(node.root().isCrowdedOut())
+        .setDefaulter(node.root().defaulter())
         .setUnhurried(isUnhurried)
         .setAttainedMicros(site.account().attainedMicros())
         .build();
@@ -212,11 +212,7 @@ final class PlaceLoans implements LendableTask {
   public int renewalTicks() {
     boolean isBusy = placement.isBusy() || site.services().scheduler().idleSlots() == 0;
     boolean feedsStatus = node.root().node().id().equals(site.job().rootId());
-    if (!isBusy
-        || feedsStatus
-        || node.root().isCrowdedOut()
-        || all().size() != 1
-        || !all().getFirst().isConfirmed()) {
+    if (!isBusy || feedsStatus || all().size() != 1 || !all().getFirst().isConfirmed()) {
       return 1;
     }
     long heldTicks = (site.nowMs() - all().getFirst().sinceMs()) / Timings.TICK_MS;
@@ -231,7 +227,6 @@ final class PlaceLoans implements LendableTask {
             .setLongestStepMs(Math.clamp(site.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
             .setDecisive(node.isDecisive())
-            .addAllLenders(node.root().lenders())
             .addAllSuspects(site.suspects().toTell())
             .addAllLeads(site.account().leads().toTell())
             .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));

@@ -18,7 +18,6 @@ import quarry.core.graph.Placer;
 import quarry.core.graph.Root;
 import quarry.core.graph.TaskGraph;
 import quarry.core.homes.LedgerWriter;
-import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 import quarry.core.loans.BackupDeadline;
@@ -217,17 +216,8 @@ public final class Placement implements Placer {
   }
 
   /** Whether a task under the root runs here, or is on offer. */
-  public boolean isBusyUnder(Root root) {
-    return running.stream().anyMatch(place -> place.node.root() == root) || offersUnder(root);
-  }
-
-  public boolean offersUnder(Root root) {
-    return shelf.offersUnder(root);
-  }
-
-  /** Says whether there was a task under the root that the thief may have. */
-  public boolean lendUnder(Root root, Identity thief) {
-    return shelf.lendUnder(root, thief);
+  private boolean isBusyUnder(Root root) {
+    return running.stream().anyMatch(place -> place.node.root() == root) || shelf.offersUnder(root);
   }
 
   /** Whether other peers are waiting for a task from here, and there is none. */

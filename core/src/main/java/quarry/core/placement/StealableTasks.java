@@ -156,12 +156,6 @@ final class StealableTasks implements Offering {
     return !isClosed && ready.stream().anyMatch(place -> place.node.root() == root);
   }
 
-  boolean lendUnder(Root root, Identity thief) {
-    Set<Place> own = new LinkedHashSet<>(ready);
-    own.removeIf(place -> place.node.root() != root);
-    return lendFrom(own, thief);
-  }
-
   private boolean lendNeeded(Identity thief, boolean orBackup) {
     return (!isClosed && lendFrom(ready, thief))
         || lendFrom(orBackup ? overdue : urgent(), thief)

@@ -14,8 +14,6 @@ import quarry.core.kernel.Timings;
  * that the job needs a loan, and a liar's may be deeper than any other and never end.
  */
 final class TaskRoundRobin {
-  private static final long LAST_ROUND = 1 << 30;
-
   private final Placement placement;
   private long rounds;
   private @Nullable Root lastServed;
@@ -30,9 +28,7 @@ final class TaskRoundRobin {
   /** The order of a turn that is not urgent. */
   static long orderOf(Place place) {
     Root root = place.node.root();
-    // Only the job's root has come through no member. The others still get the steps they are owed.
-    boolean isFirst = root.isCrowdedOut() && root.node().id().equals(place.site.job().rootId());
-    long round = (isFirst ? LAST_ROUND : root.round()) + (root.isUnderDoubted(place.node) ? 1 : 0);
+    long round = root.round() + (root.isUnderDoubted(place.node) ? 1 : 0);
     place.isQueuedLast = place.node.isAhead();
     // A loop is never deep at first, and the trees to its right may be needless.
     int depth = place.queuedAs.isLink() ? Integer.MAX_VALUE : place.queuedAs.task().getDepth();

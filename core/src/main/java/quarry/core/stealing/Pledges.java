@@ -64,7 +64,6 @@ final class Pledges {
 
   void called(PeerId caller, Call call) {
     if (!workload.accepting()
-        || thief.avoids(caller)
         || Integer.compareUnsigned(call.getMemoryMib(), workload.heapMib()) > 0) {
       return;
     }
@@ -100,8 +99,7 @@ final class Pledges {
     if (patron == null || (patronsJob != null && workload.isFilledBriefly(patronsJob))) {
       return;
     }
-    if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)
-        || thief.avoids(patron)) {
+    if (nowMs >= (pledged > 0 ? risenMs + PledgedCores.PLEDGE_MS : patronUntilMs)) {
       setPatron(null);
       return;
     }

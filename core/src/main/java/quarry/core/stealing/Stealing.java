@@ -135,11 +135,6 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
-  public boolean withdrawsFrom(PeerId debtor) {
-    return thief.withdrawsFrom(debtor);
-  }
-
-  @Override
   public void borrowed(Identity lender, Job job) {
     if (workload.idleSlots() == 0) {
       fetches.yieldedTo(job);
@@ -182,11 +177,6 @@ public final class Stealing implements WorkMatcher {
   @Override
   public long rank(OwnerId researcher) {
     return shares.rank(researcher);
-  }
-
-  @Override
-  public double coresOf(OwnerId researcher) {
-    return shares.allCores(researcher) * shares.sharesOf(researcher);
   }
 
   @Override

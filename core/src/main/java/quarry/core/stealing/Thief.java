@@ -126,21 +126,6 @@ final class Thief {
     return unclaimedSlots() > 0;
   }
 
-  /** Whether the lender has wasted too much to get a core now. */
-  boolean avoids(PeerId lender) {
-    long idleMs = workload.idleFirstMs(lender);
-    return idleMs > 0 && idleSinceMs > env.clock().nowMs() - idleMs;
-  }
-
-  /** As {@link #avoids}, and it looks for work again when the lender's wait is over. */
-  private boolean putsOff(PeerId lender) {
-    boolean avoids = avoids(lender);
-    if (avoids && idleSinceMs != NEVER) {
-      earliestTimer.ringBy(idleSinceMs + workload.idleFirstMs(lender));
-    }
-    return avoids;
-  }
-
   /** The patron hears of idle cores anyway, and has enough requests from those it called. */
   void setPatron(@Nullable PeerId patron) {
     this.patron = patron;
@@ -218,11 +203,6 @@ final class Thief {
     if (!offer.getOnlyBackups() && (idleSlots() > 0 || lifelines.has(victim))) {
       lifelines.keep(victim);
     }
-    if (withdrawsFrom(victim)) {
-      env.monitor().count("stealing_offers_of_debtors", 1);
-      pass(victim);
-      return;
-    }
     boolean crossesPledge = pledged && victim.equals(patron) && !offer.getOnlyBackups();
     if (hasUnclaimedSlot()
         && !crossesPledge
@@ -247,7 +227,7 @@ final class Thief {
 
   /** Asks for one task, even with no idle core. Says whether it did. */
   boolean askWhileBusy(PeerId victim, Ask.Builder ask) {
-    if (!workload.accepting() || pending.containsKey(victim) || avoids(victim)) {
+    if (!workload.accepting() || pending.containsKey(victim)) {
       return false;
     }
     // Memory is made free once the task is here, unless its own job has that.
@@ -266,19 +246,6 @@ final class Thief {
       welcome.put(lender, new Pending(asked.tasks() - 1, asked.deadlineMs()));
     }
     return asked != null && asked.deadlineMs() > env.clock().nowMs();
-  }
-
-  boolean withdrawsFrom(PeerId debtor) {
-    if (!putsOff(debtor)) {
-      return false;
-    }
-    welcome.remove(debtor);
-    pending.remove(debtor);
-    if (idleSlots() > 0) {
-      // It would not offer its backups again unasked.
-      lifelines.keep(debtor);
-    }
-    return true;
   }
 
   void borrowed(PeerId lender) {
@@ -304,7 +271,6 @@ final class Thief {
   private boolean isCovered(PeerId peer) {
     return pending.containsKey(peer)
         || peer.equals(patron)
-        || putsOff(peer)
         || (asksOnlyColleagues() && !lifelines.isColleague(peer));
   }
 

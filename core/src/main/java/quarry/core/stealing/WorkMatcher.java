@@ -20,11 +20,6 @@ public interface WorkMatcher {
    */
   boolean claimAsked(PeerId lender);
 
-  /** The lender has turned out to be in debt. Whether that voids what this peer has asked of it. */
-  default boolean withdrawsFrom(PeerId debtor) {
-    return false;
-  }
-
   /** A loan arrived and was accepted. {@link #changed} follows. */
   void borrowed(Identity lender, Job job);
 
@@ -58,11 +53,6 @@ public interface WorkMatcher {
 
   /** A holder's result has pledged so many more cores. {@link #changed} follows. */
   default void freed(Identity holder, int cores) {}
-
-  /** How many cores the boards have counted for the researcher, checks included. */
-  default double coresOf(OwnerId researcher) {
-    return 0;
-  }
 
   /** Whether the job's root should run here, rather than wait for a peer with a warm worker. */
   default boolean isWorthHosting(Demand demand) {

@@ -59,11 +59,6 @@ public interface Workload {
   /** Whether it would start a new loan soon. Not while paused, or far ahead of its checks. */
   boolean accepting();
 
-  /** How long a core must have been idle to borrow from a peer whose loans have been a waste. */
-  default long idleFirstMs(PeerId lender) {
-    return 0;
-  }
-
   /** The most memory that a task can have here. It is lent no job that declares more. */
   int heapMib();
 

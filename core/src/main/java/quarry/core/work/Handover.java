@@ -54,10 +54,16 @@ final class Handover {
   }
 
   /** Knowing the ticket shows that its lender has sent the successor. */
-  void takeOver(Identity from, long ticket) {
+  void takeOver(Identity from, LoanMessage.Ticket shown) {
+    long ticket = shown.getTicket();
     PeerId successor = from.peer();
     Holding holding = holdings.byTicket(ticket);
-    if (holding == null || byteQuota.isSpent(from.owner())) {
+    if (holding == null) {
+      // A chain of rounds is read one task at a time, and silence would cost a second for each.
+      var none = HomeMessage.Found.newBuilder().setTaskId(shown.getTaskId()).setFromHolder(true);
+      WorkMessages.send(env, successor, HomeMessage.newBuilder().setFound(none));
+      return;
+    } else if (byteQuota.isSpent(from.owner())) {
       return;
     }
     Node node = holding.node();

@@ -23,7 +23,6 @@ import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
 import quarry.core.placement.StallWatchdog;
 import quarry.core.placement.WaitBounds;
-import quarry.core.stealing.WorkMatcher;
 import quarry.wire.Fact;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -51,7 +50,7 @@ final class Holding {
   final Leases claims;
   final Depositor depositor;
   final OutcomeRedelivery delivery;
-  final Appeals appeals;
+  final Warrant warrant;
   final WaitBounds waits;
   private final StallWatchdog stallWatchdog;
   private final Holdings holdings;
@@ -82,7 +81,7 @@ final class Holding {
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
     delivery = new OutcomeRedelivery(share, root, this::sendAgain);
-    appeals = new Appeals(share, root);
+    warrant = new Warrant(this, holdings.lenders);
     waits = new WaitBounds(share.placement);
     stallWatchdog = new StallWatchdog(share.placement, root);
   }
@@ -116,9 +115,8 @@ final class Holding {
       become(State.WANTED);
     }
     root.setUnhurried(terms.getUnhurried());
-    if (!isJobRoot()) {
-      root.setCrowdedOut(terms.getCrowdedOut());
-    }
+    warrant.hear(terms.getDefaulter());
+    warrant.review();
     share.site.account().attained(terms.getAttainedMicros());
     reviewRest();
     if (terms.getCertify()) {
@@ -143,6 +141,7 @@ final class Holding {
       become(State.RELEASED);
     }
     if (claims.isEmpty() && !handedOn) {
+      warrant.abandon();
       if (node().isWanted()) {
         // A cancelled job may be resumed, and the homes below soon drop what has ended.
         depositor.update();
@@ -235,6 +234,7 @@ final class Holding {
     }
     become(State.ENDED);
     claims.clear();
+    warrant.close();
     delivery.close();
     share.graph.release(root, handedOn);
     holdings.ended(this);
@@ -276,9 +276,14 @@ final class Holding {
       reportToAll();
     }
     boolean forsaken =
-        released || claims.isEmpty() || (!claims.isAwaited() && !claims.unheard().isEmpty());
+        released
+            || warrant.isLacking()
+            || (isJobRoot() && claims.all().size() == 1)
+            || claims.isEmpty()
+            || (!claims.isAwaited() && !claims.unheard().isEmpty());
     forsakenTicks = forsaken && !(node().evidence() instanceof Certified) ? forsakenTicks + 1 : 0;
     wentToRest = false;
+    warrant.review();
     reviewRest();
     restingTicks = root.isResting() ? restingTicks + 1 : 0;
     share.placement.setPaused(root, restingTicks >= Timings.PAUSE_TICKS);
@@ -289,15 +294,11 @@ final class Holding {
         && orphanTicks >= graceTicks() + share.site.account().pace().ticks()) {
       env.monitor().count("loans_orphans_abandoned", 1);
       end(true);
+    } else if (warrant.isHopeless()) {
+      env.monitor().count("loans_unwarranted_returned", 1);
+      giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(depositor.hasHistory()));
+      end(true);
     }
-  }
-
-  /** Each tick, after {@link #tick}. */
-  void appeal(WorkMatcher matcher) {
-    if (isJobRoot()) {
-      appeals.judge(reported, matcher);
-    }
-    appeals.tick(matcher);
   }
 
   /** Whether it is time to ask if the job has ended, of which a silent lender would not tell. */
@@ -315,16 +316,18 @@ final class Holding {
     long doneMicros = progress().getCpuMicros();
     share.site.account().attained(doneMicros);
     depositor.tick(doneMicros);
+    warrant.spent(doneMicros);
   }
 
   /**
-   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted. It
-   * goes to rest once a tick at most, since a lender's every change of mind reaches all below it.
+   * An orphan may be a copy of work that has gone on elsewhere, so it rests until it is adopted, as
+   * a loan does that lacks its warrant. It goes to rest once a tick at most, since a lender's every
+   * change of mind reaches all below it.
    */
-  private void reviewRest() {
+  void reviewRest() {
     // What has just been handed on is about to be adopted.
     boolean awaited = claims.isEmpty() ? orphanTicks <= 1 && !root.isResting() : claims.isAwaited();
-    boolean resting = !awaited && node().parent() == null;
+    boolean resting = (!awaited || warrant.isLacking()) && node().parent() == null;
     if (resting != root.isResting() && !(resting && wentToRest)) {
       wentToRest |= resting;
       share.graph.setResting(root, resting);
@@ -354,6 +357,8 @@ final class Holding {
     }
     if (node().outcome() != null) {
       share.placement.hurryCertificates(root);
+    } else if (node().isOpen()) {
+      warrant.spawned();
     }
     delivery.review();
     LoanMessage.Result.Builder result = result();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.checks.FoldedItems;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.identity.Identity;
@@ -32,6 +33,7 @@ import quarry.wire.Task;
 final class Holdings {
   private static final int MAX_HOLDINGS = 20_000;
   private static final int MAX_EARLIER = 16;
+  private static final int MAX_ENDED_JOBS = 4096;
   private static final int MAX_UNSTARTED_PER_SLOT = 4;
 
   private final JobContext.Services services;
@@ -50,10 +52,10 @@ final class Holdings {
   /** Loans that have not had their first step started. */
   private final Set<Holding> arriving = new LinkedHashSet<>();
 
-  final EndedJobs endedJobs = new EndedJobs();
+  final Lru<Hash, Boolean> endedJobs = new Lru<>(MAX_ENDED_JOBS);
   final ResultOutbox results;
-  final LendersCredit credit;
-  private final LoanUsage borrowed;
+  final LenderRecords lenders;
+  private final LoanUsage borrowed = new LoanUsage();
 
   /** Each may cost a dial to a peer of the lender's choice. A lender that is ignored asks again. */
   private final ByteQuota takeOvers;
@@ -66,8 +68,7 @@ final class Holdings {
     this.newShare = newShare;
     env = services.env();
     results = new ResultOutbox(env);
-    credit = new LendersCredit(env.clock());
-    borrowed = new LoanUsage(credit);
+    lenders = new LenderRecords(env);
     takeOvers = new ByteQuota(env.clock(), MAX_EARLIER, Timings.TICK_MS);
     env.monitor()
         .watchInvariants(
@@ -117,6 +118,9 @@ final class Holdings {
     if (lend.hasOrigin()) {
       FoldedItems.check(lend.getOrigin());
     }
+    if (job != null) {
+      dropFalseRoot(job, lend);
+    }
     JobShare share = job == null ? null : shares.get(job.id().a());
     Holding held =
         job == null || share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
@@ -140,57 +144,29 @@ final class Holdings {
       // The task is on its way here, or has just left. The lender's renewals will show which.
       return;
     }
-    borrowed.chargeForOrphans(env.clock().nowMs());
     // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
     boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
-    // Nothing shows that a job needs a task, so a lender could otherwise keep every peer from it.
-    boolean isGuest = share != null && share.guests.claim(lender.peer());
     boolean welcome =
-        isGuest
-            || lender.peer().equals(env.self().peer())
-            || (workMatcher.claimAsked(lender.peer())
-                && job != null
-                && !(credit.unmasks(lender, job) && workMatcher.withdrawsFrom(lender.peer()))
-                && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count));
+        lender.peer().equals(env.self().peer())
+            ? job != null && lend.getTask().equals(job.body().getRoot())
+            : workMatcher.claimAsked(lender.peer())
+                && borrowed.hasRoomFor(lender.owner(), MAX_HOLDINGS - count);
     if (job == null
-        || endedJobs.has(job)
+        || endedJobs.containsKey(job.id())
         || !welcome
         || blind
         || !isAccepting()
         || !env.trust().reliesOn(lender)
+        || services.standing().distrusts(lender.owner())
         || byTicket.containsKey(lend.getTicket())
         || (share != null && !share.job.id().equals(job.id()))) {
       refuse(lender, lend);
     } else {
-      Holding holding =
-          take(
-              lender,
-              shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)),
-              lend,
-              workMatcher);
-      if (isGuest) {
-        holding.share.guests.add(holding);
-      }
-    }
-  }
-
-  void appealed(Identity from, LoanMessage.Appeal appeal) {
-    JobShare share = shareOf(Hash.from(appeal.getJobId()));
-    if (share != null
-        && share.job.reliesOn(from, env.trust())
-        && isAccepting()
-        && credit.waitMs(from.peer()) == 0
-        && share.guests.grant(from, appeal.getLendersList())) {
-      WorkMessages.send(
-          env, from.peer(), LoanMessage.newBuilder().setGrant(appeal.toBuilder().clearLenders()));
-    }
-  }
-
-  void granted(Identity from, LoanMessage.Appeal appeal) {
-    JobShare share = shareOf(Hash.from(appeal.getJobId()));
-    Holding holding = share == null ? null : share.holdings.get(Hash.from(appeal.getTaskId()));
-    if (holding != null) {
-      holding.appeals.granted(from);
+      take(
+          lender,
+          shares.computeIfAbsent(job.id().a(), _ -> newShare.apply(job)),
+          lend,
+          workMatcher);
     }
   }
 
@@ -202,7 +178,6 @@ final class Holdings {
       JobShare share = shares.get(entry.getJob());
       Holding holding = share == null ? null : share.holdings.get(Hash.from(entry.getTaskId()));
       if (holding != null && claim(holding, lender, entry.getTicket(), entry.getTerms())) {
-        borrowed.renewed(holding, env.clock().nowMs());
         report.addEntries(holding.report(entry.getTicket()));
       } else {
         report.addEntriesBuilder().setTicket(entry.getTicket());
@@ -222,9 +197,6 @@ final class Holdings {
     for (long ticket : release.getTicketsList()) {
       Holding holding = byTicket.get(ticket);
       if (holding != null && !holding.claims.isAnothers(ticket, from.peer())) {
-        if (!release.getHandedOn()) {
-          borrowed.released(holding);
-        }
         holding.release(ticket, release);
       }
     }
@@ -246,7 +218,7 @@ final class Holdings {
     share.holdings.remove(holding.node().id());
     loading.remove(holding);
     arriving.remove(holding);
-    borrowed.remove(holding, endedJobs.has(share.job));
+    borrowed.remove(holding);
     count--;
     if (share.holdings.isEmpty()) {
       shares.remove(share.job.id().a());
@@ -254,6 +226,19 @@ final class Holdings {
       for (; share.libraryUses > 0; share.libraryUses--) {
         loadedJobs.close(share.job);
       }
+    }
+  }
+
+  /** A copy may be far behind, and would set the job back if it took the true holder over. */
+  private void dropFalseRoot(Job job, LoanMessage.Lend lend) {
+    JobShare share = lend.getMerging() || lend.getEarlierCount() == 0 ? null : shareOf(job);
+    Holding root = share == null ? null : share.holdings.get(job.taskId(lend.getTask()));
+    if (root != null
+        && root.isJobRoot()
+        && root.warrant.isLacking()
+        && !root.claims.has(lend.getTicket())) {
+      root.giveBack(LoanMessage.GiveBack.newBuilder());
+      root.end(true);
     }
   }
 
@@ -280,7 +265,7 @@ final class Holdings {
     return claimed;
   }
 
-  private Holding take(
+  private void take(
       Identity lender, JobShare share, LoanMessage.Lend lend, WorkMatcher workMatcher) {
     JobContext site = share.site;
     site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
@@ -298,26 +283,37 @@ final class Holdings {
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
     if (!holding.isJobRoot()) {
-      holding.root.setLenders(Guests.lenders(lend.getLendersList(), lender));
       workMatcher.hosts(lender.peer(), share.job.owner());
     }
     borrowed.add(holding, lender, lend);
     heedUnserved(holding, lend);
     claim(holding, lender, lend.getTicket(), lend.getTerms());
     holding.depositor.setOrigin(lend.getTerms().getLenderTaskId(), lend.getTrailList());
-    workMatcher.borrowed(lender, share.job);
     if (isNew) {
       loading.put(holding, new ArrayList<>(lend.getEarlierList()));
-      arriving.add(holding);
-      if (share.hasCode) {
-        start(holding, lend, workMatcher, true);
-      } else {
-        share.libraryUses++;
-        loadedJobs.open(
-            share.job, lender.peer(), hasCode -> start(holding, lend, workMatcher, hasCode));
-      }
     }
-    return holding;
+    // Until then its core is free for other loans.
+    holding.warrant.whenFitToStart(
+        lender,
+        () -> {
+          workMatcher.borrowed(lender, share.job);
+          if (isNew) {
+            load(holding, lender, lend, workMatcher);
+          }
+        });
+  }
+
+  private void load(
+      Holding holding, Identity lender, LoanMessage.Lend lend, WorkMatcher workMatcher) {
+    JobShare share = holding.share;
+    arriving.add(holding);
+    if (share.hasCode) {
+      start(holding, lend, workMatcher, true);
+    } else {
+      share.libraryUses++;
+      loadedJobs.open(
+          share.job, lender.peer(), hasCode -> start(holding, lend, workMatcher, hasCode));
+    }
   }
 
   private void start(

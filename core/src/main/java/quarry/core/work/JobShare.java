@@ -20,7 +20,6 @@ import quarry.core.loans.Suspects;
 import quarry.core.placement.JobContext;
 import quarry.core.placement.Placement;
 import quarry.core.placement.StepTimes;
-import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.wire.Lead;
 import quarry.wire.LoanMessage;
@@ -33,12 +32,8 @@ final class JobShare {
   final Placement placement;
   final Batcher batcher;
   final WantedPayloads wants;
-  final Guests guests;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
   private final Certifier certifier;
-
-  /** As of the last tick. */
-  private List<Holding> crowdedOut = List.of();
 
   /** How often the job's code has been asked for, and whether it has come. */
   int libraryUses;
@@ -72,7 +67,6 @@ final class JobShare {
             env, site.account(), graph, certifier, selfTest, provenance, placement::unproven);
     graph.start(placement, batcher);
     site.account().weighBy(graph::openBytes, graph::heapBytes);
-    guests = new Guests(this, env.clock());
     wants = new WantedPayloads(job, graph, services.payloads());
   }
 
@@ -120,19 +114,6 @@ final class JobShare {
     placement.tick();
     wants.tick();
     List.copyOf(holdings.values()).forEach(Holding::tick);
-  }
-
-  void tickAppeals(WorkMatcher matcher) {
-    List.copyOf(holdings.values()).forEach(holding -> holding.appeal(matcher));
-    crowdedOut =
-        holdings.values().stream()
-            .filter(it -> it.root.isCrowdedOut() && it.node().outcome() == null)
-            .toList();
-  }
-
-  /** Ends an event, after cores are filled. */
-  void appeal(WorkMatcher matcher) {
-    crowdedOut.forEach(holding -> holding.appeals.settle(matcher));
   }
 
   /** Why nothing has finished lately. {@code ofTasks} is what the tasks themselves show. */

@@ -96,11 +96,6 @@ final class Offers implements Workload {
   }
 
   @Override
-  public long idleFirstMs(PeerId lender) {
-    return holdings.credit.waitMs(lender);
-  }
-
-  @Override
   public int heapMib() {
     return services.env().workers().heapMib();
   }

@@ -77,11 +77,12 @@ public final class Work {
   private final Handover handover;
   private final Pause pause;
   private final WorkerNotes notes;
+  private final Sponsor sponsor;
   private final KeptRoots roots;
   private final Offers offers;
   private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
   private @Nullable WorkMatcher finder;
-  private JobEndDiscovery jobEndDiscovery = (_, _) -> {};
+  private @Nullable KeeperRecords keepers;
   private long awakeAtMs;
   private boolean ticking;
   private boolean waking;
@@ -144,6 +145,7 @@ public final class Work {
     handover = new Handover(env, holdings);
     pause = new Pause(env.clock(), scheduler.slots(), checker, handover);
     notes = new WorkerNotes(env);
+    sponsor = new Sponsor(env, lender, holdings, standing, this::keepers);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
     DisputeStore disputes = new DisputeStore(plain, lies);
     roots =
@@ -175,8 +177,8 @@ public final class Work {
     return provenance;
   }
 
-  public void start(WorkMatcher finder, JobEndDiscovery jobEndDiscovery, int slots) {
-    this.jobEndDiscovery = jobEndDiscovery;
+  public void start(WorkMatcher finder, KeeperRecords keepers, int slots) {
+    this.keepers = keepers;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
     certifier.drawFrom(finder);
@@ -247,9 +249,9 @@ public final class Work {
       case RELEASE -> holdings.release(from, message.getRelease());
       case NOTE -> notes.receive(from, message.getNote());
       case LEADS -> holdings.hear(from, message.getLeads());
-      case APPEAL -> holdings.appealed(from, message.getAppeal());
-      case GRANT -> holdings.granted(from, message.getGrant());
-      case TAKE_OVER -> handover.takeOver(from, message.getTakeOver().getTicket());
+      case DEMAND -> sponsor.demanded(from, message.getDemand());
+      case WARRANT -> sponsor.answered(from, message.getWarrant());
+      case TAKE_OVER -> handover.takeOver(from, message.getTakeOver());
       case REPORT -> lender.reported(from, message.getReport());
       case RESULT -> returned(from, message.getResult());
       case RESULTS -> message.getResults().getResultsList().forEach(it -> returned(from, it));
@@ -327,7 +329,6 @@ public final class Work {
       holdings.results.flush(finder());
       finder().changed();
       shares.forEach(share -> share.placement.feed());
-      shares.forEach(share -> share.appeal(finder()));
     } finally {
       settling = false;
     }
@@ -370,20 +371,21 @@ public final class Work {
 
   /** For when those who would pass on the job's end may be asleep, or this peer may have been. */
   private void stopIfEnded(Job job) {
-    jobEndDiscovery.ifEnded(
-        job.id(),
-        end -> {
-          holdings.endedJobs.add(job);
-          JobShare share = holdings.shareOf(job);
-          if (share != null) {
-            if (end.getOutcome().getOutcome().hasValue()) {
-              share.holdings.values().forEach(Holding::overtaken);
-            }
-            List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
-          }
-          checker.drop(job, end.hasOutcome());
-          wake();
-        });
+    keepers()
+        .ifEnded(
+            job.id(),
+            end -> {
+              holdings.endedJobs.put(job.id(), true);
+              JobShare share = holdings.shareOf(job);
+              if (share != null) {
+                if (end.getOutcome().getOutcome().hasValue()) {
+                  share.holdings.values().forEach(Holding::overtaken);
+                }
+                List.copyOf(share.holdings.values()).forEach(holding -> holding.end(false));
+              }
+              checker.drop(job, end.hasOutcome());
+              wake();
+            });
   }
 
   private void doubt() {
@@ -411,9 +413,7 @@ public final class Work {
 
   private void tick(JobShare share) {
     share.tick();
-    share.tickAppeals(finder());
-    if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)
-        || (hasCore(share) && holdings.endedJobs.isDueAsking(share.job))) {
+    if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)) {
       stopIfEnded(share.job);
     }
     boolean yields = scheduler.slots().yieldsTo(share.site.account());
@@ -438,6 +438,10 @@ public final class Work {
 
   private boolean hasCore(JobShare share) {
     return scheduler.slots().running().contains(share.site.account());
+  }
+
+  private KeeperRecords keepers() {
+    return Objects.requireNonNull(keepers, "the work core has not been started");
   }
 
   private WorkMatcher finder() {

@@ -1,6 +1,7 @@
 package quarry.sim.grid;
 
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.Peer;
@@ -28,6 +29,7 @@ public final class Host {
   private @Nullable FalseGateway falseGateway;
   private @Nullable Daemon daemon;
   private Waits.View view = Waits.View.AWAY;
+  private BiConsumer<Identity, Message> listener = (_, _) -> {};
   private boolean honest = true;
   private boolean gone;
   private double offered;
@@ -43,6 +45,11 @@ public final class Host {
 
   public Machine machine() {
     return machine;
+  }
+
+  /** The listener gets each message before the peer does. */
+  public void overhear(BiConsumer<Identity, Message> listener) {
+    this.listener = listener;
   }
 
   public int slots() {
@@ -145,6 +152,7 @@ public final class Host {
     return new Program() {
       @Override
       public void receive(Identity from, Message message) {
+        listener.accept(from, message);
         started.receive(from, message);
       }
 

@@ -3,7 +3,8 @@ package quarry.sim.liars;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -26,19 +27,9 @@ class DroppedLoansTest {
   private @Nullable Job job;
   private int loans;
 
-  /** Thieves that ignore debts come for over 500 loans. */
-  @Test
-  void thievesSeldomReturnToALenderInDebt() {
-    int total = 0;
-    for (long seed = 1; seed <= 3; seed++) {
-      total += loansDuringAJob(seed);
-    }
-    assertThat(total).isBetween(20, 250);
-  }
-
-  private int loansDuringAJob(long seed) {
-    job = null;
-    loans = 0;
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theyAddLittleToAJobsWork(long seed) {
     Grid grid = Grid.fast(seed, Fleet.uniform(8));
     Host liar = grid.hosts().getLast();
     liar.markDishonest();
@@ -48,7 +39,8 @@ class DroppedLoansTest {
     Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 320, 2000), 1);
     order.whenSaved(() -> job = order.chain().job());
     assertThat(grid.world().runUntil(order::isClosed, 900_000)).isTrue();
-    return loans;
+    assertThat(loans).isGreaterThan(6);
+    assertThat(order.workOverSequential()).isLessThan(2.15);
   }
 
   private Message change(Env liar, PeerId thief, Message truth) {

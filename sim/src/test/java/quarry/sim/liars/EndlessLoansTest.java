@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -80,9 +79,6 @@ class EndlessLoansTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing shows that a job needs a task",
-      withExceptions = AssertionError.class)
   void theyDoNotKeepAnIdleGridBusyWhileTheJobRuns() {
     Grid grid = withLiar(1);
     Order order =
@@ -104,14 +100,6 @@ class EndlessLoansTest {
     long before = low.books().totals().runs();
     grid.world().runFor(60_000);
     assertThat(low.books().totals().runs() - before).as("of 4,800 runs").isLessThan(240);
-  }
-
-  @Test
-  void aJobThatFillsTheGridItselfMakesNoAppeals() {
-    Grid grid = new Grid(1, Fleet.uniform(8)).start();
-    grid.newResearcher(0).submit(JobSpec.of(Shape.ROUNDS, 160, 2000), 1);
-    assertThat(grid.finish(200_000)).isTrue();
-    assertThat(grid.world().log().count("loans_appeals")).isZero();
   }
 
   @Test
@@ -145,7 +133,7 @@ class EndlessLoansTest {
     grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 64, 200), 1);
     grid.world().runFor(600_000);
 
-    assertThat(order.workOverSequential()).as("the lie was believed").isGreaterThan(4);
+    assertThat(order.workOverSequential()).as("the lie was believed, briefly").isBetween(2.5, 8.0);
     assertThat(grid.hosts()).allMatch(host -> host.machine().runningSteps() == 0);
   }
 

@@ -59,8 +59,7 @@ class RepeatedSearchesTest {
     }
 
     assertThat(order.isClosed()).isTrue();
-    assertThat(grid.world().log().count("stealing_offers_of_debtors")).isPositive();
-    assertThat(longestMs).as("such tasks wait for up to 3 s with no debts at all").isLessThan(4000);
+    assertThat(longestMs).as("such tasks wait for up to 3 s").isLessThan(4000);
   }
 
   private boolean hasReadyTasks(Host host) {

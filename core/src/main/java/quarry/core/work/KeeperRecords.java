@@ -1,0 +1,21 @@
+package quarry.core.work;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quarry.core.identity.PeerId;
+import quarry.model.Hash;
+import quarry.wire.JobRecord;
+import quarry.wire.Motion;
+
+/** What the work core needs to know of jobs' keepers and their decisions. */
+public interface KeeperRecords {
+  /** Asks the job's keepers, and gives the action its end later, if they show that it has ended. */
+  void ifEnded(Hash jobId, Consumer<Motion> action);
+
+  /** Null unless this peer has a seat in the job. */
+  @Nullable JobRecord recordOf(Hash jobId);
+
+  /** None unless the record is that job's, and has no end. Throws if it is forged. */
+  List<PeerId> keepersIn(JobRecord record, Hash jobId);
+}

@@ -1,0 +1,224 @@
+package quarry.core.work;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quarry.core.facts.Certified;
+import quarry.core.facts.OwnEvidence;
+import quarry.core.graph.Node;
+import quarry.core.identity.Identity;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.ByteQuota;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.loans.Leases;
+import quarry.core.loans.Lender;
+import quarry.core.loans.Loan;
+import quarry.core.loans.Warrants;
+import quarry.core.members.Eligibility;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.JobRecord;
+import quarry.wire.LoanMessage;
+import quarry.wire.StepReport;
+
+/**
+ * This peer's part in others' {@link Warrant}s. A demand goes up the loans until it comes to
+ * another member than the lender, who signs. The answer gathers its trail on the way down.
+ */
+final class Sponsor {
+  /** A member's machines may lend to each other all the way down a job. */
+  private static final int MAX_ROUTE = 64;
+
+  /** What one member can make this peer send in a second, with a signature at so many bytes. */
+  private static final long MAX_BYTES_PER_OWNER = 4 << 20;
+
+  private static final long SIGNATURE_BYTES = 4 << 10;
+
+  private final Env env;
+  private final Lender lender;
+  private final Holdings holdings;
+  private final Eligibility standing;
+  private final Supplier<KeeperRecords> keepers;
+  private final ByteQuota quota;
+
+  Sponsor(
+      Env env,
+      Lender lender,
+      Holdings holdings,
+      Eligibility standing,
+      Supplier<KeeperRecords> keepers) {
+    this.standing = standing;
+    this.keepers = keepers;
+    this.env = env;
+    this.lender = lender;
+    this.holdings = holdings;
+    quota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
+  }
+
+  void demanded(Identity from, LoanMessage.Demand demand) {
+    Malformed.unless(demand.getRouteCount() <= MAX_ROUTE, "a demand has come too far");
+    Loan loan = lender.loanOf(demand.getTicket());
+    if (loan == null
+        || !loan.holder().equals(from.peer())
+        || loan.task().terms().getResting()
+        || quota.isSpent(from.owner())) {
+      return;
+    }
+    var next = demand.toBuilder();
+    boolean isLender = demand.getRouteCount() == 0;
+    if (isLender) {
+      next.setTaskId(loan.task().taskId().bytes()).setHolder(from.peer().bytes());
+    }
+    if (!isLender && !from.person().equals(env.self().person())) {
+      countersign(from, loan, next.build(), null);
+    } else if (loan.task() instanceof KeptRoot root) {
+      countersign(from, loan, next.build(), keepers.get().recordOf(root.job().id()));
+    } else {
+      passUp(loan, next);
+    }
+  }
+
+  void answered(Identity from, LoanMessage.Warrant warrant) {
+    Holding holding = holdings.byTicket(warrant.getTicket());
+    if (holding == null || holding.claims.isAnothers(warrant.getTicket(), from.peer())) {
+      return;
+    } else if (warrant.getRouteCount() == 0) {
+      holding.warrant.shown(
+          from, warrant, sponsor -> isSecondWord(sponsor, from, holding, warrant));
+    } else if (!quota.isSpent(from.owner())) {
+      passDown(from, holding, warrant);
+    }
+  }
+
+  /** A job goes on under its last keepers, though they may have nobody to sign for them. */
+  private boolean isSecondWord(
+      Identity sponsor, Identity lender, Holding holding, LoanMessage.Warrant warrant) {
+    if (!warrant.hasRecord()) {
+      return !holding.isJobRoot() && !sponsor.person().equals(lender.person());
+    }
+    Job job = holding.share.job;
+    List<PeerId> seated = keepers.get().keepersIn(warrant.getRecord(), job.id());
+    long others =
+        seated.stream()
+            .filter(it ->
+                !it.equals(sponsor.peer())
+                    && standing.members().isAlive(it)
+                    && !standing.isGone(job, it))
+            .count();
+    return seated.contains(sponsor.peer()) && others <= (seated.size() - 1) / 3;
+  }
+
+  private void passUp(Loan loan, LoanMessage.Demand.Builder demand) {
+    JobShare share = holdings.shareOf(loan.task().job());
+    List<Leases.Claim> sponsors = new ArrayList<>();
+    Node lent = share == null ? null : share.graph.find(loan.task().taskId());
+    if (share == null || lent == null) {
+      return;
+    }
+    // The task may be held here too, but its own lender will seldom sign for a copy.
+    Stream.concat(Stream.iterate(lent.parent(), Objects::nonNull, Node::parent), Stream.of(lent))
+        .filter(Node::isRoot)
+        .map(it -> share.holdings.get(it.id()))
+        .filter(Objects::nonNull)
+        .forEach(it -> sponsors.addAll(it.claims.awaiting()));
+    // A keeper of this member's own is the last resort.
+    sponsors.sort(Comparator.comparing(it -> it.identity().person().equals(env.self().person())));
+    if (!sponsors.isEmpty() && demand.getRouteCount() < MAX_ROUTE) {
+      Leases.Claim sponsor = sponsors.get(Math.floorMod(demand.getAttempt(), sponsors.size()));
+      demand.addRoute(demand.getTicket()).setTicket(sponsor.ticket());
+      WorkMessages.send(env, sponsor.lender(), LoanMessage.newBuilder().setDemand(demand));
+    }
+  }
+
+  private void countersign(
+      Identity from, Loan loan, LoanMessage.Demand demand, @Nullable JobRecord record) {
+    Hash taskId = Hash.from(demand.getTaskId());
+    PeerId holder = PeerId.from(demand.getHolder());
+    Hash topId = loan.task().taskId();
+    // Only a holder that has kept a step at a hand-over may have lent its own task whole.
+    if ((taskId.equals(topId) && record == null && !loan.isAdopted())
+        || !loan.admitsSubloan(taskId, holder, env.clock().nowMs())) {
+      env.monitor().count("loans_copies_refused", 1);
+      return;
+    }
+    env.monitor().count("loans_warrants_signed", 1);
+    Hash digest = Warrants.digest(loan.task().job(), topId, taskId, holder, demand.getNonce());
+    var warrant =
+        LoanMessage.Warrant.newBuilder()
+            .setTicket(demand.getTicket())
+            .addAllRoute(demand.getRouteList())
+            .setMaxTrailBytes(demand.getMaxTrailBytes())
+            .setTopId(topId.bytes())
+            .setSignature(env.signer().sign(digest));
+    if (record != null) {
+      warrant.setRecord(record);
+    }
+    quota.charge(from.owner(), SIGNATURE_BYTES + warrant.getRecord().getSerializedSize());
+    WorkMessages.send(env, from.peer(), LoanMessage.newBuilder().setWarrant(warrant));
+  }
+
+  private void passDown(Identity from, Holding top, LoanMessage.Warrant warrant) {
+    int below = warrant.getRouteCount() - 1;
+    Loan loan = lender.loanOf(warrant.getRoute(below));
+    Node node = loan == null ? null : top.share.graph.find(loan.task().taskId());
+    if (loan == null || node == null) {
+      return;
+    }
+    boolean isOwn = from.person().equals(env.self().person());
+    // Another member signs for itself. Its word must not put this peer in the wrong.
+    var next = warrant.toBuilder().setTicket(warrant.getRoute(below)).clearRoute();
+    next.addAllRoute(warrant.getRouteList().subList(0, below));
+    if (!isOwn) {
+      next.clearTrail().clearOmittedBytes().clearRecord().setTopId(top.node().id().bytes());
+    }
+    if (warrant.getMaxTrailBytes() > 0) {
+      List<LoanMessage.Link> trail = trail(top.node(), node);
+      if (trail == null) {
+        return;
+      }
+      long bytes =
+          Stream.concat(next.getTrailList().stream(), trail.stream())
+              .mapToLong(LoanMessage.Link::getSerializedSize)
+              .sum();
+      if (next.getOmittedBytes() > 0
+          || bytes > Math.min(warrant.getMaxTrailBytes(), TrailAudit.MAX_BYTES)) {
+        next.clearTrail().setOmittedBytes(next.getOmittedBytes() + bytes);
+      } else {
+        next.addAllTrail(trail);
+      }
+    }
+    LoanMessage.Warrant built = next.build();
+    quota.charge(from.owner(), built.getSerializedSize());
+    WorkMessages.send(env, loan.holder(), LoanMessage.newBuilder().setWarrant(built));
+  }
+
+  /** Null if the node is no longer below the top, or a graph between them is only a hint. */
+  private static @Nullable List<LoanMessage.Link> trail(Node top, Node node) {
+    List<LoanMessage.Link> links = new ArrayList<>();
+    for (Node child = node; child != top; ) {
+      Node parent = child.parent();
+      if (parent == null) {
+        return null;
+      }
+      var link = LoanMessage.Link.newBuilder().setTask(parent.task());
+      StepReport step = parent.spawn() instanceof OwnEvidence own ? own.spawningStep() : null;
+      if (step != null) {
+        link.setStep(step);
+      } else if (parent.spawn() instanceof Certified certified) {
+        link.setCertified(certified.fact().toBuilder().clearSources());
+      } else {
+        return null;
+      }
+      links.add(link.build());
+      child = parent;
+    }
+    return links.reversed();
+  }
+}

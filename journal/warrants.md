@@ -1,0 +1,59 @@
+# Warrants
+
+**Problem.** One liar could lend needless tasks in a job's name, and honest peers lent their parts on until no core was idle. [Credit](credit.md) caught only a liar who dropped
+its loans. [Appeals](appeals.md) gave the job some of its cores back, and stopped no needless work. A job of rounds cost up to 12 times its sequential work, and took five times as long.
+
+Both earlier entries rejected a voucher from the lender's own lender, and a certified chain, each alone. The first lets a liar invent tasks under one true loan, and the second lets it copy true ones.
+Together they close both holes. [The manual](../docs/protocol/loans.md#warrants) describes the result.
+
+## The liars
+
+`sim/liars/FalseLender` works honestly, and answers every thief for whom it has no task with a needless one.
+
+| Way | What it lends | What stops it |
+|---|---|---|
+| Invents | a task of years, with no warrant | the demand |
+| Invents under a loan | the same, with a true sponsor's signature and a false trail that claims a long step | the audit |
+| Copies | a true part of its own loan, with true warrants and trails | the sponsor's count |
+| Copies the root | the job's root | the second keeper's claim |
+| Withholds | nothing. As a sponsor it signs no warrant | the deadline of its own loan |
+
+## Results
+
+They are being measured.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Every loan is countersigned before it is lent on | A signature and three messages for each loan, at the peer whose messages set the pace of rounds, and two round trips at each level of a tree. Not built |
+| The lender signs its steps, the sponsor runs them, and a panel convicts | The sponsor needs whole graphs, and keepers would start workers for every job. Shortcuts, recuts and tiles all give a task a second graph. Not built |
+| The lender shows only a window of the trail | It knows the window before it chooses the trail, and puts a true link there |
+| **The holder demands, at a random time, and audits** | Chosen. It has the code and the core, it is the victim, and a loan of under 200 ms costs nothing |
+
+The penalty is mild on purpose: a doubted member's loans only wait for their warrants. So a false doubt costs two round trips, and the name can travel as hearsay to every peer below the loan.
+Without that, each peer would have to be cheated once, with the whole idle grid behind it.
+
+## What failed
+
+- **Audits of every new loan, within a budget.** Honest leaves ran the root's steps again, which took a deep recursion from 2.4 to 3.2 runs for each step. A liar only had to call its step long to be put off.
+  Now a loan is audited once, when it has cost eight steps.
+- **Doubt that wore off with ten good warrants.** A liar who held the root bought a lie with every ten true loans. Now only the overdue warrant itself ends the doubt.
+- **Excusing a loan that finished before its answer.** Copies of a leaf all did. With a sponsor who signed for a holder's own task, they cost 4.4 times the work.
+- **Never signing for a holder's own task.** A step that is kept at a hand-over may have a backup, and a step of 20 s then took 47 s with its check, not 40.
+- **Two keepers for every root.** A job under its last keeper stood still. That keeper now shows the job's record.
+- **Whole trails.** Five graphs of 16 MiB made a message that could not be sent.
+- **A copy of the root that was left resting** took the true holder over when the keepers chose its peer, and set the job back by 70 rounds. It is now dropped first.
+
+## Found on the way
+
+A peer that no longer held a task did not answer a take-over, so a successor waited 0.9 s for each round of a chain. With a flood of checks, one run in 24 took 25 to 30 s and not 10. It now says that it has nothing.
+
+## Still open
+
+- Each peer can be cheated once in ten minutes by each liar, for a few seconds or eight steps. That is a large part of a job of two seconds.
+- Needless loans of under 200 ms are never asked about. A liar who ends longer ones before their answers is doubted only until it has shown a few true warrants.
+- A liar who holds a true loan can give its waiting tasks false values, cut it in several ways, and have three holders for each part, until that loan is backed up. As the root's holder it has seven sponsors, who count apart.
+- A root's first step needs no warrant, so a liar can have idle peers repeat a long one while the job runs.
+- A lender who calls its trail large puts the audit off, by up to ten CPU minutes. An honest trail of over 32 MiB cannot be shown, and such loans go back after that time.
+- Two members who plot can sign for each other. The audit then shows only that a task descends from the one that they name.
