@@ -30,6 +30,9 @@ public final class Lender {
   private static final int MAX_PROGRESS_BYTES = 16 << 10;
   private static final int MAX_PARTS = 64;
 
+  /** Renewing so many takes this peer's thread a tenth of a tick, while a round may be waiting. */
+  private static final int MANY_LOANS = 64;
+
   final Eligibility standing;
   private final Env env;
   private final Map<Long, Loan> loans = new LinkedHashMap<>();
@@ -153,6 +156,8 @@ public final class Lender {
         }
       } else if (gone || loan.unanswered >= Timings.LOST_TICKS) {
         loan.lending.lose(loan);
+      } else if (loan.skipsTick) {
+        loan.skipsTick = false;
       } else if (!loan.confirmed
           || loan.unanswered > 0
           || ++loan.quietTicks >= Math.min(loan.renewalTicks, lent.renewalTicks())) {
@@ -188,6 +193,10 @@ public final class Lender {
     }
     toRenew.clear();
     byHolder.forEach((holder, renew) -> send(holder, LoanMessage.newBuilder().setRenew(renew)));
+  }
+
+  boolean hasManyLoans() {
+    return loans.size() >= MANY_LOANS;
   }
 
   void add(Loan loan) {

@@ -37,6 +37,9 @@ public final class Loan {
 
   int quietTicks;
 
+  /** Whether the next tick passes it over, as it is new and its lender has many. */
+  boolean skipsTick;
+
   /** Whether this peer made it because another was late. */
   boolean backup;
 

@@ -132,6 +132,7 @@ public final class TaskLoans {
     loan.backup = backup;
     loan.progress = loans.getFirst().progress;
     loan.doubtsLeft = 1;
+    loan.skipsTick = !backup && lender.hasManyLoans() && !lent.taskId().equals(lent.job().rootId());
     restartFor(holder);
     offer(loan, lent.offer().addAllEarlier(lostLoans));
   }
@@ -411,6 +412,9 @@ public final class TaskLoans {
 
   private void offer(Loan loan, LoanMessage.Lend.Builder lend) {
     lend.setTicket(loan.ticket).setSubmission(lent.job().submission()).setTerms(lent.terms());
+    if (loan.skipsTick) {
+      lend.getTermsBuilder().setRenewalTicks(2);
+    }
     loans.stream()
         .filter(other -> other != loan)
         .forEach(other -> lend.addEarlier(other.asTicket()));

@@ -69,15 +69,15 @@ final class RangeDealer {
       countedMs = jobContext.nowMs();
     }
     long share = Math.ceilDiv(node.joinWidth(), idlePeers + 1);
-    if ((idlePeers > 0 || jobContext.job().hasLargeInputs())
-        && node.joinWidth() <= Locality.MAX_CHOICES
-        && jobContext.times().longestMs() >= Cuts.GRAIN_MS) {
-      // Only a lender that has all the tasks has all their holders' pledges for the next round, and
-      // can give each the one whose inputs it has.
+    boolean areLong = jobContext.times().longestMs() >= Cuts.GRAIN_MS;
+    if (jobContext.job().hasLargeInputs() && node.joinWidth() <= Locality.MAX_CHOICES && areLong) {
+      // Only a lender that has all the tasks can give each thief the one whose inputs it has.
       return Cuts.after(1);
     } else if (idlePeers == 0
-        || (node.width() <= 2 * share
+        || ((areLong || node.width() <= 2 * share)
             && share > jobContext.services().scheduler().slots().count())) {
+      // Holders need thieves of their own in any case. The fewer they are, the less a hand-over
+      // costs.
       return null;
     }
     boolean tiles =

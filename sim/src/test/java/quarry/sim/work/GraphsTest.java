@@ -30,6 +30,7 @@ final class GraphsTest {
   private int asks;
   private int checks;
   private int givenBack;
+  private int renewals;
 
   @ParameterizedTest
   @CsvSource({"COLUMNS, 0", "COLUMNS, 1", "STENCIL, 0", "STENCIL, 1", "SCATTERED, 1"})
@@ -53,12 +54,18 @@ final class GraphsTest {
     assertThat(checks).isLessThan(loans / 3);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"STENCIL", "WIDE_ROUNDS"})
-  void holdersThatNobodyCalledGetTheNextRoundUnasked(Shape shape) {
-    grid = new Grid(1, Fleet.uniform(160)).start();
-    finish(submit(Graphs.rows(shape, 64, 12, 500), 1));
+  @Test
+  void holdersThatNobodyCalledGetTheNextRoundUnasked() {
+    grid = new Grid(1, Fleet.uniform(120)).start();
+    finish(submit(Graphs.rows(Shape.STENCIL, 48, 10, 500), 1));
     assertThat(grid.world().log().count("stealing_tasks_pushed")).isGreaterThan(loans * 3L / 4);
+  }
+
+  @Test
+  void aLenderOfManyBriefLoansRenewsFewOfThem() {
+    grid = new Grid(1, new Fleet(16, 1, 16, 16, 1)).start();
+    finish(submit(Graphs.rows(Shape.STENCIL, 128, 3, 400), 1));
+    assertThat(renewals).isLessThan(loans / 2);
   }
 
   @Test
@@ -140,6 +147,7 @@ final class GraphsTest {
         .filter((_, _, message) -> {
           loans += message.getWork().getLoan().hasLend() ? 1 : 0;
           givenBack += message.getWork().getLoan().hasGiveBack() ? 1 : 0;
+          renewals += message.getWork().getLoan().getRenew().getEntriesCount();
           asks += message.getStealing().hasAsk() ? 1 : 0;
           checks += message.getWork().getCheck().hasRequest() ? 1 : 0;
           return true;
