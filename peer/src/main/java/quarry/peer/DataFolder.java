@@ -51,6 +51,7 @@ public final class DataFolder {
           Volunteer.STATUS_FILE_NAME,
           Preferences.FILE_NAME,
           Preferences.UNCONFINED_FILE_NAME,
+          Preferences.HOURS_FILE_NAME,
           Controls.PAUSE_FILE_NAME,
           Controls.STOP_FILE_NAME,
           Controls.LEAVE_FILE_NAME,

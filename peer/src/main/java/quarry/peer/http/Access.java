@@ -1,13 +1,10 @@
 package quarry.peer.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
-import quarry.model.Hasher;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Presence;
@@ -25,9 +22,13 @@ public record Access(String url, String token) {
   private static final int TOKEN_BYTES = 24;
 
   static Access create(Address address) {
+    return new Access("http://" + address, newToken());
+  }
+
+  private static String newToken() {
     byte[] secret = new byte[TOKEN_BYTES];
     new SecureRandom().nextBytes(secret);
-    return new Access("http://" + address, HexFormat.of().formatHex(secret));
+    return HexFormat.of().formatHex(secret);
   }
 
   public static Access read(Path folder) throws IOException {
@@ -51,7 +52,6 @@ public record Access(String url, String token) {
   /** Files that stay name a token that opens nothing. */
   static void withdraw(Path folder) {
     folder.resolve(TOKEN_FILE_NAME).toFile().delete();
-    folder.resolve(METRICS_TOKEN_FILE_NAME).toFile().delete();
     folder.resolve(URL_FILE_NAME).toFile().delete();
   }
 
@@ -60,18 +60,19 @@ public record Access(String url, String token) {
     return url + "/#token=" + token;
   }
 
-  /** The token that opens only {@code /metrics}. The other cannot be worked out from it. */
-  static String forMetrics(String token) {
-    return HexFormat.of()
-        .formatHex(
-            Hasher.of("metrics token").add(token.getBytes(UTF_8)).hash().bytes().toByteArray());
+  /** The token that opens only {@code /metrics}. It outlasts restarts, since scrapers copy it. */
+  static String forMetrics(Path folder) throws IOException {
+    Path file = folder.resolve(METRICS_TOKEN_FILE_NAME);
+    if (!Presence.exists(file) || PrivateFiles.read(file).strip().length() < 2 * TOKEN_BYTES) {
+      PrivateFiles.write(file, newToken() + "\n");
+    }
+    return PrivateFiles.read(file).strip();
   }
 
   /** The address goes first, so that the new token is never sent to the old one. */
   void write(Path folder) throws IOException {
     PrivateFiles.write(folder.resolve(URL_FILE_NAME), url + "\n");
     PrivateFiles.write(folder.resolve(TOKEN_FILE_NAME), token + "\n");
-    PrivateFiles.write(folder.resolve(METRICS_TOKEN_FILE_NAME), forMetrics(token) + "\n");
   }
 
   @Override

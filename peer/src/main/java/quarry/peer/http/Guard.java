@@ -15,7 +15,7 @@ import quarry.peer.http.Problem.Kind;
  *
  * @param hostName the name that the server was told to listen on
  */
-record Guard(String hostName, String token) {
+record Guard(String hostName, String token, String metricsToken) {
   static final Map<String, String> REPLY_HEADERS =
       Map.of(
           "Content-Security-Policy",
@@ -34,6 +34,10 @@ record Guard(String hostName, String token) {
           "no-store");
 
   private static final String SCHEME = "Bearer ";
+
+  Guard(String hostName, String token) {
+    this(hostName, token, token);
+  }
 
   /** A site can point its own name at this machine, but it cannot own an IP address's origin. */
   void checkSite(Headers headers) {
@@ -54,8 +58,7 @@ record Guard(String hostName, String token) {
 
   private boolean opens(byte[] given, String path) {
     return MessageDigest.isEqual(given, token.getBytes(UTF_8))
-        || (path.equals("/metrics")
-            && MessageDigest.isEqual(given, Access.forMetrics(token).getBytes(UTF_8)));
+        || (path.equals("/metrics") && MessageDigest.isEqual(given, metricsToken.getBytes(UTF_8)));
   }
 
   void checkToken(Headers headers, String path) {

@@ -86,6 +86,7 @@ public final class WebServer implements AutoCloseable {
     this.lock = lock;
     folder = member.folder();
     Access.withdraw(folder);
+    String metricsToken = Access.forMetrics(folder);
     server = bind(listen);
     InetSocketAddress bound = server.getAddress();
     String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
@@ -97,7 +98,7 @@ public final class WebServer implements AutoCloseable {
     routes.addAll(grid.routes());
     routes.addAll(new MachineRoutes(daemon, member).routes());
     routes.addAll(Resources.routes());
-    Guard guard = new Guard(listen.host(), access.token());
+    Guard guard = new Guard(listen.host(), access.token(), metricsToken);
     server.createContext("/", new Router(guard, routes, daemon.metrics()));
     server.start();
     try {

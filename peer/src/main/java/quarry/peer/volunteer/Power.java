@@ -11,6 +11,8 @@ public enum Power {
   BATTERY,
   UNKNOWN;
 
+  private static final String UNDER_95 = "[1-8]?\\d|9[0-4]";
+
   /** Asks the operating system. */
   public static Power now() {
     return switch (Platform.current()) {
@@ -20,27 +22,26 @@ public enum Power {
     };
   }
 
-  /** A full battery on the charger may call itself discharging, so a live charger decides. */
+  /** A full battery on the charger may call itself discharging. Any other is on a weak charger. */
   static Power onLinux(Path supplies) {
     Power power = MAINS;
+    boolean hasCharger = false;
+    boolean isRunningDown = false;
     try (DirectoryStream<Path> all = Files.newDirectoryStream(supplies)) {
       for (Path supply : all) {
         if (word(supply, "scope").equals("Device")) {
           continue; // A mouse or a headset.
-        }
-        if (word(supply, "online").equals("1") && !word(supply, "type").equals("Battery")) {
-          return MAINS;
-        }
-        if (word(supply, "type").equals("Battery") && power != BATTERY) {
-          power =
-              switch (word(supply, "status")) {
-                case "Discharging" -> BATTERY;
-                case "Charging", "Full", "Not charging" -> power;
-                default -> UNKNOWN;
-              };
+        } else if (!word(supply, "type").equals("Battery")) {
+          hasCharger |= word(supply, "online").equals("1");
+        } else if (word(supply, "status").equals("Discharging")) {
+          power = BATTERY;
+          isRunningDown |= word(supply, "capacity").matches(UNDER_95);
+        } else if (power == MAINS
+            && !word(supply, "status").matches("Charging|Full|Not charging")) {
+          power = UNKNOWN;
         }
       }
-      return power;
+      return hasCharger && !isRunningDown ? MAINS : power;
     } catch (IOException e) {
       return UNKNOWN;
     }

@@ -19,6 +19,7 @@ public record Preferences(
     int memoryMb,
     int diskMb,
     int trafficMbPerDay,
+    Hours hours,
     boolean onBattery,
     boolean onMetered,
     boolean whenBusy,
@@ -26,8 +27,13 @@ public record Preferences(
     boolean unconfined) {
   public static final String FILE_NAME = "limits.txt";
 
-  /** Has the line {@code unconfined}, which release 0.4.0 would refuse in the other file. */
+  /**
+   * These settings have files of their own, since a peer that goes back to the release before each
+   * would refuse it in the main file.
+   */
   public static final String UNCONFINED_FILE_NAME = "unconfined.txt";
+
+  public static final String HOURS_FILE_NAME = "hours.txt";
 
   private static final String NONE = "none";
 
@@ -50,6 +56,7 @@ public record Preferences(
         2048,
         DefaultCaps.DISK_MB,
         DefaultCaps.TRAFFIC_MB_PER_DAY,
+        Hours.ANY,
         false,
         false,
         false,
@@ -70,6 +77,7 @@ public record Preferences(
         2048,
         DefaultCaps.DEDICATED_DISK_MB,
         Integer.MAX_VALUE,
+        Hours.ANY,
         true,
         true,
         true,
@@ -98,11 +106,17 @@ public record Preferences(
       throw new IllegalArgumentException(
           "cores must be at most " + machineCores + ", which this machine has");
     }
-    String unconfined = changed.remove("unconfined");
-    if (unconfined != null) {
-      save(folder, UNCONFINED_FILE_NAME, Map.of("unconfined", unconfined));
-    }
+    saveApart(folder, UNCONFINED_FILE_NAME, "unconfined", changed);
+    saveApart(folder, HOURS_FILE_NAME, "hours", changed);
     save(folder, FILE_NAME, changed);
+  }
+
+  private static void saveApart(
+      Path folder, String fileName, String name, Map<String, String> changed) throws IOException {
+    String value = changed.remove(name);
+    if (value != null) {
+      save(folder, fileName, Map.of(name, value));
+    }
   }
 
   private static void save(Path folder, String fileName, Map<String, String> changed)
@@ -136,6 +150,7 @@ public record Preferences(
     values.put("memory_mb", memoryMb);
     values.put("disk_mb", diskMb);
     values.put("traffic_mb_per_day", trafficMbPerDay == Integer.MAX_VALUE ? NONE : trafficMbPerDay);
+    values.put("hours", hours.toString());
     values.put("on_battery", onBattery);
     values.put("on_metered", onMetered);
     values.put("when_busy", whenBusy);
@@ -154,6 +169,7 @@ public record Preferences(
         memoryMb,
         diskMb,
         trafficMbPerDay,
+        hours,
         onBattery,
         onMetered,
         whenBusy,
@@ -176,6 +192,7 @@ public record Preferences(
         NONE.equals(values.get("traffic_mb_per_day"))
             ? Integer.MAX_VALUE
             : number(values, "traffic_mb_per_day", 1, Integer.MAX_VALUE),
+        Hours.parse(String.valueOf(values.get("hours"))),
         flag(values, "on_battery"),
         flag(values, "on_metered"),
         flag(values, "when_busy"),
@@ -185,7 +202,8 @@ public record Preferences(
 
   private static Map<String, String> saved(Path folder) throws IOException {
     Map<String, String> settings = new LinkedHashMap<>();
-    for (Path file : List.of(folder.resolve(FILE_NAME), folder.resolve(UNCONFINED_FILE_NAME))) {
+    for (String name : List.of(FILE_NAME, UNCONFINED_FILE_NAME, HOURS_FILE_NAME)) {
+      Path file = folder.resolve(name);
       if (Presence.exists(file, folder)) {
         SettingLines.read(file, Preferences::setting).forEach(settings::putAll);
       }

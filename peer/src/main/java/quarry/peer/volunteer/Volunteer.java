@@ -182,7 +182,8 @@ public final class Volunteer {
         willingness
             .objection(
                 preferences,
-                new Willingness.Reading(controls.pausedUntil(now), power, othersShare, bytesToday))
+                new Willingness.Reading(
+                    now, controls.pausedUntil(now), power, othersShare, bytesToday))
             .or(() -> Optional.of("its network is metered").filter(_ -> metered))
             .or(() -> noRoom)
             .or(() -> breakdown.map(reason -> "no worker starts here (" + reason + ")"));

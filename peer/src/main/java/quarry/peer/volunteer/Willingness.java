@@ -1,6 +1,7 @@
 package quarry.peer.volunteer;
 
 import java.time.Instant;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
@@ -20,7 +21,12 @@ final class Willingness {
       DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm", Locale.ROOT).withZone(ZoneId.systemDefault());
 
   /** What is known of the machine in one second. */
-  record Reading(Optional<Instant> pausedUntil, Power power, double othersShare, long bytesToday) {}
+  record Reading(
+      Instant now,
+      Optional<Instant> pausedUntil,
+      Power power,
+      double othersShare,
+      long bytesToday) {}
 
   private boolean busy;
   private int contrarySeconds;
@@ -39,6 +45,9 @@ final class Willingness {
     }
     if (reading.pausedUntil().isPresent()) {
       return reading.pausedUntil().map(Willingness::pausedByUser);
+    }
+    if (!preferences.hours().include(LocalTime.ofInstant(reading.now(), ZoneId.systemDefault()))) {
+      return Optional.of("its hours are " + preferences.hours());
     }
     if (reading.power() == Power.BATTERY && !preferences.onBattery()) {
       return Optional.of("the machine is on battery");

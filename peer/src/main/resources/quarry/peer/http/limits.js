@@ -9,6 +9,7 @@ const WORDS = {
   memory_mb: ["Memory, in MB", "For jobs, from the next start"],
   disk_mb: ["Disk, in MB", "For saved jobs and their data"],
   traffic_mb_per_day: ["Traffic, in MB a day", "In and out; “none” for no limit"],
+  hours: ["Hours", "Such as 22-7, or “any”"],
   on_battery: ["Work on battery", "Otherwise only when plugged in"],
   on_metered: ["Work on metered networks", "Such as a phone’s hotspot"],
   when_busy: ["Work while I do", "Otherwise it makes way for you"],
@@ -42,6 +43,9 @@ export function showLimits(limits) {
 async function save(saved) {
   const sent = [...drafts];
   try {
+    // A semicolon would begin another setting.
+    const [odd] = sent.find(([, value]) => String(value).includes(";")) ?? [];
+    if (odd) throw new Error(`${odd} cannot have a semicolon`);
     const query = new URLSearchParams({ set: sent.map((it) => it.join("=")).join(";") });
     const machine = await call(`machine/limits?${query}`, "POST");
     sent.filter(([name, value]) => drafts.get(name) === value).forEach(([name]) => drafts.delete(name));

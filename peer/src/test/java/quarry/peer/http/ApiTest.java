@@ -371,9 +371,15 @@ class ApiTest {
     WebServer first = serveFor(member);
     assertThatThrownBy(() -> serveFor(member).close()).hasMessageContaining("already serves HTTP");
     assertThat(Access.read(member.folder())).isEqualTo(first.access());
+    Path metricsToken = member.folder().resolve(Access.METRICS_TOKEN_FILE_NAME);
+    String copied = Files.readString(metricsToken);
 
     first.close();
     try (WebServer second = serveFor(member)) {
+      assertThat(metricsToken)
+          .as("a scraper's copy outlasts a restart")
+          .content()
+          .isEqualTo(copied);
       first.close();
       assertThat(Access.read(member.folder())).isEqualTo(second.access());
     }
@@ -812,9 +818,17 @@ class ApiTest {
   }
 
   @Test
+  void everyAlarmHasAnAlertRule() throws IOException {
+    String rules = Files.readString(Path.of(System.getProperty("quarry.root"), "docs/alerts.yml"));
+    assertThat(
+            Pattern.compile("quarry_(\\w+)_total").matcher(rules).results().map(it -> it.group(1)))
+        .containsExactlyInAnyOrderElementsOf(Prometheus.alarms().stringPropertyNames());
+  }
+
+  @Test
   void everyAlarmOfTheManualIsScrapedFromTheStartWithATokenThatOpensNothingElse()
       throws IOException {
-    String bearer = "Bearer " + Access.forMetrics(server.access().token());
+    String bearer = "Bearer " + Access.forMetrics(grid.daemons.getFirst().profile().folder());
     String manual =
         Files.readString(Path.of(System.getProperty("quarry.root"), "docs/operating.md"));
     List<String> alarms =

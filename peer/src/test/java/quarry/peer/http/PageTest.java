@@ -520,6 +520,9 @@ class PageTest {
     await("#limits-outcome", "“Disk, in MB” must be a whole number");
     assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).hasSize(1);
     assertThat(before.in(profile)).isEqualTo(before);
+    disk.sendKeys(Keys.chord(Keys.CONTROL, "a"), "8000;on_metered=no", Keys.ENTER);
+    await("#limits-outcome", "“Disk, in MB” cannot have a semicolon");
+    assertThat(before.in(profile)).isEqualTo(before);
     disk.sendKeys(Keys.chord(Keys.CONTROL, "a"), "9000");
     browser.executeScript("window.polls = 0");
     intercept("v1/machine", "polls++; return reply();");

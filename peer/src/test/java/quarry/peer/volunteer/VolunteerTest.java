@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.identity.OwnerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Workers;
@@ -99,6 +103,31 @@ class VolunteerTest {
     power = Power.UNKNOWN;
     assertThat(after(1).slots()).isEqualTo(2);
     assertThat(volunteer.status().getPower()).isEqualTo("unknown");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "22-7:30, 21:59, 0",
+    "22-7:30, 22:00, 2",
+    "22-7:30, 07:29, 2",
+    "22-7:30, 07:30, 0",
+    "09.00 to 24:00, 08:00, 0",
+    "09.00 to 24:00, 23:59, 2",
+    "Any, 12:00, 2"
+  })
+  void itWorksOnlyInItsHours(String hours, LocalTime time, int slots) throws IOException {
+    Preferences.change(profile.folder(), List.of("hours=" + hours));
+    now = now.atZone(ZoneId.systemDefault()).with(time).toInstant();
+    assertThat(after(1).slots()).isEqualTo(slots);
+    assertThat(savedReason()).matches(slots == 0 ? "its hours are \\d\\d:00-.*" : "");
+    assertThat(profile.folder().resolve(Preferences.FILE_NAME)).content().doesNotContain("hours");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10pm-7am", "25-3", "24:30-3", "22"})
+  void otherHoursAreRefused(String hours) {
+    assertThatThrownBy(() -> Preferences.change(profile.folder(), List.of("hours=" + hours)))
+        .hasMessageContaining("such as 22-7:30");
   }
 
   @Test
@@ -348,6 +377,10 @@ class VolunteerTest {
     assertThat(Power.onLinux(supplies)).isEqualTo(Power.BATTERY);
     supply(supplies, "AC", "online", "1");
     assertThat(Power.onLinux(supplies)).isEqualTo(Power.MAINS);
+    supply(supplies, "BAT0", "capacity", "100");
+    assertThat(Power.onLinux(supplies)).isEqualTo(Power.MAINS);
+    supply(supplies, "BAT0", "capacity", "9");
+    assertThat(Power.onLinux(supplies)).as("on a weak charger").isEqualTo(Power.BATTERY);
     assertThat(Power.fromPmset("Now drawing from 'Battery Power'")).isEqualTo(Power.BATTERY);
     assertThat(Power.fromPmset("Now drawing from 'AC Power'")).isEqualTo(Power.MAINS);
   }
