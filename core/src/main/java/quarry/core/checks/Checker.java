@@ -274,7 +274,7 @@ public final class Checker {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     if (!request.getDispute()) {
-      matcher().checksFor(from.peer(), job.owner());
+      matcher().checksFor(from.peer(), job);
     }
     batches.put(key, batch);
     batch.askLater(Timings.STILL_WANTED_MS);

@@ -669,7 +669,7 @@ final class VoteCollector {
     long slackMs =
         engagements == 0 && isTiny() ? certifier.verdictTimes.slackMs() : Timings.CHECK_SLACK_MS;
     long patienceMs = (slackMs + 2 * expectedMs) * (1 + engagements++ / voteCount.votesNeeded());
-    patienceMs += certifier.decks.matcher().sendsTo(checker, job.owner());
+    patienceMs += certifier.decks.matcher().sendsTo(checker, job);
     engaged.put(
         checker,
         new Engagement(

@@ -191,13 +191,18 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
-  public long sendsTo(PeerId peer, OwnerId researcher) {
-    return warmPeers.sendsTo(peer, researcher, false);
+  public List<PeerId> loadedFor(Job job) {
+    return warmPeers.withLoaded(job);
   }
 
   @Override
-  public void hosts(PeerId peer, OwnerId researcher) {
-    warmPeers.hosts(peer, researcher);
+  public long sendsTo(PeerId peer, Job job) {
+    return warmPeers.sendsTo(peer, job, false);
+  }
+
+  @Override
+  public void hosts(PeerId peer, Job job) {
+    warmPeers.hosts(peer, job);
   }
 
   @Override
@@ -226,8 +231,8 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
-  public void checksFor(PeerId host, OwnerId researcher) {
-    warmPeers.hosts(host, researcher);
+  public void checksFor(PeerId host, Job job) {
+    warmPeers.hosts(host, job);
     if (fetches.divideTheGrid()) {
       lifelines.workedWith(host);
     }

@@ -292,7 +292,7 @@ final class Victim {
       Identity thief, List<Demand> demands, Backups backups, Predicate<Demand> allowed) {
     for (Demand demand : demands) {
       if (allowed.test(demand) && workload.lend(thief, demand.job(), backups)) {
-        warmPeers.sendsTo(thief.peer(), demand.researcher(), true);
+        warmPeers.sendsTo(thief.peer(), demand.job(), true);
         return demand;
       }
     }

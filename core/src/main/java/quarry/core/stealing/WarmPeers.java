@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.members.Members;
+import quarry.model.Hash;
 import quarry.wire.StealingMessage;
 
 /**
@@ -23,6 +25,9 @@ final class WarmPeers {
   private static final int MAX_TENANTS = 16;
 
   private static final int MAX_PEERS = 2 * Lifelines.SMALL_GRID;
+
+  private static final int MAX_JOBS = 32;
+  private static final int MAX_PEERS_OF_A_JOB = 32;
 
   /** On a large grid nobody tells of a worker's end. An idle one lasts this long. */
   private static final long TOLD_MS = 60_000;
@@ -43,6 +48,9 @@ final class WarmPeers {
   private final Members members;
   private final Lru<PeerId, Told> told = new Lru<>(MAX_PEERS);
   private final Lru<Sent, Times> sent = new Lru<>(MAX_PEERS);
+
+  /** By job: the peers that have loaded it, for a loan or a check that this one took part in. */
+  private final Lru<Hash, Lru<PeerId, Boolean>> loaded = new Lru<>(MAX_JOBS);
 
   /** Every researcher in those two, or null if they have changed. */
   private @Nullable Set<Long> named;
@@ -110,10 +118,12 @@ final class WarmPeers {
   }
 
   /** The peer is being sent the researcher's work. Says for how long it may yet be starting. */
-  long sendsTo(PeerId peer, OwnerId researcher, boolean isLoan) {
+  long sendsTo(PeerId peer, Job job, boolean isLoan) {
     if (!isWorthNoting(peer)) {
       return 0;
     }
+    noteLoad(peer, job);
+    OwnerId researcher = job.owner();
     long startMs = env.workers().tenants().startMs();
     long nowMs = env.clock().nowMs();
     Times before = sent.get(new Sent(peer, researcher));
@@ -123,6 +133,23 @@ final class WarmPeers {
             : before == null ? nowMs : before.readyMs();
     note(new Sent(peer, researcher), readyMs, isLoan);
     return Math.max(0, readyMs - nowMs);
+  }
+
+  void hosts(PeerId peer, Job job) {
+    if (isWorthNoting(peer)) {
+      noteLoad(peer, job);
+      hosts(peer, job.owner());
+    }
+  }
+
+  private void noteLoad(PeerId peer, Job job) {
+    loaded.computeIfAbsent(job.id(), _ -> new Lru<>(MAX_PEERS_OF_A_JOB)).put(peer, true);
+  }
+
+  /** Those of {@link #of} that need not load and compile the job either. */
+  List<PeerId> withLoaded(Job job) {
+    Lru<PeerId, Boolean> peers = loaded.get(job.id());
+    return peers == null ? List.of() : of(job.owner()).stream().filter(peers::containsKey).toList();
   }
 
   /** The peer runs the researcher's tasks. */

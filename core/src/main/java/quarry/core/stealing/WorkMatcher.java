@@ -64,13 +64,18 @@ public interface WorkMatcher {
     return List.of();
   }
 
+  /** Those of them that seem to have loaded this job too. */
+  default List<PeerId> loadedFor(Job job) {
+    return List.of();
+  }
+
   /** The peer is being sent the researcher's work. Says for how long it may yet be starting. */
-  default long sendsTo(PeerId peer, OwnerId researcher) {
+  default long sendsTo(PeerId peer, Job job) {
     return 0;
   }
 
   /** The peer has lent this one a task that it spawned, so it has a worker for the researcher. */
-  default void hosts(PeerId peer, OwnerId researcher) {}
+  default void hosts(PeerId peer, Job job) {}
 
   /** The peer has not taken the work that it was sent. */
   default void refusedBy(PeerId peer, OwnerId researcher) {}
@@ -96,7 +101,7 @@ public interface WorkMatcher {
   /**
    * This peer has taken a check from that one, which so has tasks of a job whose files are here.
    */
-  default void checksFor(PeerId host, OwnerId researcher) {}
+  default void checksFor(PeerId host, Job job) {}
 
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);

@@ -283,7 +283,7 @@ final class Holdings {
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
     if (!holding.isJobRoot()) {
-      workMatcher.hosts(lender.peer(), share.job.owner());
+      workMatcher.hosts(lender.peer(), share.job);
     }
     borrowed.add(holding, lender, lend);
     heedUnserved(holding, lend);

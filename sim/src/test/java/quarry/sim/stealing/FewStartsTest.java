@@ -107,6 +107,30 @@ class FewStartsTest {
     }
   }
 
+  /** Each further peer would have to load and compile the job. */
+  @Test
+  void aSmallJobKeepsItsCheckerThoughEveryPeerIsWarm() {
+    Grid grid = grid(16);
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(JobSpec.of(Shape.BINARY, 640, 100), 1);
+    finish(grid);
+    assertThat(hostsOf(researcher, grid)).hasSize(16);
+    Set<List<Object>> checkers = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          if (message.getWork().getCheck().hasRequest()) {
+            checkers.add(List.of(to, message.getWork().getCheck().getRequest().getSubmission()));
+          }
+          return true;
+        });
+    for (int job = 0; job < 10; job++) {
+      researcher.submit(JobSpec.of(Shape.CHAIN, 12, 150).withSalt(job), 1);
+      assertThat(grid.finish(10_000)).isTrue();
+    }
+    assertThat(checkers).hasSizeBetween(10, 20);
+  }
+
   /** Were they always the same two, a bug that they share would never be contradicted. */
   @Test
   void aLongJobOnOneHostIsCheckedBySeveralMembers() {
