@@ -27,7 +27,7 @@ the time of the decision. Current ones are in [the manual](../README.md#document
 | Right answers | [Checking](checking.md), [who may vote](electorate.md), [what one liar could do](liars.md), [liars who agree](agreeing-liars.md), [rare shared bugs](rare-bugs.md), [the same in large jobs](bugs-in-large-jobs.md), [audits at f = 0](audits.md), [a long critical path](critical-path.md), [drawing checkers](draws.md), [what an end waits for](quarantine.md), [absent voters](absent-voters.md), [panels on the small side of a split](small-sides.md), [what a conviction costs](cost-of-a-conviction.md), [hearsay](hearsay.md), [members who only waste](credit.md) |
 | Keeping jobs | [Saving a job](saving-a-job.md), [half-saved jobs](half-saved-jobs.md), [finding a job](finding-a-job.md), [denied jobs](denied-jobs.md), [a restarted keeper](keeper-catch-up.md), [tombstones](tombstones.md), [the night](night.md), [large results](large-results.md), [a damaged database](damaged-disks.md), [a disk that fails](failing-disks.md), [a keeper that cannot write](unwritable-keepers.md), [a value without a decision](not-final.md), [a profile's memory](profile-memory.md), [who keeps jobs in a large grid](spreading-keepers.md), [dividing inputs](dividing-inputs.md), [a gateway that stalls](stalled-gateways.md), [one store of bytes](one-store.md) |
 | Losing little | [Prior art](prior-art.md), [recovery](recovery.md), [backups](backups.md), [two holders of one task](rivals.md), [ledgers](ledgers.md), [one backup policy](deadlines.md) |
-| Scheduling | [Finding work](finding-work.md), [search](search.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md), [filling the grid](filling-the-grid.md), [turns](turns.md), [crews](crews.md), [why volunteers fetch code](volunteers-traffic.md), [admitting uploads](admitting-uploads.md) |
+| Scheduling | [Finding work](finding-work.md), [search](search.md), [fair shares](fair-shares.md), [small jobs](small-jobs.md), [speculation](speculation.md), [filling the grid](filling-the-grid.md), [turns](turns.md), [crews](crews.md), [hosts that check each other](hosts-check-each-other.md), [why volunteers fetch code](volunteers-traffic.md), [admitting uploads](admitting-uploads.md) |
 | Members | [The cost of gossip](gossip-cost.md), [false deaths](false-deaths.md), [the order of owners](member-order.md), [working without the list](working-without-the-list.md), [unlisted peers](unlisted-peers.md), [roles by capacity](roles-by-capacity.md) |
 | The network | [Transport](transport.md), [relays](relays.md), [sending a credential once](naming-repeats.md), [what a peer may pass on](passing-on.md), [serving a blob to a crowd](blob-crowds.md), [moving payloads](payloads.md), [matrices](tables.md), [relays within their capacity](relays-within-capacity.md), [the swarm](swarm.md), [inputs on demand](inputs-on-demand.md) |
 | Researchers | [First use](first-use.md), [the launcher](launcher.md), [HTTP](http-submission.md), [the Python client](python-client.md), [the page and the demo](page.md), [status and profiles](status.md), [replay with mended code](mended-replay.md) |

@@ -10,7 +10,7 @@ Reading also showed that the warm deck skipped every unlisted peer that had only
 
 ## Before and after
 
-`lab sim fleet --peers 200 --duration 4m --without drain,liars`, on seeds 1, 2 and 3. I tuned on the first two. Both columns are from before [one pace for each job](README.md), and the second has [the inputs' change](#inputs) too.
+`lab sim fleet --peers 200 --duration 4m --without drain,liars`, on seeds 1, 2 and 3. I tuned on the first two. Both columns are from before each job had one pace, and the second has [the inputs' change](#inputs) too.
 
 TABLE
 

@@ -16,9 +16,9 @@ import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 
 /**
- * A deck of each job's hosts, one of each researcher's, and one of the whole grid. Each runtime has its own: in a
- * shared one, the cards of members without the runtime in use would pile up, and those put back for
- * a rare runtime would be drawn first for all others.
+ * A deck of each job's hosts, one of each researcher's, and one of the whole grid. Each runtime has
+ * its own: in a shared one, the cards of members without the runtime in use would pile up, and
+ * those put back for a rare runtime would be drawn first for all others.
  */
 final class CheckerDraws {
   private static final int MAX_DECKS = 64;
@@ -60,8 +60,8 @@ final class CheckerDraws {
   }
 
   /**
-   * The first of the three in which a wanted peer has room. It is null if the batch
-   * {@code mayWait}, and there are hosts to wait for.
+   * The first of the three in which a wanted peer has room. It is null if the batch {@code
+   * mayWait}, and there are hosts to wait for.
    */
   @Nullable CheckerDraw forCheck(JobQueue account, Predicate<Identity> wanted, boolean mayWait) {
     Job job = account.job();
@@ -77,7 +77,8 @@ final class CheckerDraws {
       return ofGrid(job);
     }
     CheckerDraw own = deck(job.id(), job, () -> matcher().loadedFor(job));
-    int doublings = Long.SIZE - Long.numberOfLeadingZeros(account.attainedMicros() / FEW_VOTERS_MICROS);
+    int doublings =
+        Long.SIZE - Long.numberOfLeadingZeros(account.attainedMicros() / FEW_VOTERS_MICROS);
     int enough = Math.min(job.collusion() + doublings, ENOUGH_OF_A_JOB);
     if (matcher().loadedFor(job).size() >= enough && own.count(1, wanted) > 0) {
       return own;

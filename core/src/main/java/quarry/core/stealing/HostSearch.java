@@ -55,8 +55,10 @@ final class HostSearch {
   /** This peer has work of the researcher's that will need checkers. */
   void hosts(OwnerId researcher) {
     long nowMs = env.clock().nowMs();
-    Search search = isHosting(researcher) ? searches.get(researcher) : new Search();
-    searches.put(researcher, search);
+    if (!isHosting(researcher)) {
+      searches.remove(researcher);
+    }
+    Search search = searches.computeIfAbsent(researcher, _ -> new Search());
     search.hostedMs = nowMs;
     if (nowMs < search.dueMs || Lifelines.isSmallGrid(members)) {
       return;

@@ -26,7 +26,15 @@ public final class BlockTree {
   private static final byte NODE = 1;
 
   /** The hashes of one level in a row, from that of the node {@code first}. */
-  private record Row(int first, byte[] hashes) {
+  private static final class Row {
+    final int first;
+    final byte[] hashes;
+
+    Row(int first, byte[] hashes) {
+      this.first = first;
+      this.hashes = hashes;
+    }
+
     void copyTo(ByteArrayOutputStream proof, int node) {
       int at = (node - first) * Hash.BYTES;
       if (at < hashes.length) {
@@ -41,15 +49,15 @@ public final class BlockTree {
   public BlockTree(ByteString chunk) {
     MessageDigest digest = PayloadHash.digestFor(chunk.size());
     levels.add(new Row(0, leaves(chunk, digest)));
-    while (levels.getLast().hashes().length > Hash.BYTES) {
-      levels.add(new Row(0, parents(levels.getLast().hashes(), digest)));
+    while (levels.getLast().hashes.length > Hash.BYTES) {
+      levels.add(new Row(0, parents(levels.getLast().hashes, digest)));
     }
   }
 
   private BlockTree() {}
 
   public ByteString root() {
-    return ByteString.copyFrom(levels.getLast().hashes());
+    return ByteString.copyFrom(levels.getLast().hashes);
   }
 
   /**
