@@ -12,7 +12,19 @@ Reading also showed that the warm deck skipped every unlisted peer that had only
 
 `lab sim fleet --peers 200 --duration 4m --without drain,liars`, on seeds 1, 2 and 3. I tuned on the first two. Both columns are from before each job had one pace, and the second has [the inputs' change](#inputs) too.
 
-TABLE
+| | Before | After | Target |
+|---|---|---|---|
+| Goodput while full | 0.480, 0.474, 0.481 | 0.487, 0.479, 0.483 | 0.48 |
+| Median volunteer, MiB a day | 2,301, 3,417, 1,706 | 1,402, 3,046, 1,515 | 500 |
+| Worst wait, s | 1.8, 1.4, 1.4 | 1.8, 1.1, 1.4 | 2 |
+| Requests for checks that were refused | 7%, 6%, 6% | 3%, 3%, 4% | |
+| Mean time from a batch to its verdict, s | 6.5, 4.8, 5.3 | 4.8, 3.7, 5.0 | |
+| Loads of a job by a worker | 1,189, 1,129, 939 | 936, 1,026, 820 | |
+| The poorest job over its share | 0.49, 0.45, 0.46 | 0.54, 0.55, **0.40** | 0.7 |
+| The median of a few small jobs, s | 18.7, 7.2, 9.4 | 18.2, 7.5, **17.8** | |
+| The mean laptop's MiB a day: payloads, mostly code | 4,355, 3,713, 678 | 375, 2,291, 428 | |
+| ... checks | 268, 503, 555 | **292**, 438, 511 | |
+| ... ranges of inputs, which it now serves too | 189, 294, 331 | **303, 366, 553** | |
 
 No run broke a promise. **The median is mostly noise:** it says how far the one jar of 20 MB spread in the two minutes that are measured.
 
@@ -29,10 +41,8 @@ No run broke a promise. **The median is mostly noise:** it says how far the one 
 
 **Checks hardly spread a job. Loans do.** Of 792 first fetches in the fourth row, 22 were for a check. Large jobs called their circles again whenever a peer had made room, which was 3 frames a second at each laptop, and 9 once circles were random.
 
-**A deck for each job.** With one deck for each researcher, ten small jobs in turn on 16 warm peers went to most of them. In a mix of short jobs on 80 peers, a prototype cut the loads for checks from 1,010 to 357, and all loads by 23%.
+**A deck for each job.** With one deck for each researcher, ten small jobs in turn on 16 warm peers had over 20 checkers in all, and now have at most 20. In a mix of short jobs on 80 peers, a prototype cut the loads for checks from 1,010 to 357, and all loads by 23%.
 A job's own deck must grow with its CPU time, or a holder would send everything to the only other host that it knows, which is its lender.
-
-BIDS
 
 ## Options
 
@@ -53,7 +63,7 @@ BIDS
 
 ## The odds against a shared bug
 
-A crew was a fair sample of the grid. Hosts are not, since thieves prefer their own campus, so a pool is filled from other campuses first. CAMPUS
+A crew was a fair sample of the grid. Hosts are not, since thieves prefer their own campus, so a pool is filled from other campuses first.
 
 `SharedBugModel` already took hosts and checkers to be the same members. They are now about a share, and were 1.4 shares and the hosts beyond. With 600 of 30,000 faulty, half absent, and 200,000 jobs at the worst of six numbers of faulty tasks:
 
@@ -61,7 +71,7 @@ A crew was a fair sample of the grid. Hosts are not, since thieves prefer their 
 |---|---|---|---|---|---|---|---|
 | Wrong jobs | 0.051% | 0.038% | 0.055% | 0.11% | 0.13% | 0.27% | 0.28% |
 
-The model pairs voters evenly, and knows neither pools nor campuses. RAREBUG
+The model pairs voters evenly, and knows neither pools nor campuses.
 
 **What a liar gains.** It can pose as a host and claim four cores, which gives it four times the turns of a machine with one. Its vote counts for no more, and after two late hosts a batch goes to the whole grid.
 Audits at f = 0 came from the crew, and now come from the whole grid. That makes more peers fetch such a job, and was not measured.
@@ -82,4 +92,4 @@ Keepers read their own shares, so the ratio can be under 1. Reading ahead gained
 
 Sending the ranges with the batch would save a round trip. But the worker's cache hides reads from its peer, which so cannot tell what a step has read.
 
-**A host's first read of a range still comes from a keeper,** since nobody else has it. Sparse reads gain only the half. Whole chunks already spread as a swarm. SPREAD
+**A host's first read of a range still comes from a keeper,** since nobody else has it. Sparse reads gain only the half. Whole chunks already spread as a swarm.
