@@ -62,13 +62,16 @@ final class Tenancy {
   /** Whether a step of the researcher's would run at once. */
   boolean isWarm(OwnerId researcher) {
     return tenants.startMs() == 0
-        || (tenants.all().contains(researcher) && !tenants.isStarting(researcher));
+        || (tenants.has(researcher) && !tenants.isStarting(researcher));
   }
 
   /** Whether a job that has had so much has a worker, or may have one now. */
   boolean admits(OwnerId researcher, long attainedMicros) {
+    if (tenants.has(researcher)) {
+      return true;
+    }
     List<OwnerId> all = tenants.all();
-    if (all.isEmpty() || all.contains(researcher)) {
+    if (all.isEmpty()) {
       return true;
     } else if (all.stream().filter(it -> tenants.isStarting(it) && slots.hasStepOf(it)).count()
         >= slots.count()) {
@@ -88,10 +91,10 @@ final class Tenancy {
 
   /** A step of the researcher's is about to start. */
   void makeRoomFor(OwnerId researcher) {
-    List<OwnerId> all = tenants.all();
-    if (all.contains(researcher)) {
+    if (tenants.has(researcher)) {
       return;
     }
+    List<OwnerId> all = tenants.all();
     leavers(all)
         .limit(Math.max(0, all.size() + 1 - most()))
         .toList()

@@ -19,6 +19,10 @@ public interface Tenants {
     return List.of();
   }
 
+  default boolean has(OwnerId researcher) {
+    return all().contains(researcher);
+  }
+
   /** Whether the researcher has a worker that cannot run a step yet. */
   default boolean isStarting(OwnerId researcher) {
     return false;

@@ -2,6 +2,7 @@ package quarry.peer.workers;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.identity.OwnerId;
@@ -28,6 +29,16 @@ record PooledTenants(List<WorkerPool> pools, Annex annex, Consumer<OwnerId> stop
     pools.forEach(pool -> all.addAll(pool.researchers()));
     annex.researcher().ifPresent(all::add);
     return List.copyOf(all);
+  }
+
+  @Override
+  public boolean has(OwnerId researcher) {
+    for (WorkerPool pool : pools) {
+      if (pool.researchers().contains(researcher)) {
+        return true;
+      }
+    }
+    return annex.researcher().equals(Optional.of(researcher));
   }
 
   @Override

@@ -204,7 +204,12 @@ final class WorkerProcess {
   }
 
   boolean hasCore() {
-    return runs.values().stream().anyMatch(RunningStep::hasCore);
+    for (RunningStep step : runs.values()) {
+      if (step.hasCore()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Collection<RunningStep> steps() {
