@@ -61,8 +61,7 @@ final class Tenancy {
 
   /** Whether a step of the researcher's would run at once. */
   boolean isWarm(OwnerId researcher) {
-    return tenants.startMs() == 0
-        || (tenants.has(researcher) && !tenants.isStarting(researcher));
+    return tenants.startMs() == 0 || (tenants.has(researcher) && !tenants.isStarting(researcher));
   }
 
   /** Whether a job that has had so much has a worker, or may have one now. */

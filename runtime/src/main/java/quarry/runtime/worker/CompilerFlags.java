@@ -8,19 +8,21 @@ import java.util.stream.Stream;
  * more on that than on the jobs, whose loops wait behind it.
  */
 public final class CompilerFlags {
-  /** Compiling a method takes as long as some 1,500 calls save. Loops are compiled as ever. */
+  /** Compiling a method takes as long as some 1,500 calls save. */
   private static final List<String> QUICK =
       List.of(
           "-XX:Tier3InvocationThreshold=1500",
           "-XX:Tier3MinInvocationThreshold=500",
-          "-XX:Tier3CompileThreshold=10000");
+          "-XX:Tier3CompileThreshold=10000",
+          "-XX:Tier3BackEdgeThreshold=10000");
 
-  /** Optimising a method takes as long as some 100,000 calls save. Loops are optimised as ever. */
+  /** Optimising a method takes as long as some 100,000 calls save, or 400,000 turns of a loop. */
   private static final List<String> LATE =
       List.of(
           "-XX:Tier4InvocationThreshold=100000",
           "-XX:Tier4MinInvocationThreshold=5000",
-          "-XX:Tier4CompileThreshold=150000");
+          "-XX:Tier4CompileThreshold=600000",
+          "-XX:Tier4BackEdgeThreshold=400000");
 
   /**
    * Where the engine is compiled in parts. As a whole it takes seconds, and again whenever a new
@@ -45,6 +47,12 @@ public final class CompilerFlags {
   private static final List<String> ENTRIES =
       List.of("*::run()Lquarry/api/Step;", "*::resume(Ljava/lang/Object;)Lquarry/api/Step;");
 
+  /** Inlined into each other and into a job, these take seconds, and run no faster. */
+  private static final List<String> BIG_NUMBERS =
+      Stream.of("add", "subtract", "multiply", "square", "shiftLeft", "shiftRight")
+          .map(method -> "java.math.BigInteger::" + method)
+          .toList();
+
   /** The code that loads a job. Job code calls none of it. */
   private static final List<String> LOADER =
       List.of("classes.*", "rewrite.*", "ArrayWrites*", "Footprints*", "Handover*");
@@ -67,7 +75,11 @@ public final class CompilerFlags {
         Stream.concat(own, Stream.of("jdk.internal.classfile.*", "java.lang.classfile.*"))
             .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type + "::*,1");
     Stream<String> apart =
-        Stream.concat(SEAMS.stream().map(method -> "quarry.runtime." + method), ENTRIES.stream())
+        Stream.of(
+                SEAMS.stream().map(method -> "quarry.runtime." + method),
+                ENTRIES.stream(),
+                BIG_NUMBERS.stream())
+            .flatMap(methods -> methods)
             .map(method -> "-XX:CompileCommand=dontinline," + method);
     return Stream.of(QUICK.stream(), LATE.stream(), DRAWS.stream(), unoptimised, apart)
         .flatMap(flags -> flags)
