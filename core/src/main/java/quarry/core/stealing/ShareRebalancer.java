@@ -63,8 +63,11 @@ final class ShareRebalancer {
   /** Strangers grant most claims, and at the full pace the shares would swing. */
   private static final double STRANGERS_PART = 0.25;
 
-  /** A busy peer starts a worker for a researcher who has missed the core time of so many. */
-  private static final int OWED_STARTS = 20;
+  /**
+   * A busy peer starts a worker for a researcher who has missed the core time of so many, for each
+   * peer that has one already and could serve them instead.
+   */
+  private static final int OWED_STARTS = 15;
 
   private static final int MAX_CLAIMS = 8;
   private static final long CLAIM_GAP_MS = 100;
@@ -186,8 +189,9 @@ final class ShareRebalancer {
 
   private boolean isWorthServing(OwnerId researcher, double cores, long owedMs) {
     double missedMs = Math.max(0, shares.level() - cores) * owedMs;
-    return missedMs >= OWED_STARTS * env.workers().tenants().startMs()
-        || warmPeers.has(env.self().peer(), researcher);
+    long startsMs = OWED_STARTS * env.workers().tenants().startMs();
+    return warmPeers.has(env.self().peer(), researcher)
+        || missedMs >= startsMs * Math.max(1, warmPeers.of(researcher).size());
   }
 
   /** Random claims seldom hit the last few percent of the grid that a flooder holds. */
