@@ -9,10 +9,19 @@ import quarry.runtime.worker.HeapTrimmer;
  * How to start a peer's JVM. Job code runs in another process, so this one is tuned to be small.
  */
 public final class JvmFlags {
+  /**
+   * A launcher sets this to FORK where it uses the system's JDK, whose helper for starting programs
+   * refuses once that is updated in place. A fork breaks up a peer's huge pages.
+   */
+  private static final String LAUNCH = "jdk.lang.Process.launchMechanism";
+
   private JvmFlags() {}
 
+  /** For a peer on this JVM's own JDK. */
   public static List<String> forPeer() {
-    return forPeerOn(Version.PLATFORM);
+    Stream<String> launch =
+        Stream.ofNullable(System.getProperty(LAUNCH)).map(way -> "-D" + LAUNCH + "=" + way);
+    return Stream.concat(forPeerOn(Version.PLATFORM).stream(), launch).toList();
   }
 
   /** A JVM does not start with a flag that it has only on another system. */
@@ -54,8 +63,6 @@ public final class JvmFlags {
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
-        // The default runs a helper of the JDK's, which refuses once the JDK is updated in place.
-        "-Djdk.lang.Process.launchMechanism=FORK",
         "-Dio.netty.jfr.enabled=false",
         // Otherwise Netty looks for a network card, and complains if the machine is offline.
         "-Dio.netty.machineId=00:00:00:00:00:00",
