@@ -108,7 +108,8 @@ def watch(lab: subprocess.Popen[bytes]) -> list[tuple[float, Seconds]]:
 
 def runs_in(records: Path, start_s: float) -> Iterator[tuple[Run, str]]:
     """Each run of a step since then, with its kind."""
-    lines = [it.split() for file in records.glob("*.record") for it in file.read_text().splitlines()]
+    texts = (file.read_text() for file in records.glob("*.record"))
+    lines = [it.split() for text in texts for it in text.splitlines()]
     runs = sorted(Run(*map(int, it[1:])) for it in lines if it[:1] == ["run"] and len(it) == 9)
     times: Counter[tuple[int, int]] = Counter()
     for run in (it for it in runs if it.at_us >= start_s * 1e6):
@@ -161,7 +162,8 @@ def main() -> int:
     parser.add_argument("--out", type=Path, help="a new folder that keeps the records and samples")
     options, words = parser.parse_known_args()
     records = options.out or Path(tempfile.mkdtemp()) / "records"
-    command = [options.checkout.resolve() / "quarry", "lab", "run", *words, "--json", "--out", records]
+    quarry = options.checkout.resolve() / "quarry"
+    command = [quarry, "lab", "run", *words, "--json", "--out", records]
     with tempfile.TemporaryFile() as output:
         lab = subprocess.Popen(command, stdout=output)
         samples = watch(lab)

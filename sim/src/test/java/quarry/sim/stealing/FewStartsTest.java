@@ -131,6 +131,21 @@ class FewStartsTest {
     assertThat(checkers).hasSizeBetween(10, 20);
   }
 
+  @Test
+  void sharesAreEvenedOutAmongThePeersThatAreWarm() {
+    Grid grid = grid(16);
+    for (int i = 0; i < 8; i++) {
+      grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1_000_000, 100).withSalt(i), 1);
+      grid.world().runFor(2000);
+    }
+    grid.world().runFor(30_000);
+
+    assertThat(starts(grid)).as("four on each peer").isLessThanOrEqualTo(4 * 16);
+    for (Order order : grid.orders()) {
+      assertThat(order.books().totals().allUs()).as("half of its share").isGreaterThan(30_000_000L);
+    }
+  }
+
   /** Were they always the same two, a bug that they share would never be contradicted. */
   @Test
   void aLongJobOnOneHostIsCheckedBySeveralMembers() {
