@@ -291,11 +291,9 @@ final class Captain {
     // A hand asks again, and may yet keep its term.
     boolean isDue = heard.note().hasReport() && (heir == null || heir.hasBegun());
     Hand hand = isDue ? hands.admit(heard, nowNanos) : null;
-    if (hand == null) {
-      return;
-    } else if (hand.isRemote() && hands.floods(hand)) {
+    if (hand != null && hand.isRemote() && hands.floods(hand)) {
       catchLiar(hand);
-    } else {
+    } else if (hand != null) {
       List<Claim> told = hand.isRemote() ? Claim.allIn(heard.note()) : team.takeUntold();
       take(hand, heard.note().getReport(), told, nowNanos);
     }
@@ -441,7 +439,7 @@ final class Captain {
       isStuck = true;
     } else if (shift.guessing.hasRefuted
         || bound == Guessing.STOPPED
-        || bound > node.above != audit.isAbove()) {
+        || (bound > node.above) != audit.isAbove()) {
       catchLiar(audit.hand());
     } else {
       take(hands.own, TeamNote.Report.getDefaultInstance(), team.takeUntold(), System.nanoTime());

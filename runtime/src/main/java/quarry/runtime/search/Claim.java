@@ -22,7 +22,7 @@ record Claim(long key, boolean isLower, int bound, int move, int effort, int fre
 
   /** Whether it says that the score is above the number, or that it is not. */
   boolean decides(int above) {
-    return isLower == bound > above;
+    return isLower == (bound > above);
   }
 
   void addTo(TeamNote.Builder note) {
@@ -42,7 +42,7 @@ record Claim(long key, boolean isLower, int bound, int move, int effort, int fre
               Math.clamp(note.getClaims(NUMBERS * i), -Minimax.MAX_SCORE, Minimax.MAX_SCORE),
               Math.clamp(note.getClaims(NUMBERS * i + 1), Ply.NONE, Calls.MAX_BRANCHES),
               flags >>> 1 & MAX_EFFORT,
-              flags >>> 1 + EFFORT_BITS & MAX_EFFORT));
+              flags >>> (1 + EFFORT_BITS) & MAX_EFFORT));
     }
     return claims;
   }

@@ -38,12 +38,16 @@ final class Claims {
     return effort;
   }
 
+  int size() {
+    return size;
+  }
+
   /** Says whether it is news. */
   boolean add(Claim claim, @Nullable Hand finder) {
     int at = slot(claim.key(), claim.isLower());
     Told old = slots[at];
     if (old != null) {
-      int gain = Integer.compare(claim.bound(), old.claim.bound()) * (claim.isLower() ? 1 : -1);
+      long gain = ((long) claim.bound() - old.claim.bound()) * (claim.isLower() ? 1 : -1);
       if (gain > 0 || (gain == 0 && claim.effort() > old.claim.effort())) {
         slots[at] = new Told(claim, finder);
       }
@@ -90,7 +94,7 @@ final class Claims {
   private int slot(long key, boolean isLower) {
     int mask = slots.length - 1;
     int at = (int) (key * factor >>> Integer.SIZE) & mask;
-    for (Told told; (told = slots[at]) != null; at = at + 1 & mask) {
+    for (Told told; (told = slots[at]) != null; at = (at + 1) & mask) {
       if (told.claim.key() == key && told.claim.isLower() == isLower) {
         break;
       }

@@ -31,7 +31,7 @@ final class Conference {
   private static final int FAILED_PROOF = 3;
 
   /** A plan's leaves are dealt into so many parts for each side of the score, if they are many. */
-  private static final int PARTS = 32;
+  static final int PARTS = 32;
 
   private static final int LEAST_LEAVES_PER_PART = 100;
 
@@ -81,10 +81,10 @@ final class Conference {
     }
     StepReport.Builder report = null;
     if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
-      report = step.unsigned(() -> follow(order.getCut()), null);
+      report = step.unsigned(() -> follow(order.getCut()));
     }
     if (report == null && !order.hasMaxFuel()) {
-      report = step.unsigned(() -> choose(failed), null);
+      report = step.unsigned(() -> choose(failed));
       report = report == null ? resultOf(ALONE) : report;
     }
     return report == null

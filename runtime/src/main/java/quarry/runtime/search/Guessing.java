@@ -226,7 +226,7 @@ final class Guessing {
     }
     if (doubtedSide != 0) {
       doubted.remove(key);
-      hasRefuted |= isLower != doubtedSide > 0;
+      hasRefuted |= isLower != (doubtedSide > 0);
     }
     return bound;
   }

@@ -62,6 +62,9 @@ final class Probing {
   /** The given cut, or null if the clock is to choose one. */
   private int @Nullable [] line;
 
+  /** That of the position at level 0. */
+  private int firstPly;
+
   /** If it is not null, it alone says when to stop, and there is no cut. */
   private @Nullable BooleanSupplier limit;
 
@@ -79,12 +82,13 @@ final class Probing {
   /** What the entries that were used stand for. Each counts half, since their proofs overlap. */
   private long borrowedFuel;
 
-  Probing(SearchStep step, Minimax<Object> game, StepOrder order, SearchTask.Probe probe) {
+  Probing(SearchStep step, Minimax<Object> game, StepOrder order) {
     this.step = step;
     this.order = order;
     engine = step.engine;
     calls = step.calls;
-    this.probe = probe;
+    probe = step.task.getProbe();
+    firstPly = probe.getPly();
     visit = new Visit(game, calls);
     timer = new Timer(step, order);
     scores = new Scores(step.memory.tables(), calls.print, step.name());
@@ -142,10 +146,16 @@ final class Probing {
 
   /** Whether the score is above the number just as is expected. Null if it was stopped. */
   @Nullable Boolean finds(
-      Object position, int above, boolean isAbove, @Nullable Advice advice, BooleanSupplier stops) {
+      Object position,
+      int ply,
+      int above,
+      boolean isAbove,
+      @Nullable Advice advice,
+      BooleanSupplier stops) {
     limit = stops;
+    firstPly = ply;
     int bound = search(position, above, 0, false, advice);
-    return bound == STOPPED ? null : (Boolean) (bound != FAILED && bound > above == isAbove);
+    return bound == STOPPED ? null : (Boolean) (bound != FAILED && (bound > above) == isAbove);
   }
 
   Adviser adviser() {
@@ -199,7 +209,7 @@ final class Probing {
    */
   private int search(
       Object position, int above, int level, boolean onLine, @Nullable Advice advice) {
-    int ply = probe.getPly() + level;
+    int ply = firstPly + level;
     long lineFuel = calls.fuel;
     if (ply > Visit.MAX_PLIES) {
       return circuit(position, above, level, outermost(level), beginCircuit());
@@ -290,7 +300,7 @@ final class Probing {
         circuit.answer(
             goal == level ? position : frames[goal].position,
             goal == level ? above : frames[goal].above,
-            probe.getPly() + goal,
+            firstPly + goal,
             isOutermost);
     if (verdict == Verdict.STOPPED) {
       cutPlies = line == null && limit == null ? Math.min(level, MAX_CUT_PLIES) : 0;

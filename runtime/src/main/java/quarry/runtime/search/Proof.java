@@ -60,10 +60,7 @@ final class Proof {
     proof = step.task.getProof();
     timer = new Timer(step, order);
     visit = new Visit(game, calls);
-    // The plan may come to a leaf by a longer line than its own.
-    probing =
-        new Probing(
-            step, game, order, SearchTask.Probe.newBuilder().setPly(Guessing.MAX_PLIES).build());
+    probing = new Probing(step, game, order);
   }
 
   /** The fuel beyond which an answer counts as made up, if claims have at least that effort. */
@@ -121,7 +118,7 @@ final class Proof {
               && shared <= last.length
               && more >= 0
               && more <= Math.min(Guessing.MAX_PLIES - shared, numbers.length - at - 2)
-              && lines.size() < Plan.MAX_CHOICES,
+              && lines.size() <= Plan.MAX_CHOICES / Conference.PARTS,
           "a proof's lines make no sense");
       last = Arrays.copyOf(last, shared + more);
       System.arraycopy(numbers, at + 2, last, shared, more);
@@ -217,7 +214,9 @@ final class Proof {
     boolean isEven = line.length % 2 == 0;
     int above = isEven ? proof.getAbove() : -proof.getAbove() - 1;
     searched.add(new Leaf(position, above));
-    return probing.finds(position, above, isEven == proof.getIsAbove(), advice, stops);
+    // The plan may also come to it by a longer line.
+    int ply = Guessing.MAX_PLIES + line.length;
+    return probing.finds(position, ply, above, isEven == proof.getIsAbove(), advice, stops);
   }
 
   private StepReport.Builder rest(ProofCut cut) {

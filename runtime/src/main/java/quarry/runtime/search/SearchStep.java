@@ -95,7 +95,7 @@ public final class SearchStep {
         case LEAST -> Bounding.least(engine);
         case FINISH -> new Bounding(this, problem(BranchAndBound.class), task.getFinish()).finish();
         case NARROW -> new Narrowing(this, problem(Minimax.class), order).run();
-        case PROBE -> new Probing(this, problem(Minimax.class), order, task.getProbe()).run();
+        case PROBE -> new Probing(this, problem(Minimax.class), order).run();
         case CONFER -> new Conference(this, problem(Minimax.class), order).run();
         case SEAT -> new Seat(this, problem(Minimax.class), order).run();
         case PROOF -> new Proof(this, problem(Minimax.class), order).run();
@@ -127,15 +127,13 @@ public final class SearchStep {
         named().add(task.getStart()).add(task.getOrigin()).hash(), memory.tables());
   }
 
-  /**
-   * Does what hearsay has a say in. Nothing that goes wrong there may become the step's outcome.
-   */
-  <T extends @Nullable Object> T unsigned(Supplier<T> work, T otherwise) {
+  /** Does what hearsay has a say in. Null if that throws, which must not become the outcome. */
+  <T> @Nullable T unsigned(Supplier<@Nullable T> work) {
     try {
       return work.get();
     } catch (Throwable e) {
       calls.failed(e);
-      return otherwise;
+      return null;
     }
   }
 

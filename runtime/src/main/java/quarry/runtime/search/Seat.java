@@ -37,7 +37,9 @@ final class Seat {
   StepReport.Builder run() {
     boolean isDone = !order.getCut().isEmpty();
     if (!isDone && !order.hasMaxFuel()) {
-      isDone = order.getHost().isEmpty() || step.unsigned(() -> work(step.engine::post), true);
+      isDone =
+          order.getHost().isEmpty()
+              || !Boolean.FALSE.equals(step.unsigned(() -> work(step.engine::post)));
     }
     GraphWriter graph = new GraphWriter(step.engine);
     graph.spawn(step.task.toBuilder(), 1);
@@ -80,9 +82,8 @@ final class Seat {
         Team.Given given = team.nextErrand(post);
         if (given != null) {
           long startNanos = timer.age();
-          TeamNote.Report.Builder stuck = TeamNote.Report.newBuilder().setIsStuck(true);
-          TeamNote.Report.Builder report =
-              step.unsigned(() -> run(given, team, guessing, timer), stuck);
+          TeamNote.Report.Builder report = step.unsigned(() -> run(given, team, guessing, timer));
+          report = report == null ? TeamNote.Report.newBuilder().setIsStuck(true) : report;
           report.setErrand(given.errand().getId());
           team.report(
               given.term(), report.setMicros((int) ((timer.age() - startNanos) / 1000)), post);

@@ -73,6 +73,12 @@ final class Team {
     return effort;
   }
 
+  /** Roughly, since a step may be changing them. */
+  int claimsHeld() {
+    Captain own = captain;
+    return own == null ? 0 : own.claims.size();
+  }
+
   Hearsay hearsay() {
     return new Hearsay(tables, salt);
   }

@@ -14,6 +14,9 @@ public final class Teams {
   /** So many can run side by side, beyond which a captain may find that it has been forgotten. */
   private static final int MAX_SEARCHES = 64;
 
+  /** Of all its captains, in some 60 MB. The oldest have most likely finished. */
+  private static final int MAX_CLAIMS = 4 * Claims.MAX_CLAIMS;
+
   private final Map<Long, Team> bySearch = new LinkedHashMap<>(4, 0.75f, true);
 
   /** From any thread. Any bytes are safe. {@code post} sends what answers it at once. */
@@ -30,7 +33,8 @@ public final class Teams {
   }
 
   synchronized Team of(Hash search, Tables tables) {
-    if (bySearch.size() > MAX_SEARCHES) {
+    while (bySearch.size() > MAX_SEARCHES
+        || bySearch.values().stream().mapToLong(Team::claimsHeld).sum() > MAX_CLAIMS) {
       bySearch.remove(bySearch.keySet().iterator().next());
     }
     return bySearch.computeIfAbsent(search.a(), _ -> new Team(search, tables));
