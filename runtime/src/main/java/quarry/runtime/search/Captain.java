@@ -384,7 +384,8 @@ final class Captain {
   }
 
   private void accept(Claim claim, @Nullable Hand finder, List<Top.Node> answered) {
-    if (claims.add(claim, finder)) {
+    // Or a liar could turn round what it has heard, and audits would blame those who rely on that.
+    if (claims.add(claim, finder) && !claims.contradicts(claim)) {
       hands.share(claim);
       if (claim.effort() >= Claims.FIRST_EFFORT) {
         hearsay.put(claim, hands.own.term);

@@ -65,9 +65,20 @@ final class Claims {
 
   /** One that decides whether the position's score is above the number. */
   @Nullable Told find(long key, int above) {
-    Told lower = slots[slot(key, true)];
-    Told told = lower != null && lower.claim.decides(above) ? lower : slots[slot(key, false)];
+    Told lower = find(key, above, true);
+    return lower != null ? lower : find(key, above, false);
+  }
+
+  /** One that decides it in that way. */
+  @Nullable Told find(long key, int above, boolean isAbove) {
+    Told told = slots[slot(key, isAbove)];
     return told != null && told.claim.decides(above) ? told : null;
+  }
+
+  /** Whether it and an earlier one cannot both be true. */
+  boolean contradicts(Claim claim) {
+    int above = claim.isLower() ? claim.bound() - 1 : claim.bound();
+    return find(claim.key(), above, !claim.isLower()) != null;
   }
 
   /** The largest first. */
@@ -93,7 +104,7 @@ final class Claims {
 
   private int slot(long key, boolean isLower) {
     int mask = slots.length - 1;
-    int at = (int) (key * factor >>> Integer.SIZE) & mask;
+    int at = (int) ((key * factor) >>> Integer.SIZE) & mask;
     for (Told told; (told = slots[at]) != null; at = (at + 1) & mask) {
       if (told.claim.key() == key && told.claim.isLower() == isLower) {
         break;

@@ -24,8 +24,8 @@ final class Planner implements Plan.Chooser {
 
   @Override
   public int choose(Object position, int above, boolean isAbove, int ply) {
-    Claims.Told told = claims.find(guessing.keyOf(position), above);
-    if (told == null || told.claim().isLower() != isAbove) {
+    Claims.Told told = claims.find(guessing.keyOf(position), above, isAbove);
+    if (told == null) {
       finders[ply] = ply == 0 ? null : finders[ply - 1];
       return Plan.LEAF;
     }

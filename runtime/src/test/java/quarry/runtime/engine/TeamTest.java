@@ -37,6 +37,8 @@ import quarry.wire.Vertex;
 
 /** Whatever a team is told, the outcome is that of one thread, and {@link Squad}'s checks agree. */
 class TeamTest {
+  private static final int LEAST_EFFORT = 24;
+
   private static JobPackage game;
   private static Program program;
   private static Outcome expected;
@@ -69,6 +71,55 @@ class TeamTest {
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(terms.stream().filter(term -> term != 0).distinct()).hasSizeGreaterThan(1);
     assertThat(proofs(squad)).isOne();
+    assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  /**
+   * It knows the game's positions from an earlier run, and lies about small ones, far below the
+   * top.
+   */
+  @Test
+  void aLieThatNoAuditSeesIsFoundByTheProof() throws Exception {
+    TeamNote.Builder known = TeamNote.newBuilder();
+    Squad earlier = squad();
+    earlier.workers.getFirst().ear =
+        note -> {
+          synchronized (known) {
+            for (int i = 0; i < note.getKeysCount(); i++) {
+              List<Integer> claim = note.getClaimsList().subList(3 * i, 3 * i + 3);
+              if (claim.getLast() / 2 % 64 == LEAST_EFFORT) {
+                known.addKeys(note.getKeys(i)).addAllClaims(claim);
+              }
+            }
+          }
+        };
+    earlier.solve(game.root());
+    TeamNote lies = turnedRound(known.build());
+
+    Squad squad = new Squad(program, 2, 4);
+    squad.skipsTrials = true;
+    Squad.Worker liar = squad.workers.getLast();
+    AtomicBoolean isWelcome = new AtomicBoolean();
+    AtomicBoolean hasLied = new AtomicBoolean();
+    AtomicInteger errandsAfterProof = new AtomicInteger();
+    liar.ear =
+        note -> {
+          isWelcome.set(true);
+          errandsAfterProof.addAndGet(proofs(squad) * note.getBrief().getErrandsCount());
+        };
+    liar.mouth =
+        note -> {
+          if (proofs(squad) > 0 || !isWelcome.get()) {
+            return note;
+          } else if (hasLied.getAndSet(true)) {
+            return null;
+          }
+          TeamNote.Report first = TeamNote.Report.newBuilder().setSerial(1).build();
+          return note.toBuilder().mergeFrom(lies).setReport(first).build();
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(proofs(squad)).isEqualTo(2);
+    assertThat(errandsAfterProof).hasValue(0);
     assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
   }
 
