@@ -81,8 +81,8 @@ final class PlaceLoans implements LendableTask {
   }
 
   /**
-   * Whether an overdue backup is not to wait while the job has other work here, which may be a
-   * liar's and never end: its root has long had nothing to run, or only suspects have the task.
+   * Whether an overdue backup is not to wait while the job has other work here, which may be
+   * needless and never end: its root has long had nothing to run, or only suspects have the task.
    */
   boolean isPressing() {
     if (site.times().longestMs() >= Timings.LONGEST_STEP_MS / 2) {

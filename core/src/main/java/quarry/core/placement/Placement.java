@@ -286,7 +286,7 @@ public final class Placement implements Placer {
 
   /**
    * Takes back a task that is overdue and that no thief has come for. This peer has a core, which
-   * may be busy with the job's other work. If that is a liar's, it may keep every thief busy too.
+   * may be busy with the job's other work. If that is needless, it may keep every thief busy too.
    */
   public void takeBackOverdue(boolean isCoreBusy) {
     Place place = shelf.firstOverdue();

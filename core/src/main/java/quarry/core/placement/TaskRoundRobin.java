@@ -10,8 +10,8 @@ import quarry.core.graph.Root;
 import quarry.core.kernel.Timings;
 
 /**
- * Lets the tasks that a peer holds of one job take turns. The deepest goes first, but nothing shows
- * that the job needs a loan, and a liar's may be deeper than any other and never end.
+ * Lets the tasks that a peer holds of one job take turns. The deepest goes first, but a loan to the
+ * right of a failure may be deeper than any other and never end.
  */
 final class TaskRoundRobin {
   private final Placement placement;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.checks.FoldedItems;
 import quarry.core.cores.LoadedJobs;
+import quarry.core.graph.Node;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -216,7 +217,10 @@ final class Holdings {
   void ended(Holding holding) {
     JobShare share = holding.share;
     share.holdings.remove(holding.node().id());
-    loading.remove(holding);
+    if (loading.remove(holding) != null && needsPlace(holding.node())) {
+      // A task here has come to wait for it meanwhile, and took it to have a place.
+      share.graph.redo(holding.node());
+    }
     arriving.remove(holding);
     borrowed.remove(holding);
     count--;
@@ -321,7 +325,7 @@ final class Holdings {
     JobShare share = holding.share;
     share.hasCode |= hasCode;
     List<LoanMessage.Ticket> earlier = loading.remove(holding);
-    if (earlier == null) {
+    if (earlier == null || !needsPlace(holding.node())) {
       return;
     } else if (!hasCode) {
       services.scheduler().cramp(share.site.account());
@@ -342,6 +346,11 @@ final class Holdings {
       workMatcher.gather(new Demand(share.job, share.site.account().attainedMicros()));
     }
     holding.watchStart();
+  }
+
+  /** While a loan waits to start, a parent here may come to share its task, and find its fact. */
+  private static boolean needsPlace(Node node) {
+    return !node.isDropped() && node.outcome() == null && !node.isOpen();
   }
 
   private static void heedUnserved(Holding holding, LoanMessage.Lend lend) {

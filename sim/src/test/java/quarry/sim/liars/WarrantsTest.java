@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -21,7 +22,7 @@ class WarrantsTest {
   /** It leaves cores idle, and takes 68 s on eight honest peers. */
   private static final JobSpec NARROW = JobSpec.of(Shape.ROUNDS, 400, 500).withDepth(100);
 
-  private final Grid grid = new Grid(1, Fleet.uniform(8));
+  private Grid grid = new Grid(1, Fleet.uniform(8));
   private int longestRoute;
 
   @ParameterizedTest
@@ -38,6 +39,17 @@ class WarrantsTest {
     assertThat(liar.lies()).isPositive();
     assertThat(count(defence)).isPositive();
     assertThat(order.workOverSequential()).isLessThan(2.5);
+  }
+
+  /** Hand-overs come to share the copies that wait for their warrants. */
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12, 13})
+  void copiesOfLongTasksLeaveNoTaskWithoutAPlace(long seed) {
+    grid = new Grid(seed, Fleet.uniform(8));
+    grid.world().checkInvariantsEvery(1009);
+    new FalseLender(grid, grid.hosts().getLast(), FalseLender.Way.COPIES);
+    finish(JobSpec.of(Shape.ROUNDS, 640, 2000), 450_000);
+    assertThat(count("loans_from_the_doubted")).isPositive();
   }
 
   @Test
