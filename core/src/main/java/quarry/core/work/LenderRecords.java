@@ -19,7 +19,7 @@ final class LenderRecords {
   /** For a stranger. It doubles with each warrant that has come. */
   private static final long MEAN_DELAY_MS = 250;
 
-  private static final class Record {
+  private static final class Conduct {
     /** Each evasion adds two, and each warrant takes one off. */
     int marks;
 
@@ -30,7 +30,7 @@ final class LenderRecords {
   }
 
   private final Env env;
-  private final Lru<Long, Record> records = new Lru<>(REMEMBERED);
+  private final Lru<Long, Conduct> records = new Lru<>(REMEMBERED);
   private double onTrust;
 
   LenderRecords(Env env) {
@@ -42,7 +42,7 @@ final class LenderRecords {
   }
 
   boolean doubts(Identity lender) {
-    Record known = records.get(nameOf(lender));
+    Conduct known = records.get(nameOf(lender));
     return known != null && (known.marks >= DOUBTED_MARKS || isInDefault(known));
   }
 
@@ -53,25 +53,25 @@ final class LenderRecords {
   }
 
   void answered(Identity lender) {
-    Record known = of(nameOf(lender));
+    Conduct known = of(nameOf(lender));
     known.marks = Math.max(FEWEST_MARKS, known.marks - 1);
   }
 
   /** The loan has ended before its answer, as an honest one does only by chance. */
   void evaded(long name) {
-    Record known = of(name);
+    Conduct known = of(name);
     known.marks = Math.min(MOST_MARKS, Math.max(0, known.marks) + 2);
   }
 
   void defaulted(long name) {
-    Record known = of(name);
+    Conduct known = of(name);
     known.defaults = isInDefault(known) ? known.defaults + 1 : 1;
     known.defaultedMs = env.clock().nowMs();
   }
 
   /** A loan that waited for its warrant has got none. */
   void prolong(long name) {
-    Record known = of(name);
+    Conduct known = of(name);
     known.defaultedMs = isInDefault(known) ? env.clock().nowMs() : known.defaultedMs;
   }
 
@@ -88,15 +88,15 @@ final class LenderRecords {
 
   /** One of its defaults was only a delay. */
   void excused(long name) {
-    Record known = of(name);
+    Conduct known = of(name);
     known.defaults = Math.max(0, known.defaults - 1);
   }
 
-  private boolean isInDefault(Record known) {
+  private boolean isInDefault(Conduct known) {
     return known.defaults > 0 && env.clock().nowMs() - known.defaultedMs < Timings.DISTRUST_MS;
   }
 
-  private Record of(long name) {
-    return records.computeIfAbsent(name, _ -> new Record());
+  private Conduct of(long name) {
+    return records.computeIfAbsent(name, _ -> new Conduct());
   }
 }

@@ -95,7 +95,8 @@ class DoublingGraphTest {
   private Message keep(Env env, PeerId to, Message truth) {
     if (to.equals(env.self().peer())) {
       return truth;
-    } else if (truth.getWork().getHome().getFound().getFromHolder()) {
+    } else if (truth.getWork().getHome().getFound().getFromHolder()
+        && truth.getWork().getHome().getFound().getLedgersCount() > 0) {
       Message.Builder lie = truth.toBuilder();
       var ledger = lie.getWorkBuilder().getHomeBuilder().getFoundBuilder().getLedgersBuilder(0);
       ledger.getEntriesBuilderList().stream()
