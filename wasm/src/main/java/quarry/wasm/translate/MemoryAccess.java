@@ -60,7 +60,7 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     MethodTypeDesc get = MethodTypeDesc.of(stored.upperBound(), BYTES, CD_int);
     ops.add(
         3,
-        bytes() == 1 ? CodeBuilder::baload : code -> code.invokestatic(Ops.describe(quarry.wasm.machine.WideMemory.class), "get" + stored.name(), get));
+        bytes() == 1 ? CodeBuilder::baload : code -> code.invokevirtual(CD_VarHandle, "get", get));
     if (type == Type.I64 && bytes() < 8) {
       ops.add(1, CodeBuilder::i2l);
     }
@@ -85,7 +85,7 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     MethodTypeDesc set = MethodTypeDesc.of(CD_void, BYTES, CD_int, stored.upperBound());
     ops.add(
         3,
-        bytes() == 1 ? CodeBuilder::bastore : code -> code.invokestatic(Ops.describe(quarry.wasm.machine.WideMemory.class), "set" + stored.name(), set));
+        bytes() == 1 ? CodeBuilder::bastore : code -> code.invokevirtual(CD_VarHandle, "set", set));
   }
 
   /**
@@ -116,7 +116,7 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
   }
 
   private void array(Ops ops) {
-    if (false) {
+    if (bytes() > 1) {
       ops.add(3, code -> code.getstatic(VIEWS, stored.name(), CD_VarHandle));
     }
     ops.add(Op.Simple.PUSH_MEMORY);
