@@ -146,9 +146,3 @@ EXPORT(start) void start(void) {
 }
 
 EXPORT(serve) void serve(void) { call_guest("serve"); }
-
-// Leaves free memory on the heap, so that a small task need not grow it.
-EXPORT(make_room) void make_room(void) {
-  void *volatile room = malloc(1 << 20);
-  free(room);
-}

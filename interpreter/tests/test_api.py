@@ -11,6 +11,7 @@ class ApiTest(JobCase):
         self.assert_as_native("""
             from dataclasses import dataclass
             from fractions import Fraction
+            from itertools import repeat
 
             @dataclass(frozen=True)
             class Span:
@@ -54,7 +55,7 @@ class ApiTest(JobCase):
                     str(await total(lambda k: Fraction(1, k**power), Span(1, 200))),
                     await first_of(*tries), await any_of(tries), await any_of(tries[:3]),
                     await first_of(tries[:3]), await gather(), await any_of(), await first_of(),
-                    await factor.map([15, 49], [4, 2]), await rounds(300, 0), await gather(calls),
+                    await factor.map([15, 49], repeat(4)), await rounds(300, 0), await gather(calls),
                     await down(3), board, 3**100, -(2**63),
                 ]
         """)
@@ -168,7 +169,7 @@ class ApiTest(JobCase):
         folder = self.folder(
             {
                 "model/main.py": """
-                    import csv, os, numpy as np
+                    import bz2, csv, gzip, os, numpy as np
                     import statistics, shapes.round
 
                     def main():

@@ -23,6 +23,7 @@ class DifferencesTest(JobCase):
                     sys.maxsize, hash(2**40), hash((1, 2.5)), struct.calcsize("lP"),
                     array.array("l").itemsize, list({(i, j) for i in range(5) for j in range(5)}),
                     int((big * big).sum()), int(np.prod([70_000] * 3)), str(big.dtype),
+                    int(np.vdot(big, big)),
                     int((np.argsort(big) ** 3).max()), int((np.bincount([1] * 3000) << 40)[1]),
                 ]
         """)

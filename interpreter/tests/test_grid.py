@@ -4,7 +4,9 @@ import csv
 import json
 import os
 import random
+import re
 import signal
+import subprocess
 import sys
 import tempfile
 import time
@@ -57,6 +59,8 @@ rows = [Model(2), Model(4)], [adder(1), adder(2)]
 generators = lambda: map(np.random.default_rng, np.random.SeedSequence(1).spawn(2))
 assert list(client.map(simulate, *rows, generators())) == list(map(simulate, *rows, generators()))
 assert client.submit(tree, 4).result() == 16
+Pair = collections.namedtuple("Pair", "a b", defaults=[7])
+assert client.submit(lambda it: it.a + Pair(0).b, Pair(1)).result() == 8
 up, down = (lambda x: x + 1), (lambda x: x - 1)
 assert client.submit(functools.partial(down, x=5)).result() == 4
 """
@@ -96,7 +100,16 @@ class GridTest(JobCase):
 
     def test_functions_and_classes_of_a_script_travel(self):
         folder = self.folder({"script.py": NOTEBOOK, "helper.py": "ONE = 1"})
-        self.assertEqual(os.spawnv(os.P_WAIT, sys.executable, ["python", folder / "script.py"]), 0)
+        subprocess.run([sys.executable, folder / "script.py"], check=True, timeout=PATIENCE_S)
+
+    def test_the_manuals_programs_give_what_it_says(self):
+        manual = (ROOT / "docs/python.md").read_text()
+        script, fib, newton = re.findall(r"(?s)```python\n(.*?)```", manual)
+        folder = self.folder({"script.py": script, "fib.py": fib, "newton.py": newton})
+        printed = subprocess.check_output([sys.executable, folder / "script.py"], text=True)
+        self.assertIn(f"# {printed}", script)
+        self.assertIn(f"on one thread: {self.result(folder / 'fib.py', 32)}\n", manual)
+        self.assertAlmostEqual(self.result(folder / "newton.py", 9), 2**0.5)
 
     def test_values_keep_their_types_both_ways(self):
         arrays = [

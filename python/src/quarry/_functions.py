@@ -103,7 +103,10 @@ class _Pickler(pickle.Pickler):
         parts = it.__globals__["__name__"], it.__qualname__, source, cells
         return _shipped.function, parts, state, None, None, _shipped.fill_function
 
-    def _class(self, it: type) -> tuple[Any, ...]:
+    def _class(self, it: Any) -> tuple[Any, ...]:
+        if "_make" in vars(it) and not getattr(it, "__annotations__", None):
+            defaults = list(it._field_defaults.values())
+            return _shipped.named_tuple, (it.__module__, it.__name__, it._fields, defaults)
         source, names = _definitions.of_class(it), vars(sys.modules[it.__module__])
         code = source.compile()
         self._modules.update(_definitions.imports(code))

@@ -4,6 +4,7 @@ Functions and classes travel as their source, since each version of Python has i
 """
 
 import ast
+import collections
 import functools
 import importlib
 import io
@@ -89,6 +90,12 @@ def new_class(module: str, name: str, source: Source, used: dict[str, Any]) -> A
     names = _globals(module)
     names.update(used)
     exec(source.compile(), names)
+    return names[name]
+
+
+def named_tuple(module: str, name: str, fields: tuple[str, ...], defaults: list[Any]) -> Any:
+    names = _globals(module)
+    names[name] = collections.namedtuple(name, fields, defaults=defaults, module=names["__name__"])
     return names[name]
 
 

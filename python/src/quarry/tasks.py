@@ -4,7 +4,7 @@ Calling a task runs nothing: it takes copies of the arguments, and gives somethi
 the grid, awaiting runs the tasks one after another, and `main(8).result()` runs a whole job.
 """
 
-from collections.abc import Callable, Coroutine, Generator, Iterable
+from collections.abc import Callable, Coroutine, Generator, Iterable, Sized
 from functools import update_wrapper
 from types import CoroutineType
 from typing import Any, Generic, ParamSpec, TypeVar, overload
@@ -76,7 +76,10 @@ class Task(Generic[P, T]):
 
     def map(self, *columns: Iterable[Any]) -> Join[list[T]]:
         """A call for each item, or for each row of several iterables of one length."""
-        return gather([Call(self, row, {}) for row in zip(*columns, strict=True)])
+        lengths = [len(it) for it in columns if isinstance(it, Sized)]
+        if len(set(lengths)) > 1:
+            raise ValueError(f"map pairs the items of its iterables, whose lengths are {lengths}")
+        return gather([Call(self, row, {}) for row in zip(*columns, strict=False)])
 
     def run(self, *args: P.args, **kwargs: P.kwargs) -> Any:
         """The function's own result, here and now."""

@@ -1,6 +1,7 @@
 """Parses the root task's arguments by the annotations of its parameters."""
 
 import enum
+import functools
 import inspect
 import re
 import typing
@@ -78,7 +79,8 @@ class Parameters:
             elif isinstance(kind, str):
                 kind = eval(kind, inspect.unwrap(function).__globals__)
             self._types[name] = kind
-        self._parsers = {name: _parser(kind) for name, kind in self._types.items()}
+        # One with a default may be of any type, as long as nobody gives it.
+        self._parser_of = functools.cache(lambda name: _parser(self._types[name]))
 
     def bind(self, columns: list[str], words: list[str]) -> list[str]:
         """Each as NAME=WORD. The first words are cells, which go by their columns' titles."""
@@ -110,7 +112,7 @@ class Parameters:
         values = {}
         for name, _, word in (it.partition("=") for it in bound):
             try:
-                values[name] = self._parsers[name](word)
+                values[name] = self._parser_of(name)(word)
             except (ValueError, KeyError, ArithmeticError):
                 wanted = _name(self._types[name])
                 raise BadArgument(f"{name} must be {wanted}, and not {word[:80]!r}") from None

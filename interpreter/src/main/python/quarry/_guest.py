@@ -95,12 +95,21 @@ def _hook_imports() -> None:
     loader = SourceFileLoader.__mro__[-2]  # It has exec_module, for compiled files too.
     execute = loader.exec_module  # type: ignore[attr-defined]
 
+    importing: list[ModuleType] = []
+
     def exec_module(self: object, module: ModuleType) -> None:
-        execute(self, module)
-        if module.__name__ == "numpy":
-            _numpy.adapt(module, on_entropy)
-        elif _engine.first_settings is not None and _watch.is_jobs_module(module.__name__):
-            _watch.add_modules([module])
+        is_outermost = not importing
+        importing.append(module)
+        try:
+            execute(self, module)
+            if module.__name__ == "numpy":
+                _numpy.adapt(module, on_entropy)
+            # One module may fill another's tables until the whole import is over.
+            if is_outermost and _engine.first_settings is not None:
+                _watch.add_modules(importing)
+        finally:
+            if is_outermost:
+                importing.clear()
 
     loader.exec_module = exec_module  # type: ignore[attr-defined]
 
@@ -127,9 +136,7 @@ def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
         raise BadArgument("it has no task `main`, which a job starts with")
     _root = main if isinstance(main, Task) else Task(main)
     _parameters = Parameters(_root.__wrapped__)
-    _watch.add_modules(
-        [it for name, it in list(sys.modules.items()) if _watch.is_jobs_module(name)]
-    )
+    _watch.add_modules(list(sys.modules.values()))
     _engine.first_settings = _watch.settings()
     gc.collect()
     gc.freeze()

@@ -49,7 +49,9 @@ def let_change(scratch: object) -> None:
 
 
 def is_jobs_module(name: object) -> bool:
-    return str(getattr(sys.modules.get(str(name)), "__file__", "")).startswith("/job/")
+    """One that is exempt counts as the library's."""
+    file = getattr(sys.modules.get(str(name)), "__file__", "")
+    return str(file).startswith("/job/") and not _is_exempt(str(name), "")
 
 
 def _is_exempt(module: str, name: str) -> bool:
@@ -63,8 +65,10 @@ def _add_object(name: str, it: object) -> None:
     _hashes.extend(shallow_hashes([it]))
 
 
-def add_modules(modules: list[ModuleType]) -> None:
-    """Watches them from their present state on."""
+def add_modules(imported: list[ModuleType]) -> None:
+    """Watches the job's own from their present state on."""
+    named = {getattr(it, "__name__", ""): it for it in imported if isinstance(it, ModuleType)}
+    modules = [it for name, it in named.items() if is_jobs_module(name)]
     globals_ = [
         (module.__name__, name, value)
         for module in modules

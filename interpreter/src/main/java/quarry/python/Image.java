@@ -51,7 +51,7 @@ final class Image {
   static final String MEMORIES = "memories/";
 
   /** The value of the module's one global, the stack's pointer, while none of its code runs. */
-  static final long STACK_TOP = 1 << 20;
+  static final long STACK_TOP = 4 << 20;
 
   private static final int MAX_PAGES = 1 << 14;
 
@@ -191,7 +191,6 @@ final class Image {
     return loader;
   }
 
-  /** A new copy. */
   Snapshot snapshot(Start start) {
     byte[] memory = read(MEMORIES + start);
     int pages = memory.length / WasmModule.PAGE_BYTES;

@@ -110,9 +110,9 @@ public final class ImageMaker {
       Snapshot snapshot = guest.snapshot();
       if (!snapshot.files().isEmpty()
           || !Arrays.equals(snapshot.state().globals(), new long[] {Image.STACK_TOP})) {
-        throw new IllegalStateException("the interpreter has more state than its memory");
+        throw new IllegalStateException("target/python is out of date: run scripts/build-python");
       }
-      parts.put(Image.MEMORIES + start, snapshot.state().memory().clone());
+      parts.put(Image.MEMORIES + start, snapshot.state().memory());
     }
   }
 

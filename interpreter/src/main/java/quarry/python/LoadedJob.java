@@ -4,13 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 import quarry.python.bridge.Call;
 import quarry.runtime.codec.TaskFailure;
@@ -36,9 +33,6 @@ final class LoadedJob implements ForeignCode {
   private final Folders folders;
   private final Snapshot imported;
 
-  /** Memories that runs have finished with. The latest may still be in the processor's cache. */
-  private final Deque<WeakReference<byte[]>> spare = new ConcurrentLinkedDeque<>();
-
   /** Only a client parses arguments, on one thread, and a sweep may have millions of rows. */
   private @Nullable Guest parser;
 
@@ -59,8 +53,7 @@ final class LoadedJob implements ForeignCode {
     Folders folders = new Folders(image, sources.files());
     Meter meter = bridge.installMeter(used -> allowance(used, checkpoint), _ -> {});
     meter.begin(0);
-    Guest guest = new Guest(image, start, folders, meter::charge, SILENT);
-    try {
+    try (Guest guest = new Guest(image, start, folders, meter::charge, SILENT)) {
       var flags = sources.flags();
       reply(
           guest, List.of("load", sources.main(), flags.stillClock(), List.copyOf(flags.perTask())));
@@ -95,8 +88,7 @@ final class LoadedJob implements ForeignCode {
   public List<String> bind(List<String> columns, List<String> args) {
     Guest guest = parser;
     if (guest == null) {
-      Snapshot start = imported.copyInto(new byte[imported.state().memory().length]);
-      guest = new Guest(image, start, folders, used -> Meter.current().charge(used), SILENT);
+      guest = new Guest(image, imported, folders, used -> Meter.current().charge(used), SILENT);
     }
     parser = null;
     try {
@@ -140,19 +132,13 @@ final class LoadedJob implements ForeignCode {
   }
 
   private Parts run(List<?> order, List<?> answers, PrintStream out) {
-    WeakReference<byte[]> latest = spare.poll();
-    byte[] memory = latest == null ? null : latest.get();
-    memory = memory == null ? new byte[imported.state().memory().length] : memory;
     Meter meter = Meter.current();
-    try {
-      Guest guest = new Guest(image, imported.copyInto(memory), folders, meter::charge, out);
-      guest.charge(memory.length);
+    try (Guest guest = new Guest(image, imported, folders, meter::charge, out)) {
+      guest.charge(guest.memory.length);
       return guest.serve(order, answers);
     } catch (RuntimeException e) {
       meter.throwIfStopped();
       throw e;
-    } finally {
-      spare.push(new WeakReference<>(memory));
     }
   }
 }

@@ -33,7 +33,9 @@ public final class BuildCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, RefusedJob {
-    if (!file.toString().matches(".*\\.(wasm|jar)")) {
+    if (job.toString().endsWith(".py")) {
+      throw Problem.usage("a job in Python needs no build: run or submit its file");
+    } else if (!file.toString().matches(".*\\.(wasm|jar)")) {
       throw Problem.usage("--output must name a .wasm file, or for Java a .jar");
     }
     Files.write(file, JobPackage.jarOf(job, flags.get(), UserFolders.cache()));

@@ -18,7 +18,7 @@ public record Abilities(int protocol, List<String> runtimes, String release) {
   public static final Abilities UNSAID = new Abilities(0, List.of(), "");
   private static final Pattern RELEASE = Pattern.compile("[a-z0-9._-]{0,48}");
 
-  private static final int MAX_RUNTIMES = 8;
+  public static final int MAX_RUNTIMES = 8;
 
   public Abilities {
     runtimes = List.copyOf(runtimes);

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import quarry.core.job.Runtimes;
+import quarry.core.members.Abilities;
 import quarry.model.Hasher;
 import quarry.peer.Hooks;
 import quarry.peer.keys.MessageFile;
@@ -57,7 +58,7 @@ public final class KeptWorkers implements Hooks {
     try {
       onTrial = Launcher.isOnTrial(releases);
       copyInEarlierPrograms(profile, releases);
-      int most = runtimes.size() * MAX_RELEASES;
+      int most = Math.min(runtimes.size() * MAX_RELEASES, Abilities.MAX_RUNTIMES);
       for (Path file : releases.workerFiles()) {
         read(file, releases)
             .filter(it -> runtimes.size() < most && !runtimes.containsKey(it.getRuntime()))

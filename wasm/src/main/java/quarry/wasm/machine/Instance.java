@@ -69,6 +69,11 @@ public abstract class Instance {
   /** Runs the import with that number. Values are given as their bits. */
   public abstract long callHost(int function, long[] args);
 
+  /** A copy of the memory, with zeros after it. */
+  protected byte[] enlarged(int bytes) {
+    return Arrays.copyOf(memory, bytes);
+  }
+
   public final State state() {
     return new State(memory, pages, maxPages, globals);
   }
@@ -123,7 +128,7 @@ public abstract class Instance {
       int wanted =
           after <= EXACT_PAGES ? after : Math.clamp(room * 3L / 2, after, instance.maxPages);
       instance.charge(instance.memory.length);
-      instance.memory = Arrays.copyOf(instance.memory, wanted * PAGE_BYTES);
+      instance.memory = instance.enlarged(wanted * PAGE_BYTES);
     }
     instance.pages = after;
     return before;

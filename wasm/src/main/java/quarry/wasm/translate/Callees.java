@@ -8,9 +8,11 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -87,8 +89,20 @@ final class Callees {
   }
 
   Op indirect(Signature signature) {
+    shorter(signature).ifPresent(this::indirect);
     Method next = new Method("Table" + dispatchers.size(), "dispatch");
     return invocation(dispatchers.computeIfAbsent(signature, _ -> next), withPointer(signature));
+  }
+
+  /**
+   * Native C may call a function with more arguments than it has, and NumPy does. So in a module of
+   * the runtime's, a pointer that is not of the caller's type is tried with one argument less.
+   */
+  private Optional<Signature> shorter(Signature signature) {
+    List<Type> params = signature.params();
+    return module.address == Type.I32 || params.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Signature(params.subList(0, params.size() - 1), signature.results()));
   }
 
   private static Op invocation(Method method, Signature signature) {
@@ -110,15 +124,26 @@ final class Callees {
     calls.forEach((function, target) -> {
       ops.mark(target);
       ops.add(Simple.SEAM);
-      ops.params.subList(0, signature.params().size()).forEach(ops::load);
-      ops.load(ops.stackRoom);
-      ops.add(Simple.PUSH_INSTANCE);
-      ops.add(direct(function));
-      ops.leave();
+      passOn(ops, ops.params.subList(0, signature.params().size()), direct(function));
     });
     ops.mark(none);
-    ops.trap("badPointer");
+    shorter(signature)
+        .ifPresentOrElse(
+            other -> {
+              List<Variable> args = new ArrayList<>(ops.params);
+              args.remove(other.params().size());
+              passOn(ops, args, indirect(other));
+            },
+            () -> ops.trap("badPointer"));
     return ops;
+  }
+
+  private static void passOn(Ops ops, List<Variable> args, Op call) {
+    args.forEach(ops::load);
+    ops.load(ops.stackRoom);
+    ops.add(Simple.PUSH_INSTANCE);
+    ops.add(call);
+    ops.leave();
   }
 
   /** An import has at most one result. */
