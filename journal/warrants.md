@@ -45,6 +45,8 @@ Before warrants, a liar who invents under a loan was simply one who invents. It 
 | Before | 0.469 | 1.08 | 2.12 million | 0 |
 | After | 0.478 | 1.00 | 2.10 million | 0 |
 
+`chaos-all` kept every promise on 100 fresh seeds from 731000, with 490 jobs. That was before the slower leases and two late fixes, after which ten more from 742000 did too.
+
 ## Options
 
 | Option | Why, or why not |
