@@ -21,3 +21,6 @@ In the simulator, every peer paused at once, in a job whose tasks take 120 s. Se
 | 8, 4 | 10 s, after 83 s | 335 | 256 | 240 |
 
 The figures for now are the limits of `ShortPausesTest`, which failed in these four cases before.
+
+**The second row passed by its seed.** On 3 of 12 seeds it took 171 s. After the pause the root went to a peer that ran the leaf itself, and so adopted none of the other runs. Those rested, and the winner's check had 37 s to go.
+An orphan's step of over 35 s now goes on, and 16 of 16 seeds take 132 s.

@@ -286,7 +286,10 @@ final class Holding {
     warrant.review();
     reviewRest();
     restingTicks = root.isResting() ? restingTicks + 1 : 0;
-    share.placement.setPaused(root, restingTicks >= Timings.PAUSE_TICKS);
+    // A very long step is wanted even if nobody adopts it, as the check of the run that wins.
+    boolean isVeryLong =
+        claims.isEmpty() && share.placement.ranMs(node()) >= Timings.VERY_LONG_STEP_MS;
+    share.placement.setPaused(root, restingTicks >= Timings.PAUSE_TICKS && !isVeryLong);
     if (!Ledgers.isParked(node())) {
       tend();
     }

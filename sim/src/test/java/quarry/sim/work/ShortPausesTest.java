@@ -3,6 +3,7 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,20 @@ class ShortPausesTest {
 
     assertRight();
     assertThat(order.tookMs()).isLessThan(calm.tookMs() + pauseMs + 6000);
+  }
+
+  /** In a third of the seeds the root then goes to a peer that runs the leaf, and adopts nobody. */
+  @Test
+  void aStepThatNobodyAdoptsAfterThePauseGoesOn() {
+    for (long seed = 1; seed <= 12; seed++) {
+      Order order = submit(seed, 8, 1);
+      grid.world().runFor(83_000);
+      setSlots(grid.hosts(), 0);
+      grid.world().runFor(10_000);
+      setSlots(grid.hosts(), 1);
+      assertRight();
+      assertThat(order.tookMs()).as("seed %d", seed).isLessThan(STEP_MS + 18_000);
+    }
   }
 
   @ParameterizedTest
