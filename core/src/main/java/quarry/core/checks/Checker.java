@@ -277,7 +277,7 @@ public final class Checker {
       matcher().checksFor(from.peer(), job);
     }
     batches.put(key, batch);
-    batch.askLater(Timings.STILL_WANTED_MS);
+    batch.askLater();
     loadedJobs.open(job, from.peer(), batch::begin);
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
@@ -372,6 +372,7 @@ public final class Checker {
     long prepaidMicros;
 
     int agreed;
+    int looks;
     int askedInVain;
     int evictions;
     boolean hasCalledPanel;
@@ -429,19 +430,22 @@ public final class Checker {
     }
 
     /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
-    void askLater(long delayMs) {
+    void askLater() {
       asking =
           env.clock()
               .after(
-                  delayMs,
+                  Timings.STILL_WANTED_MS,
                   () -> {
-                    reply(key, CheckMessage.newBuilder().setStillWanted(true));
+                    long quietMs = new JobPace(request.getSpareMs()).stillWantedMs();
+                    if (looks++ % (quietMs / Timings.STILL_WANTED_MS) == 0) {
+                      reply(key, CheckMessage.newBuilder().setStillWanted(true));
+                    }
                     if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
                         && askedInVain++ % ASKS_PER_DOUBT == 0) {
                       forsaken.accept(job);
                     }
                     if (isOpen()) {
-                      askLater(new JobPace(request.getSpareMs()).stillWantedMs());
+                      askLater();
                       review();
                     }
                   });

@@ -115,7 +115,7 @@ public final class Home {
     Outcome end = fact.fact().getOutcome();
     // The lender may die just before its next deposit, and be missed only after its next renewal.
     JobPace pace = JobPace.of(job, Long.MAX_VALUE, env.clock().wallMs());
-    long keepMs = Timings.ENDING_MS + 2 * (pace.ticks() - 1) * Timings.TICK_MS;
+    long keepMs = Timings.ENDING_MS + 2 * Timings.TICK_MS * (pace.ticks() - 1);
     if (end.getPayloadsCount() == 0 && end.getFailure().getTopParts() == 0) {
       ledgerStore.keysOf(fact.taskId()).stream()
           .filter(key -> ledgerStore.isOfJob(key, job.id().bytes()))

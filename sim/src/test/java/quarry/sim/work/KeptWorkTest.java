@@ -45,7 +45,7 @@ class KeptWorkTest {
   /** From then on a job has its slowest pace, and so much more is at risk. */
   private static final long OLD_MS = 320_000;
 
-  private static final long OLD_AT_RISK_MS = AT_RISK_MS + 2 * JobPace.MOST_TICKS * 1000;
+  private static final long OLD_AT_RISK_MS = AT_RISK_MS + 2000L * JobPace.MOST_TICKS;
 
   /** Notes when each task had been run and checked, and which of those then ran again. */
   private static final class Watch {
@@ -117,7 +117,7 @@ class KeptWorkTest {
         });
     assertThat(grid.world().runUntil(() -> !lenders.isEmpty(), OLD_MS)).isTrue();
     watch.stoppedMs = grid.world().nowMs();
-    grid.world().runFor(JobPace.MOST_TICKS * 1000 - 1000);
+    grid.world().runFor(1000L * (JobPace.MOST_TICKS - 1));
     new Faults(grid).destroy(grid.hostOf(lenders.getFirst()), true);
     finish(grid);
     watch.assertNoneWasRedoneThatWasOlderThan(OLD_AT_RISK_MS);
