@@ -188,10 +188,14 @@ final class ShareRebalancer {
   }
 
   private boolean isWorthServing(OwnerId researcher, double cores, long owedMs) {
-    double missedMs = Math.max(0, shares.level() - cores) * owedMs;
     long startsMs = OWED_STARTS * env.workers().tenants().startMs();
-    return warmPeers.has(env.self().peer(), researcher)
-        || missedMs >= startsMs * Math.max(1, warmPeers.of(researcher).size());
+    if (startsMs == 0 || warmPeers.has(env.self().peer(), researcher)) {
+      return true;
+    }
+    int warm = warmPeers.of(researcher).size();
+    // Those peers cannot relieve a researcher here who has more cores than all of them.
+    int instead = richest(workload.running()) > 1 + warm ? 0 : warm;
+    return Math.max(0, shares.level() - cores) * owedMs >= startsMs * Math.max(1, instead);
   }
 
   /** Random claims seldom hit the last few percent of the grid that a flooder holds. */
