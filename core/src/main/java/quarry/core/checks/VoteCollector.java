@@ -68,9 +68,6 @@ final class VoteCollector {
 
   private static final int MAX_ASKED_AT_ONCE = 48;
 
-  /** In a full grid, a job that has had so much gains little from a check that starts sooner. */
-  private static final long LARGE_JOB_MICROS = 300_000_000;
-
   private static final long TINY_JOB_BYTES = 64 << 10;
 
   /** So many more are asked for bids than are needed. */
@@ -566,8 +563,7 @@ final class VoteCollector {
 
   /** Whether bids would cost more traffic than the check, and a stranger more than a wait. */
   private boolean isUnhurried() {
-    return (purpose == Purpose.ROUTINE || account.attainedMicros() > LARGE_JOB_MICROS)
-        && certifier.decks.matcher().isGridDivided();
+    return purpose == Purpose.ROUTINE && certifier.decks.matcher().isGridDivided();
   }
 
   private boolean startCanvass(int missing) {
