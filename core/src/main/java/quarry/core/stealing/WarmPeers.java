@@ -40,6 +40,8 @@ final class WarmPeers {
 
   private record Told(List<Long> tenants, long atMs) {}
 
+  private record JobOf(OwnerId researcher, Hash id) {}
+
   private record Sent(PeerId peer, OwnerId researcher) {}
 
   private record Times(long readyMs, long untilMs, long hostsUntilMs) {}
@@ -50,7 +52,7 @@ final class WarmPeers {
   private final Lru<Sent, Times> sent = new Lru<>(MAX_PEERS);
 
   /** By job: the peers that have loaded it, for a loan or a check that this one took part in. */
-  private final Lru<Hash, Lru<PeerId, Boolean>> loaded = new Lru<>(MAX_JOBS);
+  private final Lru<JobOf, Lru<PeerId, Boolean>> loaded = new Lru<>(MAX_JOBS);
 
   /** Every researcher in those two, or null if they have changed. */
   private @Nullable Set<Long> named;
@@ -143,13 +145,21 @@ final class WarmPeers {
   }
 
   private void noteLoad(PeerId peer, Job job) {
-    loaded.computeIfAbsent(job.id(), _ -> new Lru<>(MAX_PEERS_OF_A_JOB)).put(peer, true);
+    loaded
+        .computeIfAbsent(new JobOf(job.owner(), job.id()), _ -> new Lru<>(MAX_PEERS_OF_A_JOB))
+        .put(peer, true);
   }
 
-  /** Those of {@link #of} that need not load and compile the job either. */
+  /**
+   * Those of {@link #of} that need not load and compile the job either. It names none for a
+   * researcher's only job, which all of those have.
+   */
   List<PeerId> withLoaded(Job job) {
-    Lru<PeerId, Boolean> peers = loaded.get(job.id());
-    return peers == null ? List.of() : of(job.owner()).stream().filter(peers::containsKey).toList();
+    Lru<PeerId, Boolean> peers = loaded.get(new JobOf(job.owner(), job.id()));
+    long jobs = loaded.keySet().stream().filter(it -> it.researcher().equals(job.owner())).count();
+    return peers == null || jobs == 1
+        ? List.of()
+        : of(job.owner()).stream().filter(peers::containsKey).toList();
   }
 
   /** The peer runs the researcher's tasks. */

@@ -64,7 +64,7 @@ public interface WorkMatcher {
     return List.of();
   }
 
-  /** Those of them that seem to have loaded this job too. */
+  /** Those of them that seem to have loaded this job too, if the researcher has several. */
   default List<PeerId> loadedFor(Job job) {
     return List.of();
   }
