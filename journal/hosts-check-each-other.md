@@ -43,6 +43,9 @@ No run broke a promise. **The median is mostly noise:** it says how far the one 
 
 **A deck for each job.** With one deck for each researcher, ten small jobs in turn on 16 warm peers had over 20 checkers in all, and now have at most 20. In a mix of short jobs on 80 peers, a prototype cut the loads for checks from 1,010 to 357, and all loads by 23%.
 A job's own deck must grow with its CPU time, or a holder would send everything to the only other host that it knows, which is its lender.
+A researcher's only job has no such deck: with one, a researcher among eight on 16 peers fell to 25 CPU seconds, where a test asks for 30.
+
+**No bids for a large job in a divided grid** was built as `2123aa06` and taken out. On seeds 11 (with liars) and 12, a laptop's frames about checks fell from 6.7 and 9.0 a second to 5.2 and 6.6. But goodput went from 0.476 and 0.480 to 0.466 and 0.479, and loads rose.
 
 ## Options
 
@@ -63,7 +66,7 @@ A job's own deck must grow with its CPU time, or a holder would send everything 
 
 ## The odds against a shared bug
 
-A crew was a fair sample of the grid. Hosts are not, since thieves prefer their own campus, so a pool is filled from other campuses first.
+A crew was a fair sample of the grid. Hosts are not, since thieves prefer their own campus, so a pool is filled from other campuses first. In one run of the fleet 13.7% of the checkers were on their host's campus. A fair draw among twelve campuses of Zipf sizes gives 16%.
 
 `SharedBugModel` already took hosts and checkers to be the same members. They are now about a share, and were 1.4 shares and the hosts beyond. With 600 of 30,000 faulty, half absent, and 200,000 jobs at the worst of six numbers of faulty tasks:
 
@@ -71,7 +74,7 @@ A crew was a fair sample of the grid. Hosts are not, since thieves prefer their 
 |---|---|---|---|---|---|---|---|
 | Wrong jobs | 0.051% | 0.038% | 0.055% | 0.11% | 0.13% | 0.27% | 0.28% |
 
-The model pairs voters evenly, and knows neither pools nor campuses.
+The model pairs voters evenly, and knows neither pools nor campuses. A small `RareBug`, with 8 of 80 peers faulty on one task in 200, had no wrong job on 12 seeds, before or after. All eight were caught on 8 seeds before and 9 after, and none on the others. The full scenario was not run.
 
 **What a liar gains.** It can pose as a host and claim four cores, which gives it four times the turns of a machine with one. Its vote counts for no more, and after two late hosts a batch goes to the whole grid.
 Audits at f = 0 came from the crew, and now come from the whole grid. That makes more peers fetch such a job, and was not measured.
@@ -93,3 +96,10 @@ Keepers read their own shares, so the ratio can be under 1. Reading ahead gained
 Sending the ranges with the batch would save a round trip. But the worker's cache hides reads from its peer, which so cannot tell what a step has read.
 
 **A host's first read of a range still comes from a keeper,** since nobody else has it. Sparse reads gain only the half. Whole chunks already spread as a swarm.
+
+A burst of 20,000 leaves of 150 ms, over 40 MB on 160 idle peers, made 110,786 requests at keepers before, and 28,221 after. Refused ranges fell back to 109 MiB of whole chunks before, and 1.7 after.
+The worst wait was 1.3 and 0.7 s. So the wait of 45 s that 1,000 peers once had did not show at this size, and is not known to be gone.
+
+## Under faults
+
+100 fresh seeds of `chaos-all` on 8 to 31 peers, three quarters of them with starts of 0.6 s, broke no promise. No such run had over 64 peers, where hosts ask for names.
