@@ -28,7 +28,9 @@ MiB a day are of the mean laptop, without payloads. All runs have six minutes of
 | Goodput while full | 0.473 | 0.465 | 0.477 | 0.482 |
 | Worst wait, s | 1.9 | 1.7 | 1.8 | 1.4 |
 
-The second column had five times the convictions of the first. Links and the single home were not measured apart.
+The second column had five times the convictions of the first. 
+**As it landed,** with the links and the single home too, seed 3 gave 1,505 MiB of protocols, of which 206 were deposits and ledgers, and 12 handshakes against 26. It had 58 events, a goodput of 0.485 and a worst wait of 1.4 s.
+Its median volunteer took 1,311 MiB a day against 1,469. That build also has a change to pledges.
 
 With everything, `fleet --peers 1000 --duration 8m --seed 12 --without drain` gave a goodput of 0.475, a worst wait of 1.6 s and 57 events a peer-second, or 7.8 when idle. The median volunteer took 2,879 MiB a day, the median steady one 9,434, and 267 of 853 peers were on course for a cap.
 Over half of a laptop's bytes were payloads. That run has no twin from before.

@@ -126,7 +126,9 @@ class DeliveryTest extends NodeFixture {
     }
     hub.tick(10);
     eventually("three links are left", () -> hub.links() == 3);
-    hub.tick(50);
+    hub.tick(589);
+    assertThat(hub.links()).isEqualTo(3);
+    hub.tick(1);
     eventually("no link is left", () -> hub.links() == 0);
     assertThat(hub.unreachable).isEmpty();
     assertThat(others).allMatch(other -> other.unreachable.isEmpty());

@@ -112,7 +112,7 @@ class KeptWorkTest {
             lenders.add(to);
           }
           return lenders.isEmpty()
-              || from != lenders.getFirst()
+              || !from.equals(lenders.getFirst())
               || !message.getWork().getHome().hasDeposit();
         });
     assertThat(grid.world().runUntil(() -> !lenders.isEmpty(), OLD_MS)).isTrue();
