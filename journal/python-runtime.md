@@ -72,6 +72,20 @@ one run each. So differences under a tenth are noise.
 The loop itself takes 22%, indirect calls 5%, and the rest is flat. I guessed that the JIT's inlining was the limit, and it is not. What is left is a
 bounds check for each access, and about 20 instructions of fuel and frame for each call.
 
+## Memory
+
+Workers first peaked at 520 to 710 MB, as each run made new arrays of 23 to 35 MB. Sharing those arrays between runs and jobs left 430 to 550 MB with
+six small NumPy jobs loaded. Keeping only the blocks that a job's import changes brought that to 330 to 370 MB. A k-means job whose tasks grow
+their memory then took it to 440 to 505 MB, so the target of 400 MB is missed. So is that of 5 times native for three of five kernels.
+
+## What first drafts found
+
+- A function from the client lacked `__builtins__`, so `a.sum()` failed. My tests had returned arrays, and never called one's methods.
+- A class travelled as its source with only its public numbers and lists, and a module as its file. So what a script had changed in them was
+  lost in silence. Their present attributes, defaults and plain data now travel too.
+- One generator given to several calls gave each the same numbers, and a global object as an argument was a copy that no dictionary found.
+  The first now fails. The second travels as its address, which is the same in every task.
+
 ## What the upstream tests found
 
 - `np.vdot` trapped, as NumPy calls it with more arguments than it has. A wide module's indirect call now drops arguments until the type fits.

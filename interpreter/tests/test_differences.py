@@ -115,6 +115,26 @@ class DifferencesTest(JobCase):
             ]
         )
 
+    def test_a_global_object_stays_itself_as_an_argument(self):
+        top = "class P: pass\nA, NONE = P(), object()\nWEIGHT = {A: 10}\n"
+        child = "@task\ndef child(p, x):\n    return WEIGHT.get(p), x is NONE, p\n"
+        main = "async def main():\n    *it, p = await child(A, NONE)\n    return it, p is A"
+        self.assertEqual(self.value(self.job(top + child + main)), [[10, True], True])
+
+    def test_first_drafts_that_would_be_wrong_fail(self):
+        draw = "import numpy as np\n@task\ndef draw(it): return it.random()\nasync def main():\n"
+        self.assert_fail_at_their_lines(
+            [
+                (
+                    "copies of one generator",
+                    draw
+                    + "    it = np.random.default_rng(1)\n    await draw.map([it, it])  # here",
+                ),
+                ("until it is awaited", draw + "    return draw(1) == 3  # here"),
+                ("job.X", in_child("import hashlib\nX = hashlib.md5()", "X.update(b'a')  # here")),
+            ]
+        )
+
     def test_a_module_that_a_task_imports_is_watched_too(self):
         source = "async def main():\n    import config\n    config.N = 2\n    await task(len)('')"
         with self.assertRaisesRegex(AssertionError, "changes the global config.N"):

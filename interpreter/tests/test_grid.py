@@ -38,7 +38,19 @@ class Model:
     def cost(self):
         return self.size * RATE * self.unit + fib(30)
 
-Model.unit = 3
+Model.unit = np.float64(3)
+
+class Table:
+    first = RATE
+    _scale = 1
+
+    def get(self, rate=RATE):
+        return super().__eq__(self), self.first, self._scale, rate, self.patched(), helper.SIZE
+
+    def patched(self):
+        return -1
+
+RATE, Table._scale, Table.patched, helper.SIZE = 0.25, 5, staticmethod(int), 9
 
 @functools.cache
 def fib(n):
@@ -61,6 +73,8 @@ assert list(client.map(simulate, *rows, generators())) == list(map(simulate, *ro
 assert client.submit(tree, 4).result() == 16
 Pair = collections.namedtuple("Pair", "a b", defaults=[7])
 assert client.submit(lambda it: it.a + Pair(0).b, Pair(1)).result() == 8
+assert client.submit(lambda: Table().get()).result() == (True, 0.5, 5, 0.5, 0, 9)
+assert client.submit(lambda it: it.sum(), np.ones(3)).result() == 3
 up, down = (lambda x: x + 1), (lambda x: x - 1)
 assert client.submit(functools.partial(down, x=5)).result() == 4
 """
@@ -99,7 +113,7 @@ class GridTest(JobCase):
         self.assertEqual(self.result(job, 2, inputs={"a": np.eye(2, dtype=int)}), [[3, 1], [1, 3]])
 
     def test_functions_and_classes_of_a_script_travel(self):
-        folder = self.folder({"script.py": NOTEBOOK, "helper.py": "ONE = 1"})
+        folder = self.folder({"script.py": NOTEBOOK, "helper.py": "ONE = SIZE = 1"})
         subprocess.run([sys.executable, folder / "script.py"], check=True, timeout=PATIENCE_S)
 
     def test_the_manuals_programs_give_what_it_says(self):
@@ -135,6 +149,8 @@ class GridTest(JobCase):
 
     def test_rows_do_not_share_a_generator_in_silence(self):
         own = random.Random(1)
+        with self.assertRaisesRegex(Refused, "give each row a seed"):
+            self.client.map(lambda it: it.random(), [own, own])
         with self.assertRaisesRegex(JobFailed, "a task changes"):
             list(self.client.map(lambda _: own.random(), range(2)))
         with self.assertRaisesRegex(JobFailed, "the task has seeded"):

@@ -1,6 +1,7 @@
 """Turns a Python function into a job. Only the grid ever reads these pickles."""
 
 import base64
+import decimal
 import enum
 import functools
 import importlib
@@ -18,7 +19,9 @@ from .errors import Refused
 from .tasks import Task
 
 _CACHED = type(functools.cache(len))
-_DATA = (int, float, str, bool, list, tuple, dict, set, type(None))
+_ATOMS = (int, float, complex, str, bytes, bool, type(None))
+
+_SHARED_GENERATOR = "rows with one generator would all get the same numbers: give each row a seed"
 
 # A peer takes along what the job's file imports, and the data in a package.
 _MAIN = """\
@@ -47,6 +50,8 @@ def _goes_as_source(it: object) -> bool:
 
 def saved(array: Any) -> bytes:
     """As a .npy file, which every version of NumPy reads."""
+    if array.dtype.char in "gG":
+        raise Refused("a longdouble has another format on the grid: convert it with astype(float)")
     out = io.BytesIO()
     sys.modules["numpy"].save(out, array, allow_pickle=False)
     return out.getvalue()
@@ -69,6 +74,8 @@ class _Pickler(pickle.Pickler):
         if isinstance(it, FunctionType | type | Task | _CACHED) and _is_importable(it):
             self._need(it.__module__)
             return it.__qualname__ if isinstance(it, Task) else NotImplemented  # type: ignore[attr-defined]
+        if isinstance(it, staticmethod | classmethod):
+            return type(it), (it.__func__,)
         if isinstance(it, _CACHED):
             return _shipped.cached, (it.__wrapped__, it.cache_parameters())
         if it is random.random.__self__:  # type: ignore[attr-defined]
@@ -105,22 +112,64 @@ class _Pickler(pickle.Pickler):
 
     def _class(self, it: Any) -> tuple[Any, ...]:
         if "_make" in vars(it) and not getattr(it, "__annotations__", None):
-            defaults = list(it._field_defaults.values())
-            return _shipped.named_tuple, (it.__module__, it.__name__, it._fields, defaults)
+            last = list(it._field_defaults.values())
+            return _shipped.named_tuple, (it.__module__, it.__name__, it._fields, last)
         source, names = _definitions.of_class(it), vars(sys.modules[it.__module__])
         code = source.compile()
         self._modules.update(_definitions.imports(code))
         used = _definitions.globals_used(code, names)
-        attributes = {
-            name: value
-            for name, value in vars(it).items()
-            if type(value) in _DATA and name[0] != "_" and not issubclass(it, enum.Enum)
-        }
+        attributes, defaults = _present_state(it)
         at_once = _definitions.globals_used(code, names, at_once=True)
         at_once.pop(it.__name__, None)
-        state = used, self._submodules(code, used), attributes
+        state = used, self._submodules(code, used), attributes, defaults
         parts = it.__module__, it.__name__, source, at_once
         return _shipped.new_class, parts, state, None, None, _shipped.fill_class
+
+
+def _present_state(kind: type) -> tuple[dict[str, Any], dict[str, Any]]:
+    """The attributes and the methods' defaults, which running its source again may not give."""
+    attributes: dict[str, Any] = {}
+    defaults = {}
+    is_generated = issubclass(kind, enum.Enum) or "_make" in vars(kind)
+    for name, value in {} if is_generated else vars(kind).items():
+        inner = value.fget if type(value) is property else getattr(value, "__func__", value)
+        is_own = getattr(inner, "__qualname__", "").startswith(f"{kind.__qualname__}.")
+        if not isinstance(inner, FunctionType):
+            is_data = type(value) is staticmethod or not hasattr(type(value), "__get__")
+            if is_data and not is_own and not name.startswith(("__", "_abc_", "_is_protocol")):
+                attributes[name] = value
+        elif is_own or inner.__code__.co_filename == "<string>":
+            both = inner.__defaults__, inner.__kwdefaults__
+            # A dataclass has a mark in place of a default that a factory makes.
+            if any(both) and type(value) is not property and "<factory>" not in repr(both):
+                defaults[name] = both
+        elif name[:2] != "__" or not _modules.is_on_the_grid(inner.__module__ or "builtins"):
+            attributes[name] = value
+    return attributes, defaults
+
+
+def _is_data(value: Any) -> bool:
+    if type(value) in (list, tuple, set, dict):
+        return all(map(_is_data, [*value, *(value.values() if type(value) is dict else ())]))
+    return type(value) in _ATOMS or (type(value).__module__ == "numpy" and hasattr(value, "shape"))
+
+
+def _settings(files: dict[str, bytes]) -> dict[str, dict[str, Any]]:
+    """The plain data in the user's own modules."""
+    modules = {}
+    for path in files:
+        name = path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+        names = getattr(sys.modules.get(name), "__dict__", {})
+        if names and "-packages" not in names.get("__file__", ""):
+            modules[name] = {
+                key: it for key, it in names.items() if key[:2] != "__" and _is_data(it)
+            }
+    return modules
+
+
+def _is_generator(it: object) -> bool:
+    is_numpys = type(it).__module__.startswith("numpy.random") and hasattr(it, "normal")
+    return is_numpys or isinstance(it, random.Random)
 
 
 def _of_numpy(it: Any) -> Any:
@@ -145,8 +194,11 @@ class _ArgumentPickler(_Pickler):
     def __init__(self, out: io.BytesIO, modules: set[str], numbers: dict[Any, int]) -> None:
         super().__init__(out, modules)
         self._numbers = numbers
+        self.generators: dict[int, object] = {}
 
     def persistent_id(self, it: object) -> int | None:
+        if _is_generator(it):
+            self.generators[id(it)] = it
         return self._numbers.setdefault(it, len(self._numbers)) if _goes_as_source(it) else None
 
 
@@ -158,22 +210,34 @@ class FunctionJob:
         self._modules: set[str] = set()
         self._numbers: dict[Any, int] = {}
         self._uses_numpy = False
+        self._generators: dict[int, object] = {}
         self._shared = self._pickled(shared)
+        self._shares_generator = bool(self._generators)
 
     def _pickled(self, arguments: tuple[object, ...]) -> bytes:
         out = io.BytesIO()
-        _ArgumentPickler(out, self._modules, self._numbers).dump(arguments)
+        pickler = _ArgumentPickler(out, self._modules, self._numbers)
+        pickler.dump(arguments)
+        if not self._generators.keys().isdisjoint(pickler.generators):
+            raise Refused(_SHARED_GENERATOR)
+        self._generators.update(pickler.generators)
         self._uses_numpy = self._uses_numpy or b"NUMPY" in out.getvalue()
         return out.getvalue()
 
     def row(self, arguments: tuple[object, ...]) -> str:
         """The root task's one argument."""
+        if self._shares_generator:
+            raise Refused(_SHARED_GENERATOR)
         return base64.b64encode(self._pickled(arguments)).decode()
 
     def files(self) -> dict[str, bytes]:
         """The job's own comes first. Call it after the last `row`."""
         out = io.BytesIO()
         _Pickler(out, self._modules).dump((self._function, list(self._numbers), self._shared))
+        files = _modules.collect(self._modules, _modules.installed)
+        settings = io.BytesIO()
+        context = decimal.getcontext()
+        _Pickler(settings, set()).dump((_settings(files), context.prec, context.rounding))
         # The runtime starts a job that names NumPy from a memory that has it.
         uses_numpy = self._uses_numpy or b"NUMPY" in out.getvalue()
         modules = ["_function", *sorted(self._modules), *["numpy"] * uses_numpy]
@@ -182,5 +246,6 @@ class FunctionJob:
             f"{name}-calls.py": _MAIN.format(modules=", ".join(modules)).encode(),
             "_function/__init__.py": b"",
             "_function/pickle": out.getvalue(),
-            **_modules.collect(self._modules, _modules.installed),
+            "_function/settings": settings.getvalue(),
+            **files,
         }

@@ -4,7 +4,9 @@ Functions and classes travel as their source, since each version of Python has i
 """
 
 import ast
+import builtins
 import collections
+import decimal
 import functools
 import importlib
 import io
@@ -59,6 +61,7 @@ def _globals(module: str) -> dict[str, Any]:
     if not hasattr(sys.modules.get(name), "__file__"):
         sys.modules[name] = ModuleType(name)
         sys.modules[name].__file__ = "/job/"
+        vars(sys.modules[name])["__builtins__"] = vars(builtins)
     return vars(sys.modules[name])
 
 
@@ -100,10 +103,28 @@ def named_tuple(module: str, name: str, fields: tuple[str, ...], defaults: list[
 
 
 def fill_class(it: type, state: tuple[Any, ...]) -> None:
-    used, _, attributes = state
+    used, _, attributes, defaults = state
+    for name, both in defaults.items():
+        method = getattr(vars(it)[name], "__func__", vars(it)[name])
+        method.__defaults__, method.__kwdefaults__ = both
     vars(sys.modules[it.__module__]).update(used)
     for name, value in attributes.items():
         setattr(it, name, value)
+
+
+def adopt_settings(modules: dict[str, dict[str, Any]], precision: int, rounding: str) -> None:
+    """What the client's script may have changed since it imported those modules."""
+    decimal.getcontext().prec, decimal.getcontext().rounding = precision, rounding
+    for module, values in modules.items():
+        names = vars(importlib.import_module(module))
+        for name, value in values.items():
+            old: Any = names.get(name)
+            # Other names may stand for the same collection.
+            if type(old) in (list, dict, set) and isinstance(value, type(old)):
+                old.clear()
+                old.extend(value) if isinstance(old, list) else old.update(value)
+            else:
+                names[name] = value
 
 
 def cached(wrapped: Any, settings: dict[str, Any]) -> Any:

@@ -60,6 +60,11 @@ class Call(Generic[T]):
     def __bool__(self) -> bool:
         raise TypeError("a call of a task has no value until it is awaited")
 
+    def __eq__(self, other: object) -> bool:
+        return bool(self)
+
+    __hash__ = object.__hash__
+
 
 class Task(Generic[P, T]):
     """A function that `task` has marked."""

@@ -32,7 +32,10 @@ sought: str | None = None
 
 def pack(task: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[str, bytes]:
     title = f"{task.__name__}({', '.join(map(_shown, args[:8]))})"
-    return title, _pickling.dumps((task, args, kwargs))
+    packed, names_a_global = _pickling.dump_call((task, args, kwargs))
+    if names_a_global:
+        check_globals(has_successors=False)
+    return title, packed
 
 
 def _shown(value: Any) -> str:

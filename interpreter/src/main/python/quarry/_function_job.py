@@ -6,6 +6,7 @@ import pickle
 from pathlib import Path
 from typing import Any
 
+from ._shipped import adopt_settings
 from .tasks import Task
 
 
@@ -16,6 +17,7 @@ class FunctionRoot(Task[..., Any]):
 
 
 def root() -> FunctionRoot:
+    adopt_settings(*pickle.loads(Path("/job/_function/settings").read_bytes()))
     function, definitions, shared = pickle.loads(Path("/job/_function/pickle").read_bytes())
 
     class Unpickler(pickle.Unpickler):

@@ -136,7 +136,7 @@ def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
         raise BadArgument("it has no task `main`, which a job starts with")
     _root = main if isinstance(main, Task) else Task(main)
     _parameters = Parameters(_root.__wrapped__)
-    _watch.add_modules(list(sys.modules.values()))
+    _watch.add_modules(list(sys.modules.values()), is_import=True)
     _engine.first_settings = _watch.settings()
     gc.collect()
     gc.freeze()

@@ -4,6 +4,7 @@ import importlib
 import io
 import marshal
 import pickle
+import random
 import sys
 from types import CellType, FunctionType, ModuleType
 from typing import Any
@@ -12,11 +13,24 @@ from . import _failures, _watch
 
 loads = pickle.loads
 
+# By their IDs and states.
+_passed_generators: dict[tuple[int, int], object] = {}
+
 
 class _Pickler(pickle.Pickler):
     """Sends a lambda or a nested function as its code, and all else as pickle does."""
 
+    def __init__(self, out: io.BytesIO) -> None:
+        super().__init__(out, 5)
+        self.generators: list[Any] = []
+        self.has_originals = False
+
     def reducer_override(self, it: Any) -> Any:
+        if id(it) in _watch.originals:
+            self.has_originals = True
+            return _watch.original, (id(it),)
+        if isinstance(it, random.Random) or type(it).__name__ in ("Generator", "RandomState"):
+            self.generators.append(it)
         if type(it) is FunctionType and not _has_name(it):
             parts = marshal.dumps(it.__code__, 2), it.__globals__["__name__"], it.__closure__
             state = it.__name__, it.__qualname__, it.__defaults__, it.__kwdefaults__, vars(it)
@@ -40,8 +54,22 @@ class _Pickler(pickle.Pickler):
 
 def dumps(value: object) -> bytes:
     out = io.BytesIO()
-    _Pickler(out, 5).dump(value)
+    _Pickler(out).dump(value)
     return out.getvalue()
+
+
+def dump_call(call: object) -> tuple[bytes, bool]:
+    """Also says whether it names a global object, which must then be as the import left it."""
+    out = io.BytesIO()
+    pickler = _Pickler(out)
+    pickler.dump(call)
+    states = {(id(it), hash(pickle.dumps(it))) for it in pickler.generators}
+    if not _passed_generators.keys().isdisjoint(states):
+        _failures.fail_here(
+            "two calls get copies of one generator, and so the same numbers: give each a seed"
+        )
+    _passed_generators.update(dict.fromkeys(states, pickler.generators))
+    return out.getvalue(), pickler.has_originals
 
 
 def _has_name(it: Any) -> bool:

@@ -34,6 +34,9 @@ _seen: dict[int, Any] = {id(random.random.__self__): None}  # type: ignore[attr-
 # What the objects held. A new part could otherwise get the address of the one that it replaces.
 _held: list[list[Any]] = []
 
+# By their IDs, the objects of the import that equal only themselves. Every task has them there.
+originals: dict[int, Any] = {}
+
 _objects: list[Any] = []
 _names: list[str] = []
 _hashes = bytearray()
@@ -65,7 +68,7 @@ def _add_object(name: str, it: object) -> None:
     _hashes.extend(shallow_hashes([it]))
 
 
-def add_modules(imported: list[ModuleType]) -> None:
+def add_modules(imported: list[ModuleType], is_import: bool = False) -> None:
     """Watches the job's own from their present state on."""
     named = {getattr(it, "__name__", ""): it for it in imported if isinstance(it, ModuleType)}
     modules = [it for name, it in named.items() if is_jobs_module(name)]
@@ -83,7 +86,7 @@ def add_modules(imported: list[ModuleType]) -> None:
         _namespaces[len(_objects)] = dict(vars(each))
         _add_object(each.__name__, vars(each))
     for module, name, value in globals_:
-        _add(f"the global {module}.{name}", value)
+        _add(f"the global {module}.{name}", value, is_import)
 
 
 def add_arrived() -> None:
@@ -95,12 +98,23 @@ def add_arrived() -> None:
             _add(f"{name}, which {function.__name__} has from the task that made it", cell)
 
 
-def _add(name: str, value: object) -> None:
+def _equals_only_itself(it: object) -> bool:
+    kind: Any = type(it)
+    return kind is object or (kind.__eq__ is object.__eq__ and is_jobs_module(kind.__module__))
+
+
+def original(address: int) -> Any:
+    return originals[address]
+
+
+def _add(name: str, value: object, is_import: bool = False) -> None:
     left = [value]
     while left:
         it = left.pop()
         if type(it) not in _ATOMS and id(it) not in _seen:
             _seen[id(it)] = it
+            if is_import and _equals_only_itself(it):
+                originals[id(it)] = it
             parts = _enter(name, it)
             _held.append(parts)
             if not _ATOMS.issuperset(map(type, parts)):
@@ -147,6 +161,8 @@ def _enter(name: str, it: Any) -> list[Any]:
 def _state_of(it: Any) -> object:
     if isinstance(it, io.IOBase):
         return not it.closed and it.seekable() and it.tell()
+    if hasattr(it, "hexdigest"):
+        return it.hexdigest()
     views: list[memoryview] = []
     packed = pickle.dumps(it, 5, buffer_callback=lambda buffer: views.append(buffer.raw()))
     return shallow_hashes([memoryview(packed), *views])

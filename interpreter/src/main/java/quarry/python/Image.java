@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import quarry.runtime.job.Runtimes;
 import quarry.runtime.worker.ClassPath;
 import quarry.wasm.binary.Signature;
-import quarry.wasm.binary.WasmModule;
 import quarry.wasm.machine.Instance;
 import quarry.wasm.translate.Translation;
 
@@ -52,8 +51,6 @@ final class Image {
 
   /** The value of the module's one global, the stack's pointer, while none of its code runs. */
   static final long STACK_TOP = 4 << 20;
-
-  private static final int MAX_PAGES = 1 << 14;
 
   /**
    * What has been imported in a memory. Each task copies its memory, so the small one is faster.
@@ -95,6 +92,7 @@ final class Image {
 
   private final Function<String, byte[]> parts;
   private final Map<String, MethodHandle> exports = new ConcurrentHashMap<>();
+  private final Map<Start, Snapshot> snapshots = new ConcurrentHashMap<>();
   private @Nullable Loader loader;
   private @Nullable List<String> imports;
   private @Nullable NavigableSet<String> libraryPaths;
@@ -192,9 +190,10 @@ final class Image {
   }
 
   Snapshot snapshot(Start start) {
-    byte[] memory = read(MEMORIES + start);
-    int pages = memory.length / WasmModule.PAGE_BYTES;
-    return new Snapshot(
-        new Instance.State(memory, pages, MAX_PAGES, new long[] {STACK_TOP}), Map.of());
+    return snapshots.computeIfAbsent(start, _ -> snapshotOf(read(MEMORIES + start)));
+  }
+
+  static Snapshot snapshotOf(byte[] memory) {
+    return Snapshot.EMPTY.changedTo(memory, memory.length, STACK_TOP, Map.of());
   }
 }

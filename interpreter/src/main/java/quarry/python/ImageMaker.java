@@ -95,24 +95,19 @@ public final class ImageMaker {
   }
 
   private void addMemories(WasmModule module) {
+    Instance.State initial = Instance.State.initial(module);
+    if (!Arrays.equals(initial.globals(), new long[] {Image.STACK_TOP})) {
+      throw new IllegalStateException("target/python is out of date: run scripts/build-python");
+    }
     Folders folders = new Folders(image, new TreeMap<>());
-    Guest guest =
-        new Guest(
-            image,
-            new Snapshot(Instance.State.initial(module), Map.of()),
-            folders,
-            _ -> {},
-            System.err);
+    Snapshot unstarted = Image.snapshotOf(initial.memory());
+    Guest guest = new Guest(image, unstarted, folders, _ -> {}, System.err);
     guest.call("_initialize");
     guest.call("start");
     for (Image.Start start : Image.Start.values()) {
+      // This leaves no file open, so the memory is all the state.
       var _ = guest.serve(List.of("prepare", start == Image.Start.NUMPY), List.of());
-      Snapshot snapshot = guest.snapshot();
-      if (!snapshot.files().isEmpty()
-          || !Arrays.equals(snapshot.state().globals(), new long[] {Image.STACK_TOP})) {
-        throw new IllegalStateException("target/python is out of date: run scripts/build-python");
-      }
-      parts.put(Image.MEMORIES + start, snapshot.state().memory());
+      parts.put(Image.MEMORIES + start, Arrays.copyOf(guest.memory, guest.snapshot().bytes()));
     }
   }
 

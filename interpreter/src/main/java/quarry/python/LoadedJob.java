@@ -16,7 +16,6 @@ import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.ForeignCode;
 import quarry.runtime.sandbox.support.Meter;
-import quarry.wasm.binary.WasmModule;
 
 /** The interpreter once it has imported a job's main module. Each run of a task starts from it. */
 final class LoadedJob implements ForeignCode {
@@ -58,7 +57,7 @@ final class LoadedJob implements ForeignCode {
       reply(
           guest, List.of("load", sources.main(), flags.stillClock(), List.copyOf(flags.perTask())));
       Snapshot imported = guest.snapshot();
-      if ((long) imported.state().pages() * WasmModule.PAGE_BYTES > MAX_IMPORTED_BYTES) {
+      if (imported.bytes() > MAX_IMPORTED_BYTES) {
         throw new Refusal("importing the job takes more than 256 MiB: read its data in the tasks");
       }
       return new LoadedJob(image, sources.main(), folders, imported);
