@@ -34,7 +34,7 @@ The advice "make it `thread_local`" leads straight to this wrong value if the gl
 | Children inherit their parent's changes | A `thread_local` vector points into the parent's heap, and scratch data would swell every task |
 | **A task that changes one must give a value, or start its own function again** | Chosen. The root never starts itself, so this replaces the rule for roots. A recursion keeps its scratch data. Any other task names it with `--per-task`, which leads to no trap |
 
-**Not caught:** a recursion that fills a `thread_local` at its top level only, a `thread_local` total that leaves raise and a continuation reads, and settings inside the C library, such as `setenv`'s.
+**Not caught:** a recursion that fills a `thread_local` at its top level only, a task that fills one and gives a value, a `thread_local` total that leaves raise and a continuation reads, and settings inside the C library, such as `setenv`'s.
 
 ## Random numbers
 

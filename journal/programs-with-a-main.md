@@ -21,6 +21,7 @@ A program's constructors run inside its task, since they may print or read. So t
 | Rust's `HashMap`, which asks for random keys | It gets fixed keys, if `hashmap_random_keys` is on the stack. So a Rust program is linked without inlining its library |
 | CPU time | PicoSAT and MiniSat read it in every run, so it cannot fail. It follows the count of instructions, so that a loop with a time limit ends, at the same point on every peer |
 | `rand` | WASI's library has another generator than Linux's, so a seeded simulation would have printed other numbers. It is replaced by Linux's |
+| `std::default_random_engine` | It is another engine in LLVM's library than in gcc's, and a tester got 193084 for 67228. A header now names gcc's |
 | A write to an input | It fails the job. An error code would go unread |
 
 ## C++ exceptions

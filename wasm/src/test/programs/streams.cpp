@@ -1,10 +1,4 @@
-#include <fstream>
-#include <iostream>
-#include <map>
-#include <random>
-#include <stdexcept>
-#include <string>
-#include <vector>
+#include <bits/stdc++.h>
 
 static struct Greeting {
   Greeting() { std::cout << "before main\n"; }
@@ -23,6 +17,7 @@ int main(int argc, char **argv) try {
   copy << data.rdbuf();
   for (auto &it : counts) std::cout << it.first << ' ' << it.second << '\n';
   std::cout << words << ' ' << engine() << ' ' << std::vector<int>(argc).size() << std::endl;
+  std::cout << std::default_random_engine(4)() << std::endl;
   std::cerr << "done\n";
   return 10;
 } catch (const std::exception &error) {

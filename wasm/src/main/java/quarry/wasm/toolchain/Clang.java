@@ -40,7 +40,7 @@ final class Clang {
           + " -lwasi-emulated-signal -lwasi-emulated-mman";
 
   private static final List<String> POSIX_HEADERS =
-      words("stdio.h unistd.h sys/resource.h sys/unistd.h fstream");
+      words("stdio.h unistd.h sys/resource.h sys/unistd.h fstream random bits/stdc++.h");
 
   private static final String AS_TEXT =
       " -g -fstandalone-debug -fno-lto -fsyntax-only -Xclang -emit-llvm -Xclang -o -Xclang -";
