@@ -89,7 +89,8 @@ At first f + 1 alarms made a recall, and up to f more could improve its list. A 
 Nobody else raised an alarm after that, since the specimen was already recalled. On 20 peers 48% of the job was done again.
 
 A recall now takes exactly 2f + 1 alarms, which replaces the two thresholds. The same liar then costs under 10%, whether it deceives one keeper, two or all. A proof of the failed test was the other option, but a liar can always give a wrong answer on purpose.
-The price is that a job with two keepers left, and not only with one, can raise no recall.
+I first took it as the price that a job with two keepers left could raise no recall. That broke the promise that a stranded job gives its value, as `chaos-all` showed on the seed 7001.
+So a keeper now signs that its alarm is overdue once it has waited in vain for the others, and f + 1 such alarms are enough.
 
 My first test delayed all alarms but the liar's and one honest one, and passed without the change. Every other keeper still had its own alarm as a third.
 

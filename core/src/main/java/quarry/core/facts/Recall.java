@@ -37,7 +37,7 @@ public final class Recall {
 
   /** Throws {@link Malformed} unless enough different members have signed the alarms. */
   public static Recall of(Job job, Hash specimen, List<Alarm> alarms, Signatures signatures) {
-    Malformed.unless(alarms.size() == alarmsNeeded(job), "a recall has too many or too few alarms");
+    Malformed.unless(areEnough(job, alarms), "a recall has too many or too few alarms");
     List<Identity> signers =
         alarms.stream().map(it -> signerOf(job, specimen, it, signatures)).toList();
     Malformed.unless(
@@ -64,8 +64,25 @@ public final class Recall {
     return Math.max(2, 2 * job.collusion() + 1);
   }
 
+  /** A stranded job has so few keepers. One of them is honest, and has waited for the others. */
+  public static int overdueAlarmsNeeded(Job job) {
+    return Math.max(2, job.collusion() + 1);
+  }
+
+  public static boolean areEnough(Job job, List<Alarm> alarms) {
+    return alarms.size() == alarmsNeeded(job)
+        || (alarms.size() < alarmsNeeded(job)
+            && alarms.size() >= overdueAlarmsNeeded(job)
+            && alarms.stream().allMatch(Alarm::getOverdue));
+  }
+
   public static Alarm alarm(Job job, Hash specimen, List<Integer> passes, Signer signer) {
-    Alarm unsigned = Alarm.newBuilder().addAllPasses(passes).build();
+    return alarm(job, specimen, passes, false, signer);
+  }
+
+  public static Alarm alarm(
+      Job job, Hash specimen, List<Integer> passes, boolean isOverdue, Signer signer) {
+    Alarm unsigned = Alarm.newBuilder().addAllPasses(passes).setOverdue(isOverdue).build();
     return unsigned.toBuilder().setSignature(signer.sign(hash(job, specimen, unsigned))).build();
   }
 
@@ -76,7 +93,8 @@ public final class Recall {
   }
 
   private static Hash hash(Job job, Hash specimen, Alarm alarm) {
-    Hasher hasher = Hasher.of("alarm 2").add(job.scope()).add(specimen);
+    Hasher hasher =
+        Hasher.of("alarm 2").add(job.scope()).add(specimen).add(alarm.getOverdue() ? 1 : 0);
     alarm.getPassesList().forEach(hasher::add);
     return hasher.hash();
   }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.core.checks.SelfTest;
 import quarry.core.checks.SelfTest.Suspicion;
@@ -139,11 +140,12 @@ final class RollCall {
     }
     affordableMs = Math.min(affordableMs, 2 * ageMs());
     // Together, so that one pass through the job's facts serves them all.
-    untested.forEach(this::alarm);
+    Predicate<Suspicion> isOverdue =
+        it -> nowMs >= rollOf(it).untilMs + it.testMs() + held.absenceMs();
+    untested.forEach(it -> alarm(it, isOverdue.test(it)));
     boolean isHopeless =
-        keepers.get().size() < Recall.alarmsNeeded(job)
-            && untested.stream()
-                .allMatch(it -> nowMs >= rollOf(it).untilMs + it.testMs() + held.absenceMs());
+        keepers.get().size() < Recall.overdueAlarmsNeeded(job)
+            && untested.stream().allMatch(isOverdue);
     return isHopeless ? 0 : Timings.TICK_MS;
   }
 
@@ -198,7 +200,7 @@ final class RollCall {
         : held.ageMs() <= affordableMs || !rollOf(lie).passes.failures.isEmpty();
   }
 
-  private void alarm(Suspicion lie) {
+  private void alarm(Suspicion lie, boolean isOverdue) {
     Roll roll = rollOf(lie);
     if (!roll.hasAlarmed) {
       roll.hasAlarmed = true;
@@ -210,7 +212,7 @@ final class RollCall {
     message
         .getAlarmedBuilder()
         .setJobId(job.id().bytes())
-        .setAlarm(Recall.alarm(job, lie.name(), passes, env.signer()));
+        .setAlarm(Recall.alarm(job, lie.name(), passes, isOverdue, env.signer()));
     keepers.get().forEach(keeper -> send(keeper, message));
   }
 
@@ -246,7 +248,7 @@ final class RollCall {
       mayAlarmEarly = false;
       long dueMs = foundMs(lie) + 2 * lie.testMs() + ageMs() / AGE_PER_ROLL_CALL;
       long waitMs = job.collusion() == 0 ? 0 : Math.max(0, dueMs - env.clock().nowMs());
-      earlyAlarm = env.clock().after(waitMs, () -> alarm(lie));
+      earlyAlarm = env.clock().after(waitMs, () -> alarm(lie, false));
     }
   }
 
@@ -258,7 +260,7 @@ final class RollCall {
     if (job.electorate().admits(keeper)
         && (alarms.size() < Recall.alarmsNeeded(job) || alarms.containsKey(keeper.person()))) {
       alarms.put(keeper.person(), alarm);
-      if (alarms.size() == Recall.alarmsNeeded(job)) {
+      if (Recall.areEnough(job, List.copyOf(alarms.values()))) {
         selfTest.recall(job, lie.name(), List.copyOf(alarms.values()));
       }
     }

@@ -95,6 +95,23 @@ class RecallTest extends Outbreaks {
     assertThat(redone(order)).isLessThan(0.1);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void twoKeepersThatAreLeftStillGiveTheValue(long seed) {
+    makeGrid(seed);
+    Cast.alone(grid.hosts().getLast(), Lie.ALWAYS_WRONG, 40_000);
+    Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 600, 2000), 1);
+    grid.world().runFor(25_000);
+    List<PeerId> left = keepers().subList(0, 2);
+    List<PeerId> committee = order.chain().committee().peers();
+    grid.hosts().subList(0, PEERS - 1).stream()
+        .filter(it -> committee.contains(it.machine().id()) && !left.contains(it.machine().id()))
+        .forEach(it -> new Faults(grid).destroy(it, false));
+
+    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 900_000)).isTrue();
+    assertThat(grid.world().runUntil(order::hasNotFinalOutcome, 900_000)).isTrue();
+  }
+
   private Env raisingFalseAlarms(Env env, int deceived) {
     return env.withNetwork((to, truth) -> {
       SpecimenMessage about = truth.getWork().getSpecimen();
