@@ -223,7 +223,7 @@ final class Squad {
               .max(
                   Comparator.<Node, Boolean>comparing(node -> node.host != null)
                       .thenComparing(node -> searchIn(node.task).getSeat().getNumber() == 0)
-                      .thenComparing(node -> node.task.getDepth()));
+                      .thenComparingInt(node -> node.task.getDepth()));
       if (next.isPresent()) {
         ready.remove(next.get());
         next.get().host = worker;
