@@ -20,6 +20,52 @@ The model's claims name their children, so that a lie voids only what rests on i
 
 The private search stays. `quarry run` needs it, and so do games that fail, repeat or have slow rules, and a search that has met too many lies.
 
+## Speed
+
+Each run had 16 one-slot peers on 16 cores of an AMD EPYC, at f = 1, after one small job. A second such grid was busy on the other 16 cores. Times include the checks and the command's own second.
+They are the median and range of three runs. `quarry run` ran once, on the same kind of machine with up to 23 other cores busy. Every score agreed with it.
+The only number that was fitted to any of these games is the size of a plan, on smaller and larger boards of Domineering.
+
+| Job | `quarry run`, s | On 16 cores, s | Ratio | Aim | Core-seconds: guess; proof; its check |
+|---|---|---|---|---|---|
+| `Score 7 6 32` | 121 | 29.5 (26.9 to 33.6) | 4.1, and 3.6 over the plain solver's 105 s | 4.2 over that | 328; 29; 23 |
+| `Reversi 25 3` | 125 | 24.0 (19.6 to 28.8) | 5.2 | 5 | 274; 24; 17 |
+| `Kalah 4 19` | 74 | 22.7 (21.9 to 26.1) | 3.3 | 5 | 204; 49; 43 |
+| `Hex 5 12,7,8,3,4`, written afterwards | 44 | 15.7 (12.9 to 19.5) | 2.8 | 5 | 170; 13; 10 |
+| `Domineering 6 8` | 113 | 66.7 (62.2 to 81.0) | 1.7 | 5 | 335; 291; 325 |
+
+**Only Reversi meets its aim.** `Score 7 6 32` took [69 to 71 s](games.md#fewer-probes) with private tables. That was not timed again on 16 cores, and the other four never were.
+On 4 cores, in single runs, `Hex` went from 54.5 s to 38.8.
+
+- **The guess takes 2.2 to 3.9 times the core time of `quarry run`.** The model has about twice the visits, and a visit is slower when all cores are busy. Two runs of `Score` at the end of a round, as the other grid ran out of work, took 20.4 and 21.3 s.
+- **Domineering's proof is twice as long as its guess,** for the reason [below](#the-size-of-a-plan). Kalah's is nearly half of its guess.
+- The peers take a tenth of the CPU time, and about 1.5 s pass before the team begins.
+
+In a profile of the guess on `Score`, the rules and the tables each had about a quarter, and nothing else a tenth. A visit took about 210 ns on a busy machine, as in the private search, so one thread is no faster than before.
+
+Small searches gain nothing. Eighteen of about a second each took 8.0 to 9.6 s on 4 cores, against 7.7 to 10.3 before, in three runs. `Score 6 5 -` on 8 cores went from 1.6 s to 2.4, in single runs.
+
+## Liars and lost captains
+
+`Score 7 6 32`, on the second grid of those runs. The aim was at most 1.3 times the 29.5 s above. The liar turns its claims round.
+
+| Fault | Seconds | Median over 29.5 | Hands sent away |
+|---|---|---|---|
+| one hand in 16 always lies | 27.3, 31.4, 32.5 | 1.06 | 1, 1, 0. The last met no lie, most likely as the liar led |
+| it lies from its tenth second | 30.1, 41.0, 57.1 | **1.39** | 1, 2, 3 |
+| the captain is killed after 13 s | 30.7, 36.5, 38.2 | 1.24 | |
+
+The late liar misses the aim. An audit believes other hands' claims, so it can blame an honest hand for the liar's. The team then loses a term and a core, and the liar goes on.
+Since these runs a claim that contradicts an earlier one is not passed on, and each hand's first answers are audited again in each term. **Neither change has been timed.**
+A liar that aims its claims at other hands' positions can still use up the terms, and so force the private search.
+
+## What is left to try
+
+1. **Blame by colour.** Give each entry a bit for each hand that it rests on. An audit that fails then names its suspects, and a lie voids only the entries with the liar's bit.
+2. **A proof whose first walk is free.** Send each leaf to its finder, whose table holds it, if small results were kept as proved ones. That would halve a proof, and needs a way to lend a task to one peer.
+3. **Plans in levels,** so that neither one core nor one cut limits them. That would help Domineering, and searches of over some tens of core-hours.
+4. **Teams of teams,** for more than 64 cores. Nothing has run on more than 16, or across sites.
+
 ## Wrong guesses
 
 - **That a proof needs advice below the size of a claim.** In the model, on `Score 7 6 32`, a walk cost 0.09 of one thread's search with advice from 512 visits, and 0.11 with none below 16,384. So a leaf's host gets none.

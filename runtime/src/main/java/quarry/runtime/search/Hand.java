@@ -33,6 +33,8 @@ final class Hand {
   long sentClaims;
 
   long claims;
+
+  /** In this term. The first few are all audited. */
   int answers;
 
   /**
@@ -75,13 +77,14 @@ final class Hand {
     List.copyOf(errands).forEach(this::drop);
   }
 
-  /** It must forget what it has claimed and heard. */
+  /** It must forget what it has claimed and heard. The last term may have blamed the wrong hand. */
   void beginTerm(int newTerm) {
     dropAll();
     brief.clearErrands();
     term = newTerm;
     serial = 0;
     seats = 0;
+    answers = 0;
     isBriefDue = true;
   }
 }
