@@ -190,7 +190,7 @@ final class Squad {
       }
     }
 
-    private ByteString name() {
+    ByteString name() {
       return new Hash(number, 0, 0, 0).bytes();
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,6 +27,7 @@ import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.search.Memory;
 import quarry.wire.ConferCut;
+import quarry.wire.Note;
 import quarry.wire.Outcome;
 import quarry.wire.ProofCut;
 import quarry.wire.SearchTask;
@@ -96,26 +98,41 @@ class TeamTest {
     earlier.solve(game.root());
     TeamNote lies = turnedRound(known.build());
 
-    Squad squad = new Squad(program, 2, 4);
+    Squad squad = new Squad(program, 2, 1);
     squad.skipsTrials = true;
     Squad.Worker liar = squad.workers.getLast();
-    AtomicBoolean isWelcome = new AtomicBoolean();
+    // The captain begins once the liar has asked, and gets the lies as it answers. Its top is then
+    // only the root, so they answer nothing that it could audit.
+    CompletableFuture<TeamNote> asked = new CompletableFuture<>();
+    AtomicInteger notes = new AtomicInteger();
+    squad.cuts =
+        task -> {
+          if (task.hasSeat() && task.getSeat().getNumber() == 0) {
+            asked.join();
+          }
+          return ByteString.EMPTY;
+        };
     AtomicBoolean hasLied = new AtomicBoolean();
     AtomicInteger errandsAfterProof = new AtomicInteger();
     liar.ear =
         note -> {
-          isWelcome.set(true);
           errandsAfterProof.addAndGet(proofs(squad) * note.getBrief().getErrandsCount());
+          if (!hasLied.getAndSet(true)) {
+            TeamNote.Builder told =
+                asked.join().toBuilder().mergeFrom(lies).setTerm(note.getTerm());
+            told.getReportBuilder().setSerial(1);
+            Note.Builder sent = Note.newBuilder().setPeer(squad.workers.getFirst().name());
+            liar.post(sent.setBody(told.build().toByteString()).build());
+          }
         };
     liar.mouth =
         note -> {
-          if (proofs(squad) > 0 || !isWelcome.get()) {
+          if (proofs(squad) > 0 || note.getKeysCount() > 0 || notes.incrementAndGet() == 1) {
             return note;
-          } else if (hasLied.getAndSet(true)) {
-            return null;
           }
-          TeamNote.Report first = TeamNote.Report.newBuilder().setSerial(1).build();
-          return note.toBuilder().mergeFrom(lies).setReport(first).build();
+          // The first has arrived by the time that it sends the second.
+          asked.complete(note);
+          return null;
         };
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(proofs(squad)).isEqualTo(2);
