@@ -103,6 +103,8 @@ final class Level {
         }
         throw stop;
       }
+      // A cancelled call's fuel means nothing, and the level outlasts the step.
+      Meter.current().stopIfCancelled();
       fuel += caller.fuel;
       bytes += caller.bytes;
       return fuel <= MAX_FUEL

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Memory;
 import quarry.wire.Outcome;
 import quarry.wire.StepReport;
@@ -28,7 +30,7 @@ class MergingTest {
       import java.util.*;
       import quarry.api.*;
       public record Picks(String twist) implements Task<Object> {
-        enum Twist { NONE, BIG, LARGE, THROWS, THROWS_ABOVE, NEEDLESS, SPAWNS, CYCLE, DEEP }
+        enum Twist { NONE, BIG, LARGE, THROWS, THROWS_ABOVE, NEEDLESS, SPAWNS, CYCLE, DEEP, PRINTS }
         public Step<Object> run() {
           return Step.forward(new Pick(0, Twist.valueOf(twist)));
         }
@@ -59,6 +61,7 @@ class MergingTest {
             if (taken == 31 << 11 && twist == Twist.NEEDLESS) return Step.forward(new Loop());
             if (taken == 31 && twist != Twist.NEEDLESS)
               return Step.any(List.of(new No())).then(no -> Step.done(3L));
+            if (taken == 3 && twist == Twist.PRINTS) System.out.print("on the way to the level");
             return Step.all(next).then(parts -> sum(parts));
           }
           Step<Object> last() {
@@ -168,6 +171,35 @@ class MergingTest {
     assertThat(misled.hasValue()).isTrue();
     assertThat(misled).isNotEqualTo(alone);
     assertThat(alone(program, job.root())).isEqualTo(alone);
+  }
+
+  /** A cancelled meter reads as spent, and a call that is past its last tick ends all the same. */
+  @Test
+  void aCancelledStepLeavesNoShortLevelBehind() throws Exception {
+    JobPackage job = TestJobs.source(PICKS, "PRINTS");
+    Program program = TestJobs.load(job);
+    Task run = tasksOfMerged(program, job.root()).getFirst();
+    Outcome uncancelled = alone(program, run);
+    assertThat(uncancelled.hasValue()).isTrue();
+
+    for (int attempt = 0; attempt < 50; attempt++) {
+      Program worker = program.with(new Memory());
+      TestJobs.with(worker, _ -> runUntilItHasPrinted(worker, run));
+      assertThat(alone(worker, run)).isEqualTo(uncancelled);
+    }
+  }
+
+  /** Another thread cancels it, as in a worker. */
+  private static StepReport runUntilItHasPrinted(Program worker, Task task) {
+    CompletableFuture<String> printed = new CompletableFuture<>();
+    StepRunner runner =
+        new StepRunner(worker, Limits.STANDARD, Host.TIMELESS, TestHost.DEPOT, printed::complete);
+    var _ = printed.thenRunAsync(runner::cancel);
+    try {
+      return runner.run(TestHost.order(task).build());
+    } catch (StepStopped cancelled) {
+      return StepReport.getDefaultInstance();
+    }
   }
 
   /** Its runs, and then the root that waits for them. */

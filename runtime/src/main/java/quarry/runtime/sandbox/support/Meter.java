@@ -325,8 +325,8 @@ public final class Meter {
         "a step nested more than " + MAX_CALL_DEPTH + " calls; look for endless recursion");
   }
 
-  /** For work that is free, and yet may be long. */
-  void stopIfCancelled() {
+  /** For work that is free and yet may be long, or that relies on what {@link #used} gave. */
+  public void stopIfCancelled() {
     if (cancelled) {
       throw stop(Reason.CANCELLED, "the step was cancelled");
     }
