@@ -323,6 +323,36 @@ class ProcessWorkersTest {
     assertThat(valueOf(await(startSupplied(job, reader, new ArrayList<>())))).isEqualTo(7);
   }
 
+  /** A large program is unloaded when any one of its jobs is forgotten. */
+  @Test
+  void aJobWhoseCodeIsLoadedAgainGetsNoObjectOfTheOldClasses() throws Exception {
+    String source =
+        """
+        import quarry.api.*;
+        public record Job() implements Task<Boolean> {
+          record Point(long x) {}
+          record Find() implements SharedTask<Object> {
+            public Step<Object> run() { return Step.done(new Point(1)); }
+          }
+          public Step<Boolean> run() {
+            return Step.forward(new Find()).then(it -> Step.done(it instanceof Point));
+          }
+        }
+        """;
+    JobPackage large =
+        JobPackage.prepare(
+            Files.writeString(folder.resolve("Job.java"), source),
+            List.of(),
+            List.of(Files.write(folder.resolve("data"), new byte[20 << 20])),
+            folder);
+    Job job = peer.job(large);
+    assertThat(valueOf(await(start(job)))).isEqualTo(true);
+
+    workers.forget(peer.job(large, 1));
+
+    assertThat(valueOf(await(start(job)))).isEqualTo(true);
+  }
+
   /** Its input has 20 MiB that no other test's has, and the number 7 across two chunks. */
   private static JobPackage reader(String members, String value) throws Exception {
     byte[] data = new byte[20 << 20];
