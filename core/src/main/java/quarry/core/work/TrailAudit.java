@@ -144,7 +144,8 @@ final class TrailAudit implements QueuedStep.Errand {
       Task child = i + 1 < trail.size() ? trail.get(i + 1).getTask() : lent;
       if (trail.size() > MAX_LINKS && env.random().nextInt(trail.size()) >= MAX_LINKS) {
         continue;
-      } else if (link.hasCertified()) {
+      }
+      if (link.hasCertified()) {
         Certified fact = Certified.verify(job, link.getCertified(), env.trust().signatures());
         Malformed.unless(
             fact.taskId().equals(job.taskId(link.getTask())) && has(fact.fact().getGraph(), child),

@@ -31,7 +31,8 @@ public enum Power {
       for (Path supply : all) {
         if (word(supply, "scope").equals("Device")) {
           continue; // A mouse or a headset.
-        } else if (!word(supply, "type").equals("Battery")) {
+        }
+        if (!word(supply, "type").equals("Battery")) {
           hasCharger |= word(supply, "online").equals("1");
         } else if (word(supply, "status").equals("Discharging")) {
           power = BATTERY;

@@ -191,6 +191,10 @@ class HiddenOutbreakTest extends Outbreaks {
     leaves = 3 * LEAVES;
     Order order = hasBrokenOut ? halfwayWithTheFalseVotersGone() : withOneFaultyMachineLeft();
     showTheBugToASoundChecker();
+    // A run that is dropped before its check leaves no sign.
+    if (!grid.world().runUntil(() -> grid.world().log().count("lies_proven") > 0, 20_000)) {
+      meetOne(others);
+    }
     awaitConvictions(1);
     order.cancel();
     grid.world().runFor(60_000);
@@ -257,11 +261,14 @@ class HiddenOutbreakTest extends Outbreaks {
       withExceptions = AssertionError.class)
   void soDoesARunWhoseCheckHadNotComeBack() {
     withOneFaultyMachineLeft();
+    advice = ByteString.copyFromUtf8("only on a host");
     SimNetwork.Undo delay = keepFromCheckers(others.getFirst());
     meetOne(others);
     grid.world().runUntil(() -> faultyTasks.size() == 2, 60_000);
     grid.world().runFor(500);
     new Faults(grid).blackout(5000);
+    // Otherwise it may run the task again, by chance, and show the bug then.
+    cured.addAll(others);
     delay.undo();
 
     assertRight();

@@ -345,9 +345,13 @@ class OutbreakTest extends Outbreaks {
   @CsvSource({"8, false", "6, true"})
   void norIfSoManyKeepersThenRestartInTurn(int restarts, boolean areFirstQuestionsLost) {
     boolean[] isLost = {areFirstQuestionsLost};
+    Set<Machine> tested = new HashSet<>();
     grid.world()
         .network()
-        .filter((_, _, message) -> {
+        .filter((from, _, message) -> {
+          if (message.getWork().getSpecimen().hasTested()) {
+            tested.add(from);
+          }
           isLost[0] &= !message.getWork().getSpecimen().hasRollCall();
           return !isLost[0] || !message.getWork().getSpecimen().hasWantPasses();
         });
@@ -355,7 +359,8 @@ class OutbreakTest extends Outbreaks {
     Order order = submit(4 * LEAVES, 2000);
     runUntilDone(order, 0.1);
     convict(pair.getFirst());
-    grid.world().runFor(10_000);
+    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 20_000)).isTrue();
+    grid.world().runFor(100);
     Faults faults = new Faults(grid);
     List<PeerId> keepers = order.chain().committee().peers();
     Predicate<Host> isKeeper = it -> keepers.contains(it.machine().id());
