@@ -41,6 +41,12 @@ My first rule counted warm peers always. The first researcher, who is warm every
 **Forks.** 0.4.0 made peers fork, so that [a patched JDK](bugs/public-reports.md) still starts workers. A fork splits every huge page that the parent writes to meanwhile, and since 0.5.0 a peer forks for each researcher.
 A release's own runtime is never patched, so only the portable archive and a checkout still fork. The lab's peers run as a release's do. `vfork` would serve all, but the JDK has deprecated it, and says so at every start.
 
+## Together
+
+**They are not shown to beat 0.4.0.** Two pairs ran side by side on a disturbed machine, and a limit of 300 s cut off three of the four runs.
+On the seed 30377, 0.4.0 ended after 146 s with a goodput of 0.33, while `203ff2b9` had ended 44 of 50 jobs after 159 s. On 30378 neither ended in time.
+The scoreboard's crowds, once each at `15af96e4`: 65 s and 562 MB for 200 researchers, 42 s for one, and 0.61 s for the median small job of 30.
+
 ## What gained nothing
 
 | Tried | Result |
