@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.job.Job;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -69,13 +72,18 @@ class RivalsTest {
         .hasSizeLessThan(atChildren.size() / 10);
   }
 
-  /** Gives its tickets for tasks that nobody had asked the liar about. */
+  /**
+   * Gives its tickets for tasks that nobody had asked the liar about, or whose lender had just
+   * handed them on.
+   */
   private Set<Long> hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
     Grid grid = new Grid(seed, Fleet.uniform(PEERS));
     Host liar = grid.hosts().getLast();
     Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
     Set<ByteString> asked = new HashSet<>();
     Set<Long> unasked = new HashSet<>();
+    Map<Long, ByteString> lent = new HashMap<>();
+    Set<ByteString> orphans = new HashSet<>();
     grid.world()
         .network()
         .filter((from, _, message) -> {
@@ -83,12 +91,22 @@ class RivalsTest {
             asked.add(message.getWork().getHome().getFound().getTaskId());
           }
           LoanMessage loan = message.getWork().getLoan();
+          if (loan.hasLend() && grid.orders().getFirst().isSaved()) {
+            Job job = grid.orders().getFirst().chain().job();
+            lent.put(loan.getLend().getTicket(), job.taskId(loan.getLend().getTask()).bytes());
+          } else if (loan.getRelease().getHandedOn()) {
+            loan.getRelease().getTicketsList().forEach(it -> orphans.add(lent.get(it)));
+          }
           for (LoanMessage.Renew.Entry entry : loan.getRenew().getEntriesList()) {
+            if (!from.equals(liar.machine())) {
+              lent.put(entry.getTicket(), entry.getTaskId());
+              orphans.remove(entry.getTaskId());
+            }
             if (from.equals(liar.machine())
                 && entry.getTerms().getLenderTaskId().isEmpty()
                 && !entry.getTaskId().equals(rootId(grid))) {
               falseTickets.add(entry.getTicket());
-              if (!asked.contains(entry.getTaskId())) {
+              if (!asked.contains(entry.getTaskId()) || orphans.contains(entry.getTaskId())) {
                 unasked.add(entry.getTicket());
               }
             }
