@@ -239,7 +239,7 @@
 - **Dependent graphs are faster.** Graphs of slots and wide `allOf`s go to other peers in groups of tasks, and a peer goes from task to task without asking. Long searches no longer starve a true task of an `any`, and endless tasks no longer delay a failure to their left.
   A researcher's latest job gets a head start on their others, and tiny jobs no longer wait out a frozen checker.
 - **Games take fewer probes,** most of all if the score is -1, 0 or 1. If several failing positions bear on a score, the one that is reported may differ from 0.3.0's. An `any` wastes less in a full grid.
-- **A volunteer serves few jobs.** In a grid of over 64 peers, each researcher's jobs are checked, and mostly run, by one [group of members](../docs/protocol/stealing.md#crews). A crash loses up to five seconds of a peer's work on a long job.
+- **A volunteer serves few jobs.** In a grid of over 64 peers, each researcher's jobs are checked, and mostly run, by one [group of members](crews.md). A crash loses up to five seconds of a peer's work on a long job.
 - **Only a few peers hear that a laptop sleeps or wakes,** in a grid of over about 190 peers. The count of peers is then an estimate. Peers behind NAT dial back or use their campus's network before a relay.
 - **A full grid of 30,000 simulated peers fills without collapsing.** Where steady peers are few or short of traffic, casual ones [stand in](../docs/protocol/members.md#duties) as homes, boards and relays. Senders leave a relay that drops their messages.
 - As a grid grows, steady volunteers take up to five of a job's eight seats from the always-on machines.

@@ -490,7 +490,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A short name gave another job's value](short-name-taken-for-an-id.md)
 - [A renewal gave a short right a long date](short-right-renewed-for-long.md)
 - [`members` showed as expired someone who still ran jobs](shorter-invitation-hides-a-right.md)
-- [A grid with a liar stayed slow after a rolling shutdown (open)](slow-after-a-rolling-shutdown.md)
+- [A grid with a liar stayed slow after a rolling shutdown](slow-after-a-rolling-shutdown.md)
 - [A release from a clock that was behind would update all peers at once](slow-clock-updates-all-at-once.md)
 - [Small differences from plain Java](small-differences-from-java.md)
 - [A sweep misread row numbers, thousands and a tuple's fields](small-misreadings-of-rows.md)
