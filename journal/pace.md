@@ -7,6 +7,8 @@ Each figure here is from one simulated run. A throwaway probe counted events by 
 
 ## What was built
 
+The 15 s and the single home were [given up later](#what-was-given-up).
+
 - **`JobPace`** is a twentieth of the job's age, up to 15 s. Steps, batches, renewals, deposits and a checker's signs of life follow it.
 - **An outcome that took less than the pace goes to one home,** and not to three or six. Graphs still go to all, since everything below is found through them.
 - **`Clock.atTick`** gives a peer's polls one timer and one settling. Three polls went or slowed: a board's answer that had come already, offers to thieves that fit no task, and turns of steps that have run for long.
@@ -45,6 +47,16 @@ Over half of a laptop's bytes were payloads. That run has no twin from before.
 - **A checker must speak once within 2 s,** or a lost request costs a whole pace. It must also look at its batch every 2 s, since it notices there that its host has gone.
 - **Credentials were not named by key.** They are half of a deposit, but each task has other homes, and in a large grid a home seldom meets a voter twice. Where peers do meet again, [the link's glossary](naming-repeats.md) names them already.
   Signatures are 15% of a deposit or a request, and only some repeat, so those were left too. Both are reckoned, and were not tried.
+
+## What was given up
+
+**Every figure above is from before this step,** and traffic was not measured again. Expect most of the saving to be gone.
+
+As it landed, the pace eased a promise: a crash could cost 15 s of a peer's work and not 5, and the test of a blackout allowed an old job 45 s and not 15. A tenth of the traffic is not worth that.
+
+- **The pace stops at 5 s,** for renewals and a checker's signs of life as for deposits. Capping deposits alone was not enough: a blackout still redid 5 of 2,543 tasks that were 15 to 20 s old.
+- **Every outcome goes to all homes again.** With one home, small outcomes were lost if it went with the holder: 18 to 29 of 2,600 tasks, against 0 or 1.
+- **A batch that is not full waits one tick again,** and not a pace, since what waits there is in no ledger.
 
 ## What is left
 

@@ -87,7 +87,7 @@ public final class Batcher implements Prover {
   private boolean isTimed;
   private long queuedWeight;
   private boolean awaited;
-  private int waitedTicks;
+  private boolean stale;
   private boolean due;
 
   /** {@code unproven} hears of a node whose evidence no checker could repeat, and why. */
@@ -174,10 +174,11 @@ public final class Batcher implements Prover {
     return isAsked(node) || queue.containsKey(node);
   }
 
-  /** What has waited as long as the job can spare goes now, so that little is lost in a crash. */
+  /** What has waited a whole tick goes now, so that little is lost in a crash. */
   public void tick() {
     crumbs.keySet().removeIf(parent -> !parent.isOpen());
-    due |= !queue.isEmpty() && ++waitedTicks > jobQueue.pace().ticks();
+    due |= stale;
+    stale = !queue.isEmpty();
   }
 
   /** Looks among a root's nodes, parents first, for what is worth a certificate by now. */
@@ -294,7 +295,7 @@ public final class Batcher implements Prover {
     if (queue.isEmpty()) {
       due = false;
       awaited = false;
-      waitedTicks = 0;
+      stale = false;
       queuedSinceMs = env.clock().nowMs();
     }
     if (!has(node)) {

@@ -1,7 +1,6 @@
 package quarry.core.homes;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +8,6 @@ import quarry.core.facts.Certified;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Member;
@@ -30,7 +28,7 @@ public final class LedgerWriter {
   private final Members members;
   private final Job job;
   private final Hash taskId;
-  private final Map<PeerId, Map<Long, Ledger.Entry>> sent = new HashMap<>(0);
+  private Map<Long, Ledger.Entry> sent = Map.of();
   private List<PeerId> homes = List.of();
   private int ticks;
 
@@ -49,47 +47,42 @@ public final class LedgerWriter {
         .toList();
   }
 
-  /**
-   * Sends what has changed, and the whole ledger to a peer that has become a home since. Facts are
-   * nearly all of its bytes, so an outcome that the job can spare goes only to the first home.
-   */
-  public void update(Ledger ledger, JobPace pace) {
+  /** Sends what has changed, and the whole ledger to a peer that has become a home since. */
+  public void update(Ledger ledger) {
+    Map<Long, Ledger.Entry> entries = new LinkedHashMap<>();
+    var all = deposit(ledger.toBuilder().clearEntries());
+    var changes = all.clone();
     long bytes = ledger.getSerializedSize();
     // Parents come first, so what does not fit is the least of it.
     List<Ledger.Entry> fitting = new ArrayList<>(ledger.getEntriesList());
     while (bytes > Home.MAX_LEDGER_BYTES - Hash.BYTES * 2L && !fitting.isEmpty()) {
       bytes -= fitting.removeLast().getSerializedSize();
     }
-    List<Ledger.Entry> dear = fitting.stream().filter(it -> !isCheap(it, pace)).toList();
-    if (ticks++ % Timings.REHOME_TICKS == 0 || !homes.stream().allMatch(members::isAlive)) {
-      homes = homes(members, job, taskId, 0);
-      sent.keySet().retainAll(homes);
-    }
-    Ledger header = ledger.toBuilder().clearEntries().build();
-    homes.forEach(home -> update(home, header, home.equals(homes.getFirst()) ? fitting : dear));
-  }
-
-  /** A graph is never, since all that is below it is found through it. */
-  private static boolean isCheap(Ledger.Entry entry, JobPace pace) {
-    return entry.getFact().hasOutcome()
-        && entry.getCost().getCpuMicros() / 1000 < (pace.ticks() - 1) * Timings.TICK_MS;
-  }
-
-  private void update(PeerId home, Ledger header, List<Ledger.Entry> entries) {
-    Map<Long, Ledger.Entry> before = sent.getOrDefault(home, Map.of());
-    Map<Long, Ledger.Entry> now = new LinkedHashMap<>();
-    var changes = deposit(header.toBuilder());
-    for (Ledger.Entry entry : entries) {
-      now.put(entry.getTask(), entry);
-      if (isNews(entry, before.getOrDefault(entry.getTask(), Ledger.Entry.getDefaultInstance()))) {
+    for (Ledger.Entry entry : fitting) {
+      entries.put(entry.getTask(), entry);
+      if (isNews(entry, sent.getOrDefault(entry.getTask(), Ledger.Entry.getDefaultInstance()))) {
         changes.getChangesBuilder().addEntries(entry);
       }
     }
+    boolean hasNews = changes.getChanges().getEntriesCount() > 0;
     // Drops alone are not worth a message, and wait for the next change.
-    if (changes.getChanges().getEntriesCount() > 0 || !sent.containsKey(home)) {
-      before.keySet().stream().filter(task -> !now.containsKey(task)).forEach(changes::addDropped);
-      sent.put(home, now);
-      WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(changes));
+    if (hasNews) {
+      sent.keySet().stream()
+          .filter(task -> !entries.containsKey(task))
+          .forEach(changes::addDropped);
+      sent = entries;
+    }
+    List<PeerId> old = homes;
+    if (ticks++ % Timings.REHOME_TICKS == 0 || !homes.stream().allMatch(members::isAlive)) {
+      homes = homes(members, job, taskId, 0);
+    }
+    for (PeerId home : homes) {
+      if (!old.contains(home)) {
+        all.getChangesBuilder().clearEntries().addAllEntries(fitting);
+        WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(all));
+      } else if (hasNews) {
+        WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(changes));
+      }
     }
   }
 
@@ -100,7 +93,8 @@ public final class LedgerWriter {
 
   /** A home that could not be reached may have missed something, and is sent everything again. */
   public void unreachable(PeerId peer) {
-    if (sent.remove(peer) != null) {
+    if (homes.contains(peer)) {
+      homes = homes.stream().filter(home -> !home.equals(peer)).toList();
       ticks = 0;
     }
   }

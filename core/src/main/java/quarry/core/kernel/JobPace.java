@@ -11,8 +11,8 @@ import quarry.model.Cuts;
  * @param spareMs how much of one peer's work a crash may cost the job
  */
 public record JobPace(long spareMs) {
-  /** The pace of every job of over five minutes. */
-  public static final int MOST_TICKS = 15;
+  /** The pace of every job of over 100 s. A crash may cost no more seconds of work. */
+  public static final int MOST_TICKS = 5;
 
   private static final int AGE_PER_SPARE = 20;
 

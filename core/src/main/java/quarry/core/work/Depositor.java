@@ -74,7 +74,7 @@ final class Depositor {
   }
 
   void deposit(Ledger ledger) {
-    ledgerWriter.update(ledger, jobShare.site.account().pace());
+    ledgerWriter.update(ledger);
     root.node().setStored();
     root.deposited(env.clock().nowMs());
   }

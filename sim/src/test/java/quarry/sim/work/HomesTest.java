@@ -144,11 +144,11 @@ class HomesTest {
     int eachSecond = 30 * 3 * grid.hosts().size();
     assertThat(messages)
         .filteredOn(HomeMessage::hasDeposit)
-        .hasSizeBetween(eachSecond / 30, eachSecond / 6);
+        .hasSizeBetween(eachSecond / 10, eachSecond / 3);
   }
 
   @Test
-  void anOldJobsSmallOutcomesGoToOneHomeAndItsLoansAreRenewedSeldom() {
+  void anOldJobsSmallOutcomesGoToEveryHomeAndItsLoansAreRenewedSeldom() {
     grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16_384, 1000), 1);
     grid.world().runFor(300_000);
     Map<List<Object>, Integer> copies = new HashMap<>();
@@ -172,7 +172,8 @@ class HomesTest {
           return true;
         });
     grid.world().runFor(120_000);
-    assertThat(copies.values()).hasSizeGreaterThan(50).containsOnly(1);
+    // The holder may be one of the three itself.
+    assertThat(copies.values()).hasSizeGreaterThan(50).allMatch(homes -> homes >= 2);
     assertThat(renewals[0]).isBetween(1, 120 * grid.hosts().size() / 4);
   }
 

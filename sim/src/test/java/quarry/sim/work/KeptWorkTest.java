@@ -42,10 +42,8 @@ class KeptWorkTest {
   private static final long STOP_MS = 45_000;
   private static final long AT_RISK_MS = 15_000;
 
-  /** From then on a job has its slowest pace, and so much more is at risk. */
+  /** From then on a job has its slowest pace. */
   private static final long OLD_MS = 320_000;
-
-  private static final long OLD_AT_RISK_MS = AT_RISK_MS + 2000L * JobPace.MOST_TICKS;
 
   /** Notes when each task had been run and checked, and which of those then ran again. */
   private static final class Watch {
@@ -67,13 +65,9 @@ class KeptWorkTest {
     }
 
     void assertOnlyTheLatestWorkWasRedone() {
-      assertNoneWasRedoneThatWasOlderThan(AT_RISK_MS);
-    }
-
-    void assertNoneWasRedoneThatWasOlderThan(long atRiskMs) {
-      assertThat(checkedMs.values().stream().filter(ms -> stoppedMs - ms > atRiskMs).count())
+      assertThat(checkedMs.values().stream().filter(ms -> stoppedMs - ms > AT_RISK_MS).count())
           .isGreaterThan(100);
-      assertThat(redone.values().stream().filter(ageMs -> ageMs > atRiskMs).count())
+      assertThat(redone.values().stream().filter(ageMs -> ageMs > AT_RISK_MS).count())
           .as("tasks that were redone, and older than that")
           .isZero();
     }
@@ -87,14 +81,14 @@ class KeptWorkTest {
 
   @ParameterizedTest
   @EnumSource(names = {"BINARY", "SKEWED", "WIDE"})
-  void itCostsAnOldJobHalfAMinuteMore(Shape shape) {
+  void itCostsAnOldJobNoMore(Shape shape) {
     Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
     Watch watch = new Watch(grid);
     ageAJob(grid, shape);
     watch.stoppedMs = grid.world().nowMs();
     new Faults(grid).blackout(10_000);
     finish(grid);
-    watch.assertNoneWasRedoneThatWasOlderThan(OLD_AT_RISK_MS);
+    watch.assertOnlyTheLatestWorkWasRedone();
   }
 
   /** The ledgers below the result are cleared, and no ledger above it has it yet. */
@@ -108,7 +102,7 @@ class KeptWorkTest {
         .network()
         .filter((from, to, message) -> {
           LoanMessage.Result result = message.getWork().getLoan().getResult();
-          if (result.hasCertified() && result.getProgress().getElapsedMs() > 2 * OLD_AT_RISK_MS) {
+          if (result.hasCertified() && result.getProgress().getElapsedMs() > 90_000) {
             lenders.add(to);
           }
           return lenders.isEmpty()
@@ -120,10 +114,9 @@ class KeptWorkTest {
     grid.world().runFor(1000L * (JobPace.MOST_TICKS - 1));
     new Faults(grid).destroy(grid.hostOf(lenders.getFirst()), true);
     finish(grid);
-    watch.assertNoneWasRedoneThatWasOlderThan(OLD_AT_RISK_MS);
+    watch.assertOnlyTheLatestWorkWasRedone();
   }
 
-  /** Only the first home has the small outcomes. */
   @Test
   void theHolderOfAnOldJobsRootAndItsFirstHomeMayGoTogether() {
     Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
@@ -143,6 +136,7 @@ class KeptWorkTest {
     pair.forEach(it -> new Faults(grid).destroy(grid.hostOf(it), true));
     finish(grid);
     assertThat(watch.redone.size()).isLessThan(watch.checkedMs.size() / 50);
+    watch.assertOnlyTheLatestWorkWasRedone();
   }
 
   private static Order ageAJob(Grid grid, Shape shape) {
