@@ -35,6 +35,7 @@ class RepeatedSearchesTest {
   private static final long SAMPLE_MS = 100;
 
   private final Set<ByteString> losers = new HashSet<>();
+  private final Set<Workers> hostsOfLosers = new HashSet<>();
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -59,6 +60,7 @@ class RepeatedSearchesTest {
     }
 
     assertThat(order.isClosed()).isTrue();
+    assertThat(hostsOfLosers).as("long tasks were lent and dropped").hasSizeGreaterThan(1);
     assertThat(longestMs).as("such tasks wait for up to 3 s").isLessThan(4000);
   }
 
@@ -70,9 +72,11 @@ class RepeatedSearchesTest {
     return new ForwardingWorkers(workers) {
       @Override
       public Step run(Job job, StepOrder order, Consumer<StepReport> done) {
-        return losers.contains(order.getTask().getBody())
-            ? workers.run(job, order.toBuilder().setTask(LONG).build(), _ -> {})
-            : workers.run(job, order, report -> done.accept(asSearch(report)));
+        if (losers.contains(order.getTask().getBody())) {
+          hostsOfLosers.add(workers);
+          return workers.run(job, order.toBuilder().setTask(LONG).build(), _ -> {});
+        }
+        return workers.run(job, order, report -> done.accept(asSearch(report)));
       }
     };
   }
