@@ -300,8 +300,13 @@ final class Warrant {
   }
 
   private void lapse(long lender) {
+    // An honest lender rests while it blames another. One that does so early is still marked.
+    boolean blamesAnother = heardDefaulter != 0 && holding.claims.awaiting().isEmpty();
+    if (blamesAnother && !isLacking()) {
+      records.evaded(lender);
+    }
     lackingMs = Math.min(lackingMs, env.clock().nowMs());
-    if (defaulter == 0 && heardDefaulter == 0) {
+    if (defaulter == 0 && !blamesAnother) {
       env.monitor().count("loans_unwarranted", 1);
       defaulter = lender;
       records.defaulted(lender);

@@ -26,10 +26,22 @@ class DroppedLoansTest {
 
   private @Nullable Job job;
   private int loans;
+  private long blamed;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void theyAddLittleToAJobsWork(long seed) {
+    assertThat(workOfAJob(seed)).isLessThan(2.15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void norDoTheyIfTheLiarBlamesAnotherInAdvance(long seed) {
+    blamed = 12_345;
+    assertThat(workOfAJob(seed)).isLessThan(2.15);
+  }
+
+  private double workOfAJob(long seed) {
     Grid grid = Grid.fast(seed, Fleet.uniform(8));
     Host liar = grid.hosts().getLast();
     liar.markDishonest();
@@ -40,7 +52,7 @@ class DroppedLoansTest {
     order.whenSaved(() -> job = order.chain().job());
     assertThat(grid.world().runUntil(order::isClosed, 900_000)).isTrue();
     assertThat(loans).isGreaterThan(6);
-    assertThat(order.workOverSequential()).isLessThan(2.15);
+    return order.workOverSequential();
   }
 
   private Message change(Env liar, PeerId thief, Message truth) {
@@ -48,7 +60,7 @@ class DroppedLoansTest {
       return truth;
     }
     Task task = ENDLESS.toBuilder().setDepth(1000 + 100 * loans).build();
-    var terms = LoanMessage.Terms.newBuilder().setCertify(true);
+    var terms = LoanMessage.Terms.newBuilder().setCertify(true).setDefaulter(blamed);
     LoanMessage.Builder renew = LoanMessage.newBuilder();
     renew
         .getRenewBuilder()
