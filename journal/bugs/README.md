@@ -6,6 +6,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 ## Wrong answers
 
 - [One member could change a certified result through the table of shared tasks](poisoned-table.md)
+- [A shared task's kept value was of a class that had been unloaded](tables-outlive-their-classes.md)
 - [A pointer in a C task's state gave a wrong value](pointers-in-states.md)
 - [A dissent was dropped when its task was no longer needed](dropped-dissent.md)
 - [An outcome that was known to be false became a job's end](discredited-outcome-becomes-the-end.md)
