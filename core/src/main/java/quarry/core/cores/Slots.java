@@ -22,9 +22,6 @@ public final class Slots {
 
   private static final long MARGIN_MICROS = 300_000;
 
-  /** A step that has run for long can wait longer for its turn, up to this. */
-  private static final long LONGEST_TURN_MS = 2_000;
-
   /** Paused steps keep their memory. */
   private static final int MAX_STEPS_PER_SLOT = 4;
 
@@ -349,16 +346,14 @@ public final class Slots {
                       : step.rank(nowMs)));
     }
     int active = 0;
-    long leastRanMs = Long.MAX_VALUE;
     for (QueuedStep step : steps) {
       if (!crowded) {
         leaveExpress(step);
       }
       step.setPaused(rests(step) || (!step.express && ++active > count), nowMs);
-      leastRanMs = step.paused ? Math.min(leastRanMs, step.ranMs(nowMs)) : leastRanMs;
     }
     if (active > count && count > 0) {
-      nextTurn.ringBy(nowMs + Math.clamp(leastRanMs / 4, Timings.TURN_MS, LONGEST_TURN_MS));
+      nextTurn.ringBy(nowMs + Timings.TURN_MS);
     }
   }
 

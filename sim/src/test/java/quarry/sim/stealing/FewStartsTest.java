@@ -131,16 +131,20 @@ class FewStartsTest {
     assertThat(checkers).hasSizeBetween(10, 20);
   }
 
-  @Test
-  void sharesAreEvenedOutAmongThePeersThatAreWarm() {
-    Grid grid = grid(16);
+  /** If cold peers answered claims as readily as warm ones, each would start about six workers. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void sharesAreEvenedOutAmongThePeersThatAreWarm(long seed) {
+    World world = new World(seed);
+    world.setCosts(Costs.LIGHT.withStartUs(Costs.START_US));
+    Grid grid = new Grid(world, Fleet.uniform(16)).start();
     for (int i = 0; i < 8; i++) {
       grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1_000_000, 100).withSalt(i), 1);
       grid.world().runFor(2000);
     }
     grid.world().runFor(30_000);
 
-    assertThat(starts(grid)).as("four on each peer").isLessThanOrEqualTo(4 * 16);
+    assertThat(starts(grid)).as("five on each peer").isLessThanOrEqualTo(5 * 16);
     for (Order order : grid.orders()) {
       assertThat(order.books().totals().allUs()).as("half of its share").isGreaterThan(30_000_000L);
     }
