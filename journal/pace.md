@@ -11,7 +11,7 @@ The 15 s and the single home were [given up later](#what-was-given-up).
 
 - **`JobPace`** is a twentieth of the job's age, up to 15 s. Steps, batches, renewals, deposits and a checker's signs of life follow it.
 - **An outcome that took less than the pace goes to one home,** and not to three or six. Graphs still go to all, since everything below is found through them.
-- **`Clock.atTick`** gives a peer's polls one timer and one settling. Three polls went or slowed: a board's answer that had come already, offers to thieves that fit no task, and turns of steps that have run for long.
+- **`Clock.atTick`** gives a peer's polls one timer and one settling. Three polls went or slowed: a board's answer that had come already, offers to thieves that fit no task, and turns of steps that have run for long. The last was taken back: with turns of up to 2 s, a flood of checks passed its bound on one seed of eight, and without them on none. Before the pace it passed it on two.
 - **Links stay for ten minutes,** and a busy peer keeps up to 512. Relays are pinged after 10 s of quiet, and not 4.
 - **Code is deflated on the wire.** The simulator's jars are random bytes, so none of these figures has that gain.
 - **Busy peers report to boards on a phase of their own,** which is the third row of [the herd's table](ticks-in-the-simulator.md). What that costs real peers in wake-ups is still not measured.

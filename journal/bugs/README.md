@@ -548,6 +548,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 - [A shared bug won after a blackout, in a test that had no dispute](blackout-before-a-check.md)
 - [A total in an `int_fast32_t` wrapped, and `%d` shifted the arguments](fast-integers.md)
+- [A cancelled step left a short level behind, and honest peers were convicted](cancel-shortens-a-level.md)
 - [Sources in a C job's subfolders were left out](c-sources-in-subfolders.md)
 - [A job with many convicts never ended](peers-keep-different-recalls.md)
 - [The cache of rewritten classes refused searches](cache-refuses-searches.md)

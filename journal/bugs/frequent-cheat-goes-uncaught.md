@@ -38,5 +38,5 @@ In the one wrong job the conviction came too late to redo the work, which is the
 That was [fixed later](job-ends-before-its-audit.md). `LiesTest.witnessesConvictItOnEverySeed` asks for the conviction and the right value in 166 seeds.
 
 **Still open, and no fix is possible.** If a share p of the items is audited, a holder with n false ones escapes with a chance of at least 1 - np under any rule.
-So a dozen or two slow items can pass, and `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is expected to fail. A cheat who changes
+So a dozen or two slow items can pass, and `CaughtCheatTest.aMachineThatSpoilsAFewSlowTasksIsCaught` is expected to fail. A cheat who changes
 auditors at will has the odds of the first fix. Auditing every item is what f = 1 does.

@@ -37,7 +37,7 @@ A lying witness can hold a batch for eight times as long as before.
 The first happened in 10 of 300 jobs of 48 leaves of 10 s, and `SlowAuditTest.norWithThatOfACheatWhoChangesAuditors` was expected to fail until the second fix below.
 No fix can stop that cheat's wrong result: it keeps the first signature that comes without an audit, and some witness gives one unless every item is run again, which is f = 1.
 Only the conviction could come sooner, and neither way was built at first. Announcing each audit to the keepers makes their load grow with the grid. A wait at every job's end has no safe length, since the audit may queue.
-Lies that no audit draws pass as before: `CaughtCheatTest.aMachineThatSpoilsSomeDozenSlowTasksIsCaught` is still expected to fail. The promise of a right result allows for f liars, and here f is 0.
+Lies that no audit draws pass as before: `CaughtCheatTest.aMachineThatSpoilsAFewSlowTasksIsCaught` is still expected to fail. The promise of a right result allows for f liars, and here f is 0.
 
 **What failed.** Leaving the tiniest items out of the run of luck made more short jobs wrong (10 of 400). Letting them add to it but never end it cost 1.068 times the work, against a limit of 1.06.
 
