@@ -88,6 +88,7 @@ Of 25 submissions 19 were saved, and 6 got "busy". Then all nine peers got `quar
 | Nothing is dropped silently | held, but **nine answers took over 10 s** | no job appeared after "busy". A command took up to 25 s, with its compiling and upload |
 
 The cores were full, which probably explains the late answers and the late job. The trial did not show that, so the check must be repeated on quiet cores.
+The same line ran again at 0e71fd51, at a load of about 30 in place of 100, and passed: 218 jobs were saved and ended, with no violation. That does not prove the first run's cause.
 Neither record judges the 2 s in which an idle peer finds work, outcomes that are not final, changes of the charter, liars, partitions, the retention or lost unsynced writes.
 
 The trial did not try notebooks, Fortran, Cargo folders, f = 0 in searches, or `replay --row` in Java.
