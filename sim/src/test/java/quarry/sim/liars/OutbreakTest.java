@@ -581,13 +581,17 @@ class OutbreakTest extends Outbreaks {
         .isTrue();
     faults.split(it -> others.stream().map(Host::machine).anyMatch(it::equals), 600_000);
     Set<Machine> callers = new HashSet<>();
+    Machine late = grid.hosts().getFirst().machine();
     grid.world()
         .network()
         .filter((from, _, message) -> {
           if (message.getWork().getSpecimen().hasRollCall()) {
             callers.add(from);
           }
-          return true;
+          // Calls to absent voters cannot be seen here, so one who is there passes only when asked.
+          return !from.equals(late)
+              || !message.getWork().getSpecimen().hasTested()
+              || !callers.isEmpty();
         });
     assertThat(grid.world().runUntil(() -> !callers.isEmpty(), 100_000)).isTrue();
     grid.world().runFor(3000);
