@@ -192,6 +192,13 @@ class TeamTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aNewCaptainKeepsTheTermOnlyIfItGetsTheClaims(boolean isAnswered) throws Exception {
+    for (int tries = 1; !changesCaptains(isAnswered); tries++) {
+      assertThat(tries).as("searches with no hand-over").isLessThan(10);
+    }
+  }
+
+  /** The threads race, so a search may end within its first captain's step. */
+  private boolean changesCaptains(boolean isAnswered) throws Exception {
     Squad squad = new Squad(program, 4, 20);
     squad.skipsTrials = true;
     Squad.Worker first = squad.workers.getFirst();
@@ -214,10 +221,13 @@ class TeamTest {
           return note;
         };
     assertThat(squad.solve(game.root())).isEqualTo(expected);
-    assertThat(squad.stepped).anyMatch(task -> task.getConfer().getTeams() == 2);
+    if (squad.stepped.stream().noneMatch(task -> task.getConfer().getTeams() == 2)) {
+      return false;
+    }
     assertThat(inherited.get() > 0).isEqualTo(isAnswered);
     assertThat(keepsTerm.get()).isEqualTo(isAnswered);
     assertThat(proofs(squad)).isOne();
+    return true;
   }
 
   @Test
