@@ -84,3 +84,22 @@ Each thread's CPU time was read from `/proc` every second, and the steps' from t
 **The game lost a fifth on every seed,** which was not traced. The later quick compiler, and the wait before a job spreads, are the first suspects.
 
 One more run, of `88a29c8d` alone on the seed 11724 and on another machine of that kind, gave 0.355 for `real`, 62 s for the 200 researchers, and 0.98 for the game. No promise broke.
+
+## After teams, warrants and hosts that check each other
+
+`e7896d24` and `0e71fd51` took turns on the seeds 6104 to 6106. No promise broke. The host's other tenants disturbed the older commit's first two runs and the newer one's first.
+
+| | `e7896d24` | `0e71fd51` |
+|---|---|---|
+| `real`: goodput | 0.223, 0.399, 0.375 | 0.325, 0.379, 0.394 |
+| its median slowdown | 5.4, 6.0, 5.3 | 6.2, 4.4, 5.0 |
+| 200 researchers; one researcher, seconds | 89, 69, 62; 77, 60, 53 | 62, 58, 59; 49, 42, 42 |
+| A job alone, over its target | 0.88, 1.05, 0.91 | 1.09, 1.23, 0.99 |
+| The game's speed-up | 0.61, 1.09, 0.84 | 0.69, 1.02, 1.07 |
+| `fleet`: goodput while full | 0.472, 0.469, 0.471 | 0.478, 0.481, 0.473 |
+| its median MiB a day | 2,112, 2,159, 1,768 | 2,092, 2,042, 1,744 |
+| its drain, seconds; events a peer-second | 182, 394, 217; 81, 82, 83 | 137, 221, 111; 66, 63, 74 |
+| its poorest share | 0.52, 0.54, 0.33 | 0.60, 0.51, 0.32 |
+
+**`real` gained nothing that stands out of the noise, and a job alone got slower on every seed.** That was not traced.
+One run of `a2fd6e24`, whose pace was not yet capped, had a wait of 2.5 s in `fleet` and a poorest share of 0.10, on the seed 5566. That seed was not run again.
