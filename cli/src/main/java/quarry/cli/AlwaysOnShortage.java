@@ -1,7 +1,7 @@
 package quarry.cli;
 
 import java.util.Optional;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.wire.Charter;
 
 /** Says how many always-on members a grid lacks to fill a job's keepers' seats. */

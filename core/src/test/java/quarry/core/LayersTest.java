@@ -37,6 +37,11 @@ class LayersTest {
           "homes",
           "placement",
           "work",
+          "keepers.record",
+          "keepers.storage",
+          "keepers.consensus",
+          "keepers.seats",
+          "keepers.gateway",
           "keepers",
           "client",
           "Peer");
@@ -74,6 +79,6 @@ class LayersTest {
 
   private static String layer(JavaClass type) {
     String name = type.getBaseComponentType().getName().substring(ROOT.length() + 1);
-    return name.replaceFirst("[.$].*", "");
+    return name.replaceFirst("(\\.[A-Z]|\\.package-info|\\$).*", "");
   }
 }

@@ -16,7 +16,7 @@ import quarry.cli.grid.LocalGrid;
 import quarry.cli.grid.PeerCommand;
 import quarry.core.identity.Certificates;
 import quarry.core.job.Job;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.lab.drills.Drill;
 import quarry.lab.script.RealScenario;
 import quarry.lab.script.Recipe;

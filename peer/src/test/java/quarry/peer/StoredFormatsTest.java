@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.core.identity.Identity;
 import quarry.core.job.Electorate;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;

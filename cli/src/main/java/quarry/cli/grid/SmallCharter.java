@@ -2,7 +2,7 @@ package quarry.cli.grid;
 
 import java.util.Optional;
 import quarry.cli.Units;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.wire.Charter;
 
 /** The strongest charter that a grid with few members can staff. */

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Output;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.peer.client.Json;
 import quarry.peer.client.PartialResult;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.peer.client.JobProfile;
 import quarry.peer.client.JobTimes;
 import quarry.wire.Progress;

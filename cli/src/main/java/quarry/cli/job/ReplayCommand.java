@@ -11,7 +11,7 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.UserFolders;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.runtime.engine.MendedTasks;

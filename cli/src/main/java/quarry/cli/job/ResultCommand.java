@@ -15,7 +15,7 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Rope;
 import quarry.model.TopJoins;

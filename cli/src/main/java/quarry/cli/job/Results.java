@@ -9,7 +9,7 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.keys.Profile;

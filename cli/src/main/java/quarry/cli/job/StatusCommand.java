@@ -11,7 +11,7 @@ import quarry.cli.Output;
 import quarry.cli.Table;
 import quarry.cli.Units;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
 import quarry.peer.client.JobTimes;

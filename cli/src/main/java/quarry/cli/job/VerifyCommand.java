@@ -14,7 +14,7 @@ import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.ProfileOption;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.peer.client.ExportedResult;

@@ -25,7 +25,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.facts.FactSources;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Trust;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadHash;

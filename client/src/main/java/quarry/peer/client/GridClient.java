@@ -29,7 +29,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.PayloadReader;

@@ -3,7 +3,7 @@ package quarry.peer.client;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 
 /**
  * How far a job has come.

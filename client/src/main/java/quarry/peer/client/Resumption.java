@@ -2,7 +2,7 @@ package quarry.peer.client;
 
 import quarry.core.client.JobStatus;
 import quarry.core.identity.Identity;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.runtime.job.Runtimes;
 import quarry.wire.JobListing;
 import quarry.wire.Submission;

@@ -3,8 +3,8 @@ package quarry.core.client;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import quarry.core.keepers.Committee;
-import quarry.core.keepers.SeatTokens;
+import quarry.core.keepers.record.Committee;
+import quarry.core.keepers.storage.SeatTokens;
 import quarry.core.kernel.Clock;
 import quarry.wire.Charter;
 

@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
-import quarry.core.keepers.Statements;
+import quarry.core.keepers.record.Statements;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;

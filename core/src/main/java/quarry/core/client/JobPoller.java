@@ -9,7 +9,7 @@ import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;

@@ -3,7 +3,7 @@ package quarry.core.client;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.wire.JobListing;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;

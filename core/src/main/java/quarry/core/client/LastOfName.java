@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Trust;
-import quarry.core.keepers.ListParts;
+import quarry.core.keepers.record.ListParts;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.ListPart;

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Clock;
 import quarry.model.Hash;
 import quarry.model.Incoming;

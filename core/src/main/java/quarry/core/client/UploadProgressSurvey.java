@@ -1,6 +1,6 @@
 package quarry.core.client;
 
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Clock;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;

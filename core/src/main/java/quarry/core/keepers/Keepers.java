@@ -12,6 +12,33 @@ import quarry.core.cores.InputFetcher;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.keepers.consensus.CommitteeSeat;
+import quarry.core.keepers.gateway.CommitteeQuery;
+import quarry.core.keepers.gateway.EndProbes;
+import quarry.core.keepers.gateway.Gateway;
+import quarry.core.keepers.gateway.InputUpload;
+import quarry.core.keepers.gateway.RevocationReport;
+import quarry.core.keepers.gateway.ValueDelivery;
+import quarry.core.keepers.record.Chain;
+import quarry.core.keepers.seats.AntiEntropy;
+import quarry.core.keepers.seats.Departure;
+import quarry.core.keepers.seats.GatewayReplies;
+import quarry.core.keepers.seats.LeaveHandOver;
+import quarry.core.keepers.seats.ReplicaRepair;
+import quarry.core.keepers.seats.ReturnedEnds;
+import quarry.core.keepers.seats.SeatAcceptance;
+import quarry.core.keepers.seats.SeatManager;
+import quarry.core.keepers.storage.Admission;
+import quarry.core.keepers.storage.DiskHealth;
+import quarry.core.keepers.storage.Entry;
+import quarry.core.keepers.storage.InputShares;
+import quarry.core.keepers.storage.JobListIndex;
+import quarry.core.keepers.storage.KeeperContext;
+import quarry.core.keepers.storage.KeeperLimits;
+import quarry.core.keepers.storage.RecordStore;
+import quarry.core.keepers.storage.SeatTokens;
+import quarry.core.keepers.storage.Undecided;
+import quarry.core.keepers.storage.ValuePins;
 import quarry.core.kernel.Env;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
@@ -32,13 +59,13 @@ public final class Keepers implements KeeperRecords {
   public static final long SAVE_ANSWER_MS = CommitteeQuery.LIMIT_MS;
 
   /** After so long with no word from the keepers, a gateway tells an uploading client so. */
-  public static final long CUT_OFF_MS = 3_000;
+  public static final long CUT_OFF_MS = InputUpload.CUT_OFF_MS;
 
   /** The event of a {@link #leave} that stopped waiting for heirs. */
-  public static final String NOT_HANDED_OVER = "keepers_not_handed_over";
+  public static final String NOT_HANDED_OVER = Departure.NOT_HANDED_OVER;
 
   /** The gauge that is 1 while this peer cannot write, and so gives its seats up. */
-  public static final String DISK_FAILING = "keepers_disk_failing";
+  public static final String DISK_FAILING = DiskHealth.DISK_FAILING;
 
   /** The table that has a row for each job or result that a peer keeps. */
   public static final String KEPT_TABLE = RecordStore.NOTES;

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.lab.fleet.Timeline;
 import quarry.model.Hash;
 import quarry.peer.client.GridClient;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import quarry.core.identity.Identity;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.lab.clients.Jobs;
 import quarry.lab.clients.Researcher;
 import quarry.lab.fleet.Roll;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.lab.clients.Jobs;
 import quarry.lab.clients.Researcher;
 import quarry.lab.fleet.Fleet;

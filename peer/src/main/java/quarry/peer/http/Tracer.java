@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.inputs.InputData;
 import quarry.peer.client.GridClient;
 import quarry.peer.http.Problem.Kind;

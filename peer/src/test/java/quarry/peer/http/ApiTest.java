@@ -49,7 +49,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.JobStatus;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.inputs.InputPacker;
 import quarry.peer.Daemon;

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.TestCooperative;

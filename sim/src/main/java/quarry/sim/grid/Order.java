@@ -12,7 +12,7 @@ import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.sim.history.History;
 import quarry.sim.history.History.Reply;

@@ -2,9 +2,9 @@ package quarry.sim.liars;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.keepers.Chain;
-import quarry.core.keepers.Committee;
-import quarry.core.keepers.Statements;
+import quarry.core.keepers.record.Chain;
+import quarry.core.keepers.record.Committee;
+import quarry.core.keepers.record.Statements;
 import quarry.core.kernel.Env;
 import quarry.wire.Ballot;
 import quarry.wire.ClientReply;

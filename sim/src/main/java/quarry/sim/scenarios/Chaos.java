@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import quarry.core.keepers.KeeperLimits;
+import quarry.core.keepers.storage.KeeperLimits;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.faults.RandomFaults;

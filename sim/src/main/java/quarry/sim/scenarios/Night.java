@@ -16,7 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;

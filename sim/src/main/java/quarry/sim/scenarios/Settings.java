@@ -1,7 +1,7 @@
 package quarry.sim.scenarios;
 
 import java.util.function.Consumer;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.sim.scenarios.fleet.FleetOptions;
 
 /**

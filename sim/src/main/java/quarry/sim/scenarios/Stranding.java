@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import quarry.core.keepers.Committee;
+import quarry.core.keepers.record.Committee;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.Machine;
 
 /** Twenty peers that only say that they are steady, beside some that the operator vouches for. */

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.Charter;
 import quarry.wire.ClientReply;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;

@@ -6,8 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import quarry.core.keepers.Chain;
 import quarry.core.keepers.Keepers;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.faults.DiskFault;
 import quarry.sim.world.SimDisk;
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.sim.world.SimPayloads.Content;

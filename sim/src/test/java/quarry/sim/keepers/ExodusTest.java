@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.Machine;
 
 /** Many keepers go at about the same time, each after a warning. */

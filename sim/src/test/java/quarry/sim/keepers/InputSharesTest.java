@@ -20,7 +20,7 @@ import quarry.core.client.Client;
 import quarry.core.client.JobData;
 import quarry.core.client.Submitted;
 import quarry.core.identity.PeerId;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputPacker;
 import quarry.wire.InputTree;

@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Parts;
 import quarry.sim.grid.SetUp;
 import quarry.sim.world.Machine;

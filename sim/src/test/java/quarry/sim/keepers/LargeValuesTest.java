@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Parts;
 import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Outcome;

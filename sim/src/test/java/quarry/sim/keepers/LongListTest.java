@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.core.client.Answer;
-import quarry.core.keepers.Statements;
+import quarry.core.keepers.record.Statements;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.JobCard;

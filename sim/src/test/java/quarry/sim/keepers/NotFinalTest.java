@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.sim.faults.DiskFault;
 import quarry.sim.world.SimDisk;

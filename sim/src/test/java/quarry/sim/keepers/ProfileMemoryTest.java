@@ -10,7 +10,7 @@ import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.ProfileMemory;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimPayloads.Content;

@@ -6,7 +6,7 @@ import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Disk;
 
 /** Only a pledge makes a peer notice that it has gone back to a backup from just before. */

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.sim.world.SimDisk;
 import quarry.sim.world.SimNetwork;

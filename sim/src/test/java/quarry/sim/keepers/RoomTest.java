@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
 import quarry.sim.world.SimPayloads.Content;

@@ -17,7 +17,7 @@ import quarry.core.client.Answer;
 import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.ClientReply;

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.client.Submitted;
 import quarry.core.job.Job;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 
 /** The next in line for a large job's seat cannot copy it soon, and others can. */
 class SlowHeirsTest {

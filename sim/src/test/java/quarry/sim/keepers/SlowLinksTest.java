@@ -16,7 +16,7 @@ import quarry.core.client.Client;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.identity.PeerId;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.core.kernel.Parts;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.FaultTolerance;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.model.Hash;
 import quarry.sim.world.Machine;
 import quarry.sim.world.SimDisk;

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.wire.KeepersMessage;
 import quarry.wire.KeepersMessage.Holding;
 

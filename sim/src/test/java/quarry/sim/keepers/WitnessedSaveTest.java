@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.wire.JobRecord;
 
 /** A profile that remembers nothing retries a job, when too few keepers are left to save one. */

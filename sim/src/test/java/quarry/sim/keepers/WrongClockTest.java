@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
-import quarry.core.keepers.Chain;
+import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 
 /** A name means the job that was submitted last, whatever the submitters' clocks said. */

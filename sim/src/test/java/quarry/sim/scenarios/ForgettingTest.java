@@ -36,12 +36,12 @@ class ForgettingTest {
           "transfer.Transfers.standings",
           "transfer.SourceReputation",
           "transfer.Window",
-          "keepers.JobListIndex.rowsByOwner",
-          "keepers.AntiEntropy$Pull",
-          "keepers.Chain",
-          "keepers.Committee",
-          "keepers.FaultTolerance",
-          "keepers.KeeperLimits$Load",
+          "keepers.storage.JobListIndex.rowsByOwner",
+          "keepers.seats.AntiEntropy$Pull",
+          "keepers.record.Chain",
+          "keepers.record.Committee",
+          "keepers.record.FaultTolerance",
+          "keepers.storage.KeeperLimits$Load",
           "job.Job",
           "homes.Home$Reader");
 
@@ -65,7 +65,7 @@ class ForgettingTest {
       passAPayload(grid, order, i);
       grid.world().runFor(2000);
     }
-    assertThat(census(grid)).containsKeys("graph.Node", "keepers.RecordStore.entries");
+    assertThat(census(grid)).containsKeys("graph.Node", "keepers.storage.RecordStore.entries");
     faults.heal();
     assertThat(grid.finish(LIMIT_MS)).isTrue();
     assertThat(grid.world().log().count("loans_lost")).isPositive();

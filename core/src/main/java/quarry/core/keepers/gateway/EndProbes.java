@@ -1,0 +1,55 @@
+package quarry.core.keepers.gateway;
+
+import java.util.List;
+import quarry.core.cache.Lru;
+import quarry.core.identity.PeerId;
+import quarry.core.keepers.record.Chain;
+import quarry.core.keepers.record.FaultTolerance;
+import quarry.core.keepers.storage.KeeperContext;
+import quarry.core.members.Member;
+import quarry.model.Hash;
+import quarry.wire.KeepersMessage;
+
+/**
+ * Asks one keeper whether a job still runs. In a large grid thousands of peers wonder that, and
+ * asking whole committees would overrun the few always-on machines that sit in all of them. The
+ * answer is only a hint: one who goes on wondering draws another keeper.
+ */
+public final class EndProbes {
+  private static final int MAX_OPEN = 256;
+
+  private record Probe(PeerId asked, Runnable mayHaveEnded) {}
+
+  private final KeeperContext keeperContext;
+  private final Lru<Hash, Probe> open = new Lru<>(MAX_OPEN);
+
+  public EndProbes(KeeperContext keeperContext) {
+    this.keeperContext = keeperContext;
+  }
+
+  /** The action runs if the keeper says that the job has ended, or does not know it. */
+  public void start(Hash id, Runnable mayHaveEnded) {
+    List<Member> likely =
+        keeperContext.closest(id.a(), FaultTolerance.of(keeperContext.charter(), 0).size()).stream()
+            .filter(it -> !it.peer().equals(keeperContext.self()))
+            .toList();
+    if (!likely.isEmpty()) {
+      PeerId asked = likely.get(keeperContext.env().random().nextInt(likely.size())).peer();
+      open.put(id, new Probe(asked, mayHaveEnded));
+      KeepersMessage.Builder message = KeepersMessage.newBuilder();
+      message.getAskBuilder().setJobId(id.bytes());
+      keeperContext.send(asked, message);
+    }
+  }
+
+  public void receive(PeerId from, KeepersMessage.Tell tell) {
+    Hash id = Hash.from(tell.getJobId());
+    Probe probe = open.get(id);
+    if (probe != null && probe.asked.equals(from)) {
+      open.remove(id);
+      if (tell.getRank() == 0 || tell.getRank() == Chain.ENDED) {
+        probe.mayHaveEnded.run();
+      }
+    }
+  }
+}
