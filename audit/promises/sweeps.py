@@ -89,10 +89,9 @@ def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
                 run.cancel(job)
         said += cli.stdout.read()
     reply = (CLI_REPLIES | {-9: "unknown"}).get(cli.returncode, "undocumented")
-    # Failed rows give status 1, and a command that is killed as it exits has forgotten its job.
-    has_all_rows = cli.returncode == 1 and re.search(r'"state": ?"done"', said)
-    is_forgotten = cli.returncode == -9 and not Path(f"{output}.sweep").exists()
-    if cli.returncode == 0 or has_all_rows or is_forgotten:
+    # Failed rows give status 1, and a command may be killed between its report and its exit.
+    has_reported = cli.returncode in (1, -9) and re.search(r'"state": ?"done"', said)
+    if cli.returncode == 0 or has_reported:
         reply, state = "ok", "done"
     else:
         state = "cancelled" if cli.returncode == 1 else "running"

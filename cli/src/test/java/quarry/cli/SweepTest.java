@@ -7,6 +7,9 @@ import static quarry.cli.Shell.quarry;
 import static quarry.cli.Shell.testJob;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -270,6 +273,30 @@ class SweepTest {
 
     assertThat(Files.readAllLines(values()).getLast())
         .isEqualTo("7," + BigInteger.valueOf(7).pow(999) + ",");
+  }
+
+  @Test
+  void aCommandThatDiesBeforeItsReportStillKnowsItsJob() throws IOException {
+    Files.writeString(table(), "rate,steps\n2,10\n5,1000\n");
+    PrintWriter dying =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void write(String text, int offset, int length) {
+            throw new IllegalStateException("killed");
+          }
+        };
+    StringWriter notes = new StringWriter();
+    Quarry.run(
+        dying,
+        new PrintWriter(notes),
+        "sweep",
+        example("Logistic").toString(),
+        "--table=" + table(),
+        "--output=" + values(),
+        "--profile=" + grid.resolve("researcher"));
+
+    String id = sweep(example("Logistic"), "--json").expect(Exit.FAILED).text("id");
+    assertThat(notes.toString()).contains("Saved as " + id, "killed");
   }
 
   @Test

@@ -242,16 +242,18 @@ public final class SweepCommand implements Callable<Integer> {
       folder.publishRows();
       file = outputFile;
     }
-    if (end.hasValue() && end.chain().hasEnded()) {
-      folder.forget();
-    }
     if (written.errors() > 0) {
       String how = Failures.describeRowQuickly(code, written.firstFailed());
       output.note(
           "The first row that failed is number %1$d%2$s\nTo run it here, as it is or with mended code: quarry replay %3$s --row %1$d [--with JOB]"
               .formatted(written.firstFailed() + 1, how.isEmpty() ? "." : ": " + how, id));
     }
-    return report(written, file);
+    int status = report(written, file);
+    // Last, since a command that is killed before it has reported will be run again.
+    if (end.hasValue() && end.chain().hasEnded()) {
+      folder.forget();
+    }
+    return status;
   }
 
   private static Written finish(SweepOutput rows, Path file, JobStatus end, GridClient client)
