@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -222,6 +223,66 @@ class OperatorCommandsTest {
             .has("researcher"));
     assertThat(member("usage", "--via", via).out())
         .contains("researcher", "campus-", "not certified");
+  }
+
+  @Test
+  void theOperatorSeesAndStopsAnotherResearchersJobWhoIsToldSo() throws Exception {
+    Path ada =
+        Cooperative.open(dir.resolve("cooperative"))
+            .invite("ada", "away", true, Instant.now().plus(Duration.ofDays(1)))
+            .join(dir.resolve("ada"))
+            .folder();
+    Object via = Profile.open(dir.resolve("researcher")).contacts().getFirst();
+    Function<Object[], Shell> asAda =
+        args ->
+            quarry(
+                Stream.concat(Stream.of(args), Stream.of("--profile", ada, "--via", via))
+                    .toArray());
+    String id =
+        asAda
+            .apply(new Object[] {"submit", example("Queens"), "--detach", "--json", "20"})
+            .expect(Exit.OK)
+            .json()
+            .get("id")
+            .asString();
+    await(() ->
+        member("list", "--all", "--via", via, "--json").json().at("/jobs/0/cores").asInt(0) > 0);
+    assertThat(member("list", "--all", "--via", via).out())
+        .contains(id.substring(0, 6), "ada", "Queens", "at work");
+
+    assertThat(member("cancel", id).expect(Exit.USAGE).err()).contains("only its owner");
+    Cooperative.create(dir.resolve("other"), "Other", _ -> {});
+    assertThat(member("stop", id, "--dir", dir.resolve("other")).expect(Exit.USAGE).err())
+        .contains("cannot sign for ada");
+    operator("stop", id, "--reason", "x".repeat(101)).expect(Exit.USAGE);
+    String reason = "it fills the grid".repeat(6).substring(0, 100);
+    assertThat(
+            operator("stop", id.substring(0, 6), "--via", via, "--reason", reason)
+                .expect(Exit.OK)
+                .out())
+        .contains("ada's job", "is cancelled");
+
+    assertThat(asAda.apply(new Object[] {"result", id}).expect(Exit.FAILED).err())
+        .contains("cancelled by the operator (" + reason + ")");
+    assertThat(
+            asAda.apply(new Object[] {"status", id, "--json"}).json().get("stopped_by").asString())
+        .isEqualTo("operator");
+    asAda.apply(new Object[] {"submit", example("Queens"), "8"}).expect(Exit.OK);
+    await(() -> member("list", "--all", "--via", via).out().contains("No job is running"));
+  }
+
+  @Test
+  void anAlarmAndAPauseOfOneMachineAreSeenFromAnother() throws Exception {
+    Path peer = dir.resolve("peer-2");
+    quarry("pause", "--profile", peer).expect(Exit.OK);
+    Path limits = Files.writeString(peer.resolve("limits.txt"), "cores=many\n");
+    try {
+      await(() -> member("alarms", "--json").json().at("/cores/paused").asInt() == 1);
+      await(() -> member("alarms").out().contains("Raised by owner-2"));
+    } finally {
+      Files.delete(limits);
+      quarry("resume", "--profile", peer).expect(Exit.OK);
+    }
   }
 
   @Test

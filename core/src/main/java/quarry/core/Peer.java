@@ -3,6 +3,7 @@ package quarry.core;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Defences;
 import quarry.core.identity.Identity;
@@ -26,6 +27,7 @@ import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
+import quarry.wire.KeptJob;
 import quarry.wire.Message;
 
 /** One peer's protocols, wired together. A real process and the simulator both drive this class. */
@@ -65,7 +67,12 @@ public final class Peer {
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
     operatorRequests = new OperatorRequests(joined, membership.bulletins(), publications);
-    usage = new UsageSurvey(joined, membership.members());
+    usage = new UsageSurvey(joined, membership.members(), this::keptJobs);
+  }
+
+  private Stream<KeptJob> keptJobs() {
+    return keepers.seats().stream()
+        .map(job -> UsageSurvey.describe(job.record().getCard(), work.roots().progress(job.id())));
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */

@@ -36,6 +36,8 @@ import quarry.peer.volunteer.Suspends;
 import quarry.peer.volunteer.Volunteer;
 import quarry.peer.workers.ProcessWorkers;
 import quarry.runtime.job.Runtimes;
+import quarry.wire.Cores;
+import quarry.wire.UsageMessage;
 import quarry.wire.VolunteerStatus;
 
 /** A running peer: its parts from start to stop. */
@@ -121,9 +123,10 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     Workers offered = new LastingRuntimes(metered, options.hooks());
     hosted = new Hosted(host, profile, options, disk, payloadDisk, offered, offer);
     peer = loop.call(hosted::start);
-    loop.execute(() ->
-        peer.usage()
-            .reportFrom(() -> volunteer.status().getTotals().getCpuMicrosByResearcherMap()));
+    loop.execute(() -> {
+      peer.usage().reportFrom(() -> volunteer.status().getTotals().getCpuMicrosByResearcherMap());
+      peer.usage().reportStateFrom(this::state);
+    });
     if (options.alwaysWilling() && offer.slots() > 0 && hosted.workers().equals(offered)) {
       workers.warm(Runtimes.JAVA);
     }
@@ -331,6 +334,19 @@ public final class Daemon implements LocalPeer, AutoCloseable {
       // Tried again at the next tick, so an event would fill the log.
       metrics.count("peer_file_writes_failed", 1);
     }
+  }
+
+  private UsageMessage.Report state() {
+    int slots = volunteer.status().getSlots();
+    int working = Math.min(slots, volunteer.ledger().runningFor().size());
+    return UsageMessage.Report.newBuilder()
+        .setCores(
+            Cores.newBuilder()
+                .setWorking(working)
+                .setIdle(slots - working)
+                .setPaused(Math.max(0, volunteer.preferences().cores() - slots)))
+        .putAllAlarmAgesMs(metrics.alarmAgesMs())
+        .build();
   }
 
   private VolunteerStatus.Connection connection() {

@@ -1,5 +1,6 @@
 package quarry.peer;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import quarry.core.kernel.Monitor;
+import quarry.peer.client.Alarms;
 import quarry.peer.net.Bugs;
 
 /** A peer's counters, gauges and recent events. Any thread may read or write them. */
@@ -24,6 +26,7 @@ public final class Metrics implements Monitor {
 
   private final Map<String, AtomicLong> counters = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> gauges = new ConcurrentHashMap<>();
+  private final Map<String, Instant> lastAlarms = new ConcurrentHashMap<>();
   private final Deque<Event> events = new ArrayDeque<>();
   private final Consumer<Event> log;
 
@@ -34,6 +37,9 @@ public final class Metrics implements Monitor {
   @Override
   public void count(String name, long amount) {
     counters.computeIfAbsent(name, _ -> new AtomicLong()).addAndGet(amount);
+    if (amount > 0 && Alarms.MEANINGS.containsKey(name)) {
+      lastAlarms.put(name, Instant.now());
+    }
   }
 
   @Override
@@ -75,6 +81,14 @@ public final class Metrics implements Monitor {
 
   public SortedMap<String, Long> gauges() {
     return snapshot(gauges);
+  }
+
+  /** How long ago each alarm was last raised, if it ever was. */
+  public Map<String, Long> alarmAgesMs() {
+    Map<String, Long> ages = new TreeMap<>();
+    lastAlarms.forEach((name, last) ->
+        ages.put(name, Math.max(0, Duration.between(last, Instant.now()).toMillis())));
+    return ages;
   }
 
   /** Oldest first. */

@@ -47,7 +47,7 @@ public final class Results {
     if (outcome == null) {
       output.note(
           chain.hasEnded()
-              ? "The job was cancelled."
+              ? "The job was " + JobJson.cancelled(status) + "."
               : "The job is still running: " + ProgressText.line(status));
     } else if (outcome.hasFailure()) {
       output.note(explain(outcome.getFailure(), chain, client, profile));

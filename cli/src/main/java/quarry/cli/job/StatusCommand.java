@@ -54,6 +54,9 @@ public final class StatusCommand implements Callable<Integer> {
   static Table describe(JobStatus status) {
     Chain chain = status.chain();
     Table table = describe(chain);
+    if (status.stopReason().isPresent()) {
+      table.row("", "It was " + JobJson.cancelled(status) + ".");
+    }
     if (status.notFinal() != null) {
       table.row("Not final", text(status.notFinal().outcome(), status.valueBytes()));
       table.row("", Results.assurance(chain)).row("", Results.NOT_FINAL);

@@ -29,6 +29,7 @@ import quarry.model.Hash;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
+import quarry.peer.client.JobJson;
 import quarry.peer.client.JobOptions;
 import quarry.peer.client.PartialResult;
 import quarry.peer.client.Ticket;
@@ -298,7 +299,9 @@ public final class SweepCommand implements Callable<Integer> {
           object.containsKey("error")
               ? "The sweep failed as a whole: " + object.get("error")
               : "The sweep "
-                  + (end.chain().hasEnded() ? "was cancelled. " : "broke off. ")
+                  + (end.chain().hasEnded()
+                      ? "was " + JobJson.cancelled(end) + ". "
+                      : "broke off. ")
                   + AGAIN);
     }
     output.note(Results.assurance(end.chain()));

@@ -28,6 +28,7 @@ import quarry.core.client.Submitted;
 import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Signer;
 import quarry.core.job.Job;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
@@ -62,6 +63,7 @@ public final class GridClient implements AutoCloseable {
   private final ClientLoop loop = new ClientLoop();
   private final Transport connections;
   private final Client client;
+  private final Profile profile;
   private final Identity self;
   private final RecentInputs recentInputs;
 
@@ -86,6 +88,7 @@ public final class GridClient implements AutoCloseable {
   }
 
   GridClient(Profile profile, Function<Executor, Transport> transport, boolean remembers) {
+    this.profile = profile;
     self = profile.identity();
     recentInputs = new RecentInputs(profile.folder());
     connections = transport.apply(loop);
@@ -408,6 +411,11 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.cancel(id, done));
   }
 
+  /** The same for the operator, who can sign for any job's owner. */
+  public JobStatus cancel(Hash id, Signer forOwner) throws IOException {
+    return answer(done -> client.cancel(id, forOwner, done));
+  }
+
   /**
    * Frees the room of an ended job's code and inputs. Its chain says whether they are still kept.
    */
@@ -444,6 +452,11 @@ public final class GridClient implements AutoCloseable {
 
   public GridUsage usage() throws IOException {
     return answer(client::usage);
+  }
+
+  /** Every researcher's running jobs, and the machines' cores and alarms. */
+  public Overview overview() throws IOException {
+    return new Overview(usage(), profile.trust());
   }
 
   /** What that peer has yet to make up for after a revocation. */

@@ -82,6 +82,14 @@ public final class JobJson {
     return chain.job().collusion() == 0 ? "audited" : "certified";
   }
 
+  /** How a cancelled job ended, to follow "The job was". */
+  public static String cancelled(JobStatus status) {
+    return status
+        .stopReason()
+        .map(reason -> "cancelled by the operator" + (reason.isEmpty() ? "" : " (" + reason + ")"))
+        .orElse("cancelled");
+  }
+
   /** For a status that names convicted members. */
   public static String doubtAbout(JobStatus status) {
     return "a part of the result of %s may rest on the word of %s alone, since convicted of a wrong answer"
@@ -100,6 +108,12 @@ public final class JobJson {
       notFinal.put("assurance", assurance(status.chain()));
       object.put(NOT_FINAL, notFinal);
     }
+    status
+        .stopReason()
+        .ifPresent(reason -> {
+          object.put("stopped_by", "operator");
+          object.put("stop_reason", reason);
+        });
     if (!status.convicted().isEmpty()) {
       object.put("convicted", status.convictedNames());
     }

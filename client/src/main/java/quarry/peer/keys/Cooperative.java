@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Charters;
+import quarry.core.identity.Identity;
+import quarry.core.identity.OperatorStop;
+import quarry.core.identity.Signer;
 import quarry.core.identity.SigningKey;
 import quarry.core.identity.Successions;
 import quarry.core.members.Bulletins;
@@ -372,6 +375,22 @@ public final class Cooperative {
   /** Revokes the key of a member or of one machine. */
   public Charter revoke(Hash key) throws IOException {
     return isRevoked(key.bytes()) ? charter() : amend(body -> body.addRevoked(key.bytes()));
+  }
+
+  /** Signs for that owner the cancellation of one job, in a way that names the operator. */
+  public Signer stopper(Hash job, Identity owner, String reason) throws IOException {
+    String name = owner.ownerName();
+    Ed25519Key key =
+        Stream.concat(
+                Stream.of(currentKeyOf(name)),
+                state.getEarlierRootSeedsList().stream().map(seed -> derivedKey(seed, name)))
+            .filter(it -> it.publicKey().equals(owner.owner().key()))
+            .findFirst()
+            .orElseThrow(() ->
+                new IOException(
+                    "%s cannot sign for %s: the member is revoked, or that folder is an old copy or another cooperative's"
+                        .formatted(folder, name)));
+    return OperatorStop.signer(root, charter(), key, name, job, reason);
   }
 
   /** Ends the shunning that these lie proofs caused. */

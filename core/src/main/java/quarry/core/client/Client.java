@@ -277,10 +277,15 @@ public final class Client {
    * first. If it is still running, the cancellation is not decided, but may yet be.
    */
   public void cancel(Hash id, Consumer<Answer<JobStatus>> done) {
+    cancel(id, signer, done);
+  }
+
+  /** The same, signed by another than this machine. The operator can sign for any owner. */
+  public void cancel(Hash id, Signer forOwner, Consumer<Answer<JobStatus>> done) {
     follow(
         ClientRequest.Find.newBuilder()
             .setJobId(id.bytes())
-            .setCancellation(signer.sign(Statements.cancellation(id)))
+            .setCancellation(forOwner.sign(Statements.cancellation(id)))
             .build(),
         CANCEL_WAIT_MS,
         done);
@@ -597,8 +602,7 @@ public final class Client {
 
   private void askGrid(
       ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done) {
-    new JobPoller(gatewayRotation, trust, signer.identity().owner(), request, waitMs, done)
-        .start(limitMs);
+    new JobPoller(gatewayRotation, trust, request, waitMs, done).start(limitMs);
   }
 
   private static String mistyped(String id) {

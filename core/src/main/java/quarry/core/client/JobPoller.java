@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.FactSources;
 import quarry.core.facts.Facts;
-import quarry.core.identity.OwnerId;
+import quarry.core.identity.Identity;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
@@ -29,7 +29,6 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   private static final long SECOND_WORD_MS = 1_000;
 
   private final Trust trust;
-  private final OwnerId self;
   private final ClientRequest.Find request;
   private final Hash id;
   private final long untilMs;
@@ -43,13 +42,11 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   JobPoller(
       GatewayRotation rotation,
       Trust trust,
-      OwnerId self,
       ClientRequest.Find request,
       long waitMs,
       Consumer<Answer<JobStatus>> done) {
     super(rotation, done);
     this.trust = trust;
-    this.self = self;
     this.request = request;
     id = Hash.from(request.getJobId());
     untilMs = clock.nowMs() + waitMs;
@@ -90,7 +87,11 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     Chain chain = Chain.verify(found.getRecord(), trust.signatures());
     Malformed.unless(chain.id().equals(id), "a peer answered for another job");
     unanswered = false;
-    if (request.hasCancellation() && !chain.job().owner().equals(self)) {
+    if (request.hasCancellation()
+        && !chain
+            .job()
+            .owner()
+            .equals(Identity.of(request.getCancellation().getSigner()).owner())) {
       finish(new Answer.Refused<>("only its owner can cancel a job"));
       return;
     }

@@ -1,8 +1,10 @@
 package quarry.core.client;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Conviction;
+import quarry.core.identity.OperatorStop;
 import quarry.core.keepers.record.Chain;
 import quarry.wire.JobListing;
 import quarry.wire.Outcome;
@@ -74,6 +76,12 @@ public record JobStatus(
   /** Whether the bytes of those are at hand. */
   public boolean isWhole() {
     return notFinal == null ? chain.isWhole() : notFinal.isWhole();
+  }
+
+  /** The operator's reason, which may be empty, if it is the operator who has cancelled it. */
+  public Optional<String> stopReason() {
+    return OperatorStop.reasonFor(chain.id(), chain.record().getEnd().getMotion().getCancellation())
+        .map(GatewayRetry::plain);
   }
 
   /** The names of the convicted members. */

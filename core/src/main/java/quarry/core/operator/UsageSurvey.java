@@ -1,17 +1,17 @@
 package quarry.core.operator;
 
+import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -19,22 +19,34 @@ import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
-import quarry.model.Malformed;
 import quarry.wire.GridUsage;
+import quarry.wire.JobCard;
+import quarry.wire.KeptJob;
 import quarry.wire.Message;
+import quarry.wire.Progress;
 import quarry.wire.UsageMessage;
+import quarry.wire.UsageMessage.Report;
 
 /**
- * Asks a bounded sample of the live peers what work they have done, and scales their answers to the
- * grid. The listed and the unlisted are sampled apart, since the first do far more each.
+ * Asks a bounded sample of the live peers for their work, cores, alarms and kept jobs, and scales
+ * the answers to the grid. The always-on peers keep the jobs and the listed ones do far more work
+ * than the rest, so the three kinds are sampled apart.
  */
 public final class UsageSurvey {
   private static final int LISTED_ASKED = 256;
   private static final int UNLISTED_ASKED = 128;
-  private static final int MAX_ROWS = 256;
-  private static final int MAX_NAME_CHARS = 200;
-  private static final String OTHERS = "others";
+
+  /** Of the listed that are not always on, however many are. */
+  private static final int LEAST_ASKED = 64;
+
   private static final long WAIT_MS = 4000;
+  private static final int MAX_REASON_CHARS = 300;
+
+  /** In so long, a member may ask a peer for the bytes of one largest report. */
+  private static final long QUOTA_MS = 60_000;
+
+  /** What a report costs beyond its bytes. */
+  private static final int REPORT_OVERHEAD_BYTES = 1024;
 
   /** Its figures are given again for so long for each peer asked, which bounds the traffic. */
   private static final long FRESH_MS_PER_PEER = 500;
@@ -42,31 +54,62 @@ public final class UsageSurvey {
   /** A survey under way. */
   private static final class Round {
     final List<Consumer<GridUsage>> waiters = new ArrayList<>();
-    final List<Stratum> strata = new ArrayList<>();
-    final Set<PeerId> awaited = new LinkedHashSet<>();
-    final Map<PeerId, UsageMessage.Report> reports = new HashMap<>();
-  }
+    final SurveyTally tally;
 
-  /** Those that were asked, of so many peers. */
-  private record Stratum(List<Member> asked, int size) {}
+    /** With the number of peers that each stands for. */
+    final Map<PeerId, Double> awaited = new LinkedHashMap<>();
+
+    int peers;
+    int asked;
+    long largestBytes;
+
+    Round(long wallMs) {
+      tally = new SurveyTally(wallMs);
+    }
+
+    /** The silent count as nothing, so a grid that is asked whole is not scaled at all. */
+    void await(List<Member> sample, int of) {
+      sample.forEach(it -> awaited.put(it.peer(), (double) of / sample.size()));
+      peers += of;
+      asked += sample.size();
+    }
+  }
 
   private final Env env;
   private final Members members;
+  private final Supplier<Stream<KeptJob>> keptJobs;
   private final ByteQuota answers;
   private Supplier<Map<String, Long>> ownCpuMicros = Map::of;
+  private Supplier<Report> ownState = Report::getDefaultInstance;
   private @Nullable Round round;
   private GridUsage last = GridUsage.getDefaultInstance();
   private long freshUntilMs = Long.MIN_VALUE;
 
-  public UsageSurvey(Env env, Members members) {
+  public UsageSurvey(Env env, Members members, Supplier<Stream<KeptJob>> keptJobs) {
     this.env = env;
     this.members = members;
-    answers = new ByteQuota(env.clock(), 256 << 10, 60_000);
+    this.keptJobs = keptJobs;
+    answers = new ByteQuota(env.clock(), SurveyTally.MAX_REPORT_BYTES, QUOTA_MS);
+  }
+
+  /** What a keeper reports of a running job. */
+  public static KeptJob describe(JobCard card, Progress progress) {
+    String reason = progress.getWaitReason();
+    return KeptJob.newBuilder()
+        .setCard(card)
+        .setCores(progress.getRunning())
+        .setWaitReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)))
+        .build();
   }
 
   /** Names the source of this machine's CPU time for each researcher. */
   public void reportFrom(Supplier<Map<String, Long>> cpuMicros) {
     ownCpuMicros = cpuMicros;
+  }
+
+  /** Names the source of this machine's cores and alarms. */
+  public void reportStateFrom(Supplier<Report> state) {
+    ownState = state;
   }
 
   /** Calls back once, within seconds. */
@@ -80,16 +123,12 @@ public final class UsageSurvey {
   }
 
   public void receive(Identity from, UsageMessage message) {
+    Double weight = round == null ? null : round.awaited.get(from.peer());
     if (!message.hasReport()) {
       answer(from);
-    } else if (round != null && round.awaited.contains(from.peer())) {
-      Map<String, Long> rows = message.getReport().getCpuMsByResearcherMap();
-      Malformed.unless(
-          rows.size() <= MAX_ROWS
-              && rows.entrySet().stream()
-                  .allMatch(it -> it.getKey().length() <= MAX_NAME_CHARS && it.getValue() >= 0),
-          "a report of usage is too large");
-      round.reports.put(from.peer(), message.getReport());
+    } else if (round != null && weight != null) {
+      round.tally.add(from, message.getReport(), weight);
+      round.largestBytes = Math.max(round.largestBytes, message.getReport().getSerializedSize());
       round.awaited.remove(from.peer());
       if (round.awaited.isEmpty()) {
         end(round);
@@ -106,28 +145,39 @@ public final class UsageSurvey {
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .forEach(it ->
             rows.merge(
-                rows.size() < MAX_ROWS - 1 ? it.getKey() : OTHERS,
+                rows.size() < SurveyTally.MAX_ROWS - 1 ? it.getKey() : SurveyTally.OTHERS,
                 it.getValue() / 1000,
                 Long::sum));
-    var report = UsageMessage.Report.newBuilder().putAllCpuMsByResearcher(rows).build();
-    answers.charge(asker.owner(), 1024L + report.getSerializedSize());
+    Report.Builder report = ownState.get().toBuilder().putAllCpuMsByResearcher(rows);
+    int bytes = REPORT_OVERHEAD_BYTES + report.build().getSerializedSize();
+    for (KeptJob job :
+        keptJobs.get().sorted(Comparator.comparingLong(KeptJob::getCores).reversed()).toList()) {
+      int more = CodedOutputStream.computeMessageSize(Report.JOBS_FIELD_NUMBER, job);
+      if (bytes + more <= SurveyTally.MAX_REPORT_BYTES) {
+        bytes += more;
+        report.addJobs(job);
+      }
+    }
+    answers.charge(asker.owner(), bytes);
     send(asker.peer(), UsageMessage.newBuilder().setReport(report));
   }
 
   private Round begin() {
-    Round begun = new Round();
+    Round begun = new Round(env.clock().wallMs());
     List<Member> listed = new ArrayList<>(members.all());
     Collections.shuffle(listed, env.random());
-    begun.strata.add(new Stratum(listed.stream().limit(LISTED_ASKED).toList(), listed.size()));
+    for (boolean alwaysOn : new boolean[] {true, false}) {
+      List<Member> kind = listed.stream().filter(it -> it.isAlwaysOn() == alwaysOn).toList();
+      int most = Math.max(LEAST_ASKED, LISTED_ASKED - begun.asked);
+      begun.await(kind.stream().limit(most).toList(), kind.size());
+    }
     if (members.size() > listed.size()) {
       Set<PeerId> keys = listed.stream().map(Member::peer).collect(Collectors.toSet());
-      begun.strata.add(
-          new Stratum(
-              members.sample(UNLISTED_ASKED, it -> !keys.contains(it.peer())),
-              members.size() - listed.size()));
+      begun.await(
+          members.sample(UNLISTED_ASKED, it -> !keys.contains(it.peer())),
+          members.size() - listed.size());
     }
-    begun.strata.forEach(stratum -> stratum.asked().forEach(it -> begun.awaited.add(it.peer())));
-    begun.awaited.forEach(peer -> send(peer, UsageMessage.newBuilder()));
+    begun.awaited.keySet().forEach(peer -> send(peer, UsageMessage.newBuilder()));
     env.clock().after(WAIT_MS, () -> end(begun));
     return begun;
   }
@@ -137,34 +187,11 @@ public final class UsageSurvey {
       return;
     }
     round = null;
-    Map<String, Double> byResearcher = new TreeMap<>();
-    Map<String, Double> byCampus = new TreeMap<>();
-    for (Stratum stratum : ended.strata) {
-      for (Member member : stratum.asked()) {
-        // The silent count as nothing, so a grid that is asked whole is not scaled at all.
-        double secondsPerMs = stratum.size() / 1000.0 / stratum.asked().size();
-        ended
-            .reports
-            .getOrDefault(member.peer(), UsageMessage.Report.getDefaultInstance())
-            .getCpuMsByResearcherMap()
-            .forEach((researcher, cpuMs) -> {
-              double seconds = (double) cpuMs * secondsPerMs;
-              boolean hasRow =
-                  byResearcher.size() < 16 * MAX_ROWS || byResearcher.containsKey(researcher);
-              byResearcher.merge(hasRow ? researcher : OTHERS, seconds, Double::sum);
-              byCampus.merge(member.identity().campus(), seconds, Double::sum);
-            });
-      }
-    }
-    last =
-        GridUsage.newBuilder()
-            .putAllCpuSByResearcher(byResearcher)
-            .putAllCpuSByCampus(byCampus)
-            .setPeers(ended.strata.stream().mapToInt(Stratum::size).sum())
-            .setPeersReporting(ended.reports.size())
-            .build();
-    freshUntilMs =
-        env.clock().nowMs() + FRESH_MS_PER_PEER * (ended.reports.size() + ended.awaited.size());
+    last = ended.tally.sum().setPeers(ended.peers).setPeersAsked(ended.asked).build();
+    // A keeper of many jobs would not answer sooner.
+    long quotaMs =
+        QUOTA_MS * (ended.largestBytes + REPORT_OVERHEAD_BYTES) / SurveyTally.MAX_REPORT_BYTES;
+    freshUntilMs = env.clock().nowMs() + Math.max(FRESH_MS_PER_PEER * ended.asked, quotaMs);
     ended.waiters.forEach(it -> it.accept(last));
   }
 

@@ -26,6 +26,7 @@ import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.peer.Daemon;
+import quarry.peer.client.Overview;
 import quarry.peer.client.UsageJson;
 import quarry.peer.keys.CampusNames;
 import quarry.wire.GridUsage;
@@ -40,7 +41,10 @@ record GridRoutes(
   List<Route> routes() {
     return List.of(
         Route.get("/v1/grid", _ -> grid()),
-        Route.get("/v1/usage", _ -> usage()),
+        Route.get("/v1/usage", _ -> Reply.json(UsageJson.of(survey()))),
+        Route.get(
+            "/v1/overview",
+            _ -> Reply.json(new Overview(survey(), daemon.profile().trust()).json())),
         Route.get("/v1/peers", this::peers, "campus", "search", "offline", "offset", "limit"));
   }
 
@@ -97,16 +101,13 @@ record GridRoutes(
     return Reply.json(object);
   }
 
-  private Reply usage() {
+  private GridUsage survey() {
     CompletableFuture<Optional<GridUsage>> coming = new CompletableFuture<>();
     daemon.execute(peer -> peer.usage().take(it -> coming.complete(Optional.of(it))));
-    return Reply.json(
-        UsageJson.of(
-            coming
-                .completeOnTimeout(Optional.empty(), USAGE_SECONDS, TimeUnit.SECONDS)
-                .join()
-                .orElseThrow(
-                    () -> new Problem(Problem.Kind.NO_ANSWER, "the peer did not answer"))));
+    return coming
+        .completeOnTimeout(Optional.empty(), USAGE_SECONDS, TimeUnit.SECONDS)
+        .join()
+        .orElseThrow(() -> new Problem(Problem.Kind.NO_ANSWER, "the peer did not answer"));
   }
 
   private Reply peers(Request request) throws IOException {
@@ -155,7 +156,7 @@ record GridRoutes(
 
   private static boolean matches(Member member, String search) {
     return member.identity().ownerName().toLowerCase(Locale.ROOT).contains(search)
-        || member.identity().campus().toLowerCase(Locale.ROOT).equals(search)
+        || member.identity().campus().toLowerCase(Locale.ROOT).contains(search)
         || member.presence().address().contains(search);
   }
 

@@ -8,10 +8,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Map;
-import java.util.Properties;
 import quarry.peer.Daemon;
+import quarry.peer.client.Alarms;
 import quarry.wire.VolunteerStatus;
 
 /** The peer's counters and gauges in Prometheus's text format. */
@@ -20,22 +19,12 @@ final class Prometheus {
 
   private Prometheus() {}
 
-  /** Each alarm's help text, by its name. */
-  static Properties alarms() throws IOException {
-    try (InputStream in = Prometheus.class.getResourceAsStream("alarms.txt")) {
-      Properties alarms = new Properties();
-      alarms.load(in);
-      return alarms;
-    }
-  }
-
   static Reply scrape(Daemon daemon) throws IOException {
     VolunteerStatus status = daemon.volunteer().status();
     Map<String, Long> counters = daemon.metrics().counters();
     counters.put("peer_tasks", status.getTotals().getTasks());
     // Prometheus sees no rise in a counter whose first sample is already 1.
-    Properties alarms = alarms();
-    alarms.stringPropertyNames().forEach(name -> counters.putIfAbsent(name, 0L));
+    Alarms.MEANINGS.keySet().forEach(name -> counters.putIfAbsent(name, 0L));
     Map<String, Long> gauges = daemon.metrics().gauges();
     gauges.put("peer_steps_running", (long) status.getRunningSteps());
     Runtime jvm = Runtime.getRuntime();
@@ -45,7 +34,7 @@ final class Prometheus {
         all.metricSnapshot(
             CounterSnapshot.builder()
                 .name(PREFIX + name)
-                .help(alarms.getProperty(name))
+                .help(Alarms.MEANINGS.get(name))
                 .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
                 .build()));
     gauges.forEach((name, value) ->

@@ -27,6 +27,7 @@ final class Resources {
         "page.js",
         "campuses.js",
         "usage.js",
+        "overview.js",
         "jobs.js",
         "list.js",
         "job.js",

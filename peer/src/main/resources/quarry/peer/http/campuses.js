@@ -15,6 +15,8 @@ const GOLDEN_ANGLE = 137.5;
 const places = new Map();
 let listing = { search: "", limit: FIRST_FOUND };
 let offline = false;
+/** Once the button has been pressed, an empty search lists everyone. */
+let listsAll = false;
 
 /** A campus keeps its colour for as long as the page is open. */
 export function toneOf(campus) {
@@ -109,6 +111,7 @@ const drawFound = (found) => [
 /** Turns the search to the peers that have left or gone silent, or back. */
 export function toggleOffline() {
   offline = !offline;
+  listsAll = true;
   byId("offline").textContent = offline ? "Who is here" : "Who has left";
 }
 
@@ -119,6 +122,6 @@ export async function findPeers() {
   await new Promise((resolve) => setTimeout(resolve, TYPING_PAUSE_MS));
   if (search !== typed()) return;
   if (search !== listing.search) listing = { search, limit: FIRST_FOUND };
-  const found = (asked || search) && (await call(`peers?${new URLSearchParams({ ...listing, offline: asked })}`));
+  const found = (listsAll || search) && (await call(`peers?${new URLSearchParams({ ...listing, offline: asked })}`));
   if (search === typed() && asked === offline) show("found", [found, asked], () => found && drawFound(found));
 }

@@ -104,8 +104,10 @@ async function cancel() {
   redraw();
 }
 
+const stopperOf = (status) => (status.stopped_by ? ` by the ${status.stopped_by}${status.stop_reason && ` (${status.stop_reason})`}` : "");
+
 function drawEnd(status) {
-  if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
+  if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled${stopperOf(status)}. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
   if (status.state === "done") return [...drawValue(status, redraw), note(assuranceOf(status))];
   return [
     drawFailure(status),

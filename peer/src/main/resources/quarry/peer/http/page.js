@@ -6,6 +6,7 @@ import { byId } from "./dom.js";
 import { listPeriodMs, refreshList, refreshStatuses } from "./jobs.js";
 import { startLimits } from "./limits.js";
 import { maySubmit, showMachine, togglePause } from "./machine.js";
+import { showOverview } from "./overview.js";
 import { field, show } from "./screen.js";
 import "./taps.js";
 import { showUsage } from "./usage.js";
@@ -32,6 +33,7 @@ async function every(periodMs, action) {
 }
 
 byId("pause").addEventListener("click", togglePause);
+byId("look").addEventListener("click", showOverview);
 byId("survey").addEventListener("click", showUsage);
 startLimits(showMachine);
 byId("offline").addEventListener("click", () => {

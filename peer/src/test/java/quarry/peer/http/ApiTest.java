@@ -56,6 +56,7 @@ import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.TestCooperative;
+import quarry.peer.client.Alarms;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.JobJson;
@@ -806,6 +807,7 @@ class ApiTest {
   void peersComeInPagesAndMetricsAsPrometheusText() {
     assertThat(api.get(200, "/v1/grid").at("/campuses/0/peers").asInt()).isEqualTo(3);
     assertThat(api.get(200, "/v1/usage").get("peers_reporting").asInt()).isEqualTo(3);
+    assertThat(api.get(200, "/v1/overview").get("peers_reporting").asInt()).isEqualTo(3);
     assertThat(api.get(200, "/v1/peers?offset=1&limit=1").findValuesAsString("owner"))
         .containsExactly("owner1");
     assertThat(api.get(200, "/v1/peers?campus=south").get("total").asInt()).isZero();
@@ -822,7 +824,7 @@ class ApiTest {
     String rules = Files.readString(Path.of(System.getProperty("quarry.root"), "docs/alerts.yml"));
     assertThat(
             Pattern.compile("quarry_(\\w+)_total").matcher(rules).results().map(it -> it.group(1)))
-        .containsExactlyInAnyOrderElementsOf(Prometheus.alarms().stringPropertyNames());
+        .containsExactlyInAnyOrderElementsOf(Alarms.MEANINGS.keySet());
   }
 
   @Test
