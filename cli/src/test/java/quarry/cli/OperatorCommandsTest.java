@@ -275,10 +275,19 @@ class OperatorCommandsTest {
   void anAlarmAndAPauseOfOneMachineAreSeenFromAnother() throws Exception {
     Path peer = dir.resolve("peer-2");
     quarry("pause", "--profile", peer).expect(Exit.OK);
+    Instant began = Instant.now();
     Path limits = Files.writeString(peer.resolve("limits.txt"), "cores=many\n");
     try {
       await(() -> member("alarms", "--json").json().at("/cores/paused").asInt() == 1);
-      await(() -> member("alarms").out().contains("Raised by owner-2"));
+      // The latest comes first. Peers also warn while the grid is starting.
+      await(() ->
+          !Instant.parse(
+                  member("alarms", "--json")
+                      .json()
+                      .at("/alarms/0/last")
+                      .asString(Instant.EPOCH.toString()))
+              .isBefore(began));
+      assertThat(member("alarms").out()).containsPattern("peer_warnings on .*\\n.*\\n.*owner-2");
     } finally {
       Files.delete(limits);
       quarry("resume", "--profile", peer).expect(Exit.OK);

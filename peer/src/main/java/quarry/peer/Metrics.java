@@ -19,6 +19,7 @@ import quarry.peer.net.Bugs;
 /** A peer's counters, gauges and recent events. Any thread may read or write them. */
 public final class Metrics implements Monitor {
   private static final int EVENTS_KEPT = 256;
+  private static final Duration ALARMS_KEPT = Duration.ofDays(1);
   private static final int MAX_DETAIL_LENGTH = 4000;
 
   /** Something that an operator may want to read. */
@@ -83,11 +84,12 @@ public final class Metrics implements Monitor {
     return snapshot(gauges);
   }
 
-  /** How long ago each alarm was last raised, if it ever was. */
+  /** How long ago each alarm of the last day was last raised. */
   public Map<String, Long> alarmAgesMs() {
     Map<String, Long> ages = new TreeMap<>();
     lastAlarms.forEach((name, last) ->
         ages.put(name, Math.max(0, Duration.between(last, Instant.now()).toMillis())));
+    ages.values().removeIf(ms -> ms > ALARMS_KEPT.toMillis());
     return ages;
   }
 

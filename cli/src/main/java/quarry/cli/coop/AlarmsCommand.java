@@ -13,7 +13,7 @@ import quarry.peer.client.GridClient;
 import quarry.peer.client.Overview;
 
 /** {@code quarry alarms}. */
-@Command(description = "Show the alarms that the live peers have raised since they started.")
+@Command(description = "Show the alarms that the live peers have raised in the last day.")
 public final class AlarmsCommand implements Callable<Integer> {
   @Mixin private GridOptions grid;
   @Mixin private Output output;

@@ -36,7 +36,7 @@ public final class Overview {
       boolean confirmed) {}
 
   /**
-   * An event that machines have had since they started.
+   * An event that machines have had in the last day.
    *
    * @param members the owners of some of them
    */
