@@ -1,5 +1,6 @@
 package quarry.cli.volunteer;
 
+import com.sun.security.auth.module.NTSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -144,8 +145,13 @@ enum ServiceManager {
                 .collect(Collectors.joining()));
   }
 
-  /** RestartOnFailure covers only a failure to start, so a timer starts a peer that has crashed. */
+  /**
+   * RestartOnFailure covers only a failure to start, so a timer starts a peer that has crashed. A
+   * priority above 4 would also slow its disk or page it out, while other peers wait for its votes.
+   */
   private static String scheduledTask(List<String> command) {
+    // Task Scheduler may not find a user by the bare name.
+    String user = Platform.current() == Platform.WINDOWS ? new NTSystem().getUserSID() : "SID";
     // A Windows path holds no quotation mark, and a normalised one does not end in a backslash.
     String arguments =
         command.stream().skip(1).map(word -> "\"" + word + "\"").collect(Collectors.joining(" "));
@@ -166,14 +172,14 @@ enum ServiceManager {
         <DisallowStartIfOnBatteries>false</DisallowStartIfOnBatteries>
         <StopIfGoingOnBatteries>false</StopIfGoingOnBatteries>
         <ExecutionTimeLimit>PT0S</ExecutionTimeLimit>
-        <Priority>8</Priority>
+        <Priority>4</Priority>
       </Settings>
       <Actions Context="User">
         <Exec><Command>"%2$s"</Command><Arguments>%3$s</Arguments></Exec>
       </Actions>
     </Task>
     """
-        .formatted(xml(System.getProperty("user.name")), xml(command.getFirst()), xml(arguments));
+        .formatted(xml(user), xml(command.getFirst()), xml(arguments));
   }
 
   /** As plain ASCII, so that no reader has to guess the file's encoding. */

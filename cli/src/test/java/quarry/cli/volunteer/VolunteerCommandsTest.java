@@ -288,6 +288,7 @@ class VolunteerCommandsTest {
       assertThat(parser.parse(new ByteArrayInputStream(xml)).getDocumentElement().getTextContent())
           .contains(path);
     }
+    assertThat(ServiceManager.WINDOWS.definition("peer", command)).contains("<Priority>4<");
     assertThat(quarry(0, "service", "show")).contains(profile.folder().toString());
     assertThat(quarry(2, "service", "remove")).contains("no service is installed");
   }

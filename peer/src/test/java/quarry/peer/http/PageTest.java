@@ -359,6 +359,29 @@ class PageTest {
   }
 
   @Test
+  void whoIsHereListsEveryoneAndAPartOfACampusFindsIt() {
+    click("offline");
+    await("#found", "0 peers offline");
+    click("offline");
+    await("#found", "30,000 peers found");
+    browser.findElement(By.id("search")).sendKeys("PUS 3");
+    await("#found", "%,d peers found".formatted(everyone.sizeOf("campus 3")));
+  }
+
+  @Test
+  void theGridsJobsAndCoresAreShownOnRequest() throws IOException {
+    String id = api.save(job("Tree", "watched", "binary", 100_000, 20));
+    grid.daemons.getLast().metrics().event("disk_writes_failed", "full");
+    eventually(
+        "the job is listed",
+        () -> api.get(200, "/v1/overview").toString().matches(".*watched.*disk_writes_failed.*"));
+    click("look");
+    await("#overview", id.substring(0, 10));
+    assertThat(text("#overview")).contains("owner0", "watched", "Cores at work", "1 machine");
+    api.post(200, "/v1/jobs/" + id + "/cancel");
+  }
+
+  @Test
   void aFailedClickIsForgottenOnceThePeerAnswersAgain() {
     intercept(
         "v1/peers",

@@ -269,6 +269,15 @@ class SubmissionTest {
   }
 
   @Test
+  void oneFullDiskOfEightIsNamed() {
+    Bench bench = new Bench(1, 8).start();
+    Station full = bench.stations.getLast();
+    full.machine.disk().setFull(true);
+    assertThat(busy(bench.submit(bench.client(), bench.draft())).reason())
+        .contains("only 7 have room", "machine of " + full.machine.identity().ownerName());
+  }
+
+  @Test
   void disksThatFillAfterTheJobIsSignedPutItOffUntilThereIsRoom() {
     for (int filled : new int[] {4, 7}) {
       Bench bench = new Bench(1, 16).start();

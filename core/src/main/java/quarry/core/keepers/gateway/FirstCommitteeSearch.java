@@ -231,8 +231,29 @@ final class FirstCommitteeSearch {
     if (timeIsUp && answers.size() < faultTolerance.size()) {
       tooFew(answers.size());
     } else if (timeIsUp || candidates.size() - refusals.size() < faultTolerance.size()) {
-      gatewayRequest.answer(ClientReply.newBuilder().setBusy(commonest(refusals)));
+      gatewayRequest.answer(ClientReply.newBuilder().setBusy(explain(refusals)));
     }
+  }
+
+  /** A keeper words its refusal as if all refused. If hardly any other does, it is the cause. */
+  private Busy explain(List<Busy> refusals) {
+    Busy busy = commonest(refusals);
+    if (busy.getCause() != Busy.Cause.DISK_FULL || candidates.size() < 4 * refusals.size()) {
+      return busy;
+    }
+    List<String> names =
+        closest.stream()
+            .filter(it -> answers.containsKey(it.peer()) && !seats.containsKey(it.peer()))
+            .map(it -> it.identity().ownerName())
+            .toList();
+    return busy.toBuilder()
+        .setReason(
+            "the job needs keepers of %d different members, and only %d have room for it. The machine of %s has none: ask its volunteer for more disk, or the operator for more members"
+                .formatted(
+                    faultTolerance.size(),
+                    candidates.size() - refusals.size(),
+                    String.join(" and ", names)))
+        .build();
   }
 
   private static Busy commonest(List<Busy> refusals) {
