@@ -15,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+import tracemalloc
 import weakref
 import zipfile
 from collections import namedtuple
@@ -133,6 +134,21 @@ class ClientTest(GridCase):
             self.assertEqual(list(sweep), [0, 1] * 350)
             self.assertEqual(sorted(sweep.as_completed()), list(enumerate([0, 1] * 350)))
         self.assertEqual(list(self.client.map(FIB, [])), [])
+
+    def test_map_holds_one_large_value_at_a_time(self):
+        source = self.scratch / "Wide.java"
+        source.write_text("""import quarry.api.*;
+            public record Wide(int n) implements Task<String> {
+              public Step<String> run() { return Step.done("é\\"]".repeat(100_000 + n)); }
+            }""")
+        sweep = self.client.map(source, range(100))
+        self.client.job(sweep.id).result(PATIENCE_S)
+        tracemalloc.start()
+        self.addCleanup(tracemalloc.stop)
+        for n, value in enumerate(sweep):
+            self.assertTrue(value == 'é"]' * (100_000 + n))
+        self.assertEqual(n, 99)
+        self.assertLess(tracemalloc.get_traced_memory()[1], 16 << 20)
 
     def test_map_names_a_bad_row_and_raises_a_failed_one(self):
         with self.assertRaisesRegex(quarry.Refused, "row 1: Logistic's parameter rate"):

@@ -5,6 +5,8 @@ import json
 import math
 import os
 import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -41,6 +43,14 @@ def _integer(digits: str) -> int:
 def _real(text: str) -> float | Decimal:
     # With numbers=typed, only a BigDecimal is written with a small "e".
     return Decimal(text) if "e" in text else float(text)
+
+
+DECODER = json.JSONDecoder(parse_int=_integer, parse_float=_real)
+
+
+def _whole(response: http.client.HTTPResponse) -> dict[str, Any]:
+    reply: dict[str, Any] = DECODER.decode(response.read().decode())
+    return reply
 
 
 class UploadLost(NoAnswer):
@@ -83,13 +93,15 @@ class Peer:
         key: str | None = None,
         deadline: float = math.inf,
         work_s: float = 0,
+        read: Callable[[http.client.HTTPResponse], dict[str, Any]] = _whole,
     ) -> dict[str, Any]:
         """Only a peer that still shows life is waited for beyond the deadline."""
         if len(path) + len(quote(key or "")) > _MAX_HEAD_CHARS:
             raise Refused("a job's reference, a key or a campus cannot be that long")
         try:
-            status, text = self._send(method, path, body, key, deadline, work_s)
-            reply: dict[str, Any] = json.loads(text, parse_int=_integer, parse_float=_real)
+            with self._send(method, path, body, key, deadline, work_s) as response:
+                status = response.status
+                reply = (read if status < 300 else _whole)(response)
         except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
             raise NoAnswer(
                 f"no peer answers for {self._profile}; `quarry peer` starts one ({error})"
@@ -105,6 +117,7 @@ class Peer:
         kinds = {401: NoAnswer, 404: NotFound, 500: QuarryError, 504: NoAnswer}
         raise kinds.get(status, Refused)(message)
 
+    @contextmanager
     def _send(
         self,
         method: str,
@@ -113,7 +126,7 @@ class Peer:
         key: str | None,
         deadline: float,
         work_s: float,
-    ) -> tuple[int, bytes]:
+    ) -> Iterator[http.client.HTTPResponse]:
         # Read afresh, as a restart changes both; the token first, as the peer writes it last.
         token = (self._profile / "http-token").read_text().strip()
         address = urlsplit((self._profile / "http-url").read_text().strip()).netloc
@@ -123,7 +136,6 @@ class Peer:
         connection = connect(address, deadline, work_s)
         try:
             connection.request(method, f"/v1/{path}", body, headers)
-            response = connection.getresponse()
-            return response.status, response.read()
+            yield connection.getresponse()
         finally:
             connection.close()

@@ -1,18 +1,22 @@
 """The results of one job that has a task for each of many rows."""
 
 import json
+import tempfile
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sized
 from concurrent.futures import CancelledError
+from contextlib import contextmanager
+from functools import partial
 from itertools import repeat
 from typing import Any
 
-from . import _upload, _values
+from . import _page, _upload, _values
 from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
 from .job import READING, heed_convicted
 
 _PAGE_ROWS = 100_000
+_IN_MEMORY_BYTES = 4 << 20
 _FIRST_WAIT_S = 2
 _LONGEST_WAIT_S = 15
 _PAUSE_AFTER_SILENCE_S = 1
@@ -96,7 +100,7 @@ class Sweep:
     """A saved sweep. Iterating gives each row's value in order, as soon as it is certified.
 
     A row that failed raises `JobFailed`, or with `return_exceptions` gives it as its value.
-    Each iteration starts from the first row, and holds only a page of values.
+    Each iteration starts from the first row, and holds one value at a time.
     """
 
     def __init__(
@@ -149,18 +153,18 @@ class Sweep:
                 start, waits = 0, True
                 continue
             wait_s = min(_FIRST_WAIT_S + (time.monotonic() - began) / 10, _LONGEST_WAIT_S)
-            page = self._page(offset, wait_s if waits else 0)
-            # The first page of a pass says whether a later pass can find more.
-            reply = {**page, "parts": ()} if start == 0 else reply
-            heed_convicted(self.id, page.get("convicted", []), self._accepts_convicted)
-            start, waits = offset + _PAGE_ROWS, False
-            for expected, part in enumerate(page.pop("parts"), offset):
-                index = part["index"]
-                if in_order and index != expected:
-                    break
-                if not given[index]:
-                    given[index] = 1
-                    yield index, self._value(index, part["value"])
+            with self._page(offset, wait_s if waits else 0) as page:
+                # The first page of a pass says whether a later pass can find more.
+                reply = page if start == 0 else reply
+                heed_convicted(self.id, page.get("convicted", []), self._accepts_convicted)
+                start, waits = offset + _PAGE_ROWS, False
+                for expected, part in enumerate(page.pop("parts"), offset):
+                    index = part["index"]
+                    if in_order and index != expected:
+                        break
+                    if not given[index]:
+                        given[index] = 1
+                        yield index, self._value(index, part["value"])
             if in_order and 0 <= given.find(0, offset) < start:
                 start = self._rows
         if reply.get("not_final"):
@@ -169,17 +173,24 @@ class Sweep:
                 " since its keepers cannot decide its end for now"
             )
 
-    def _page(self, offset: int, wait_s: float) -> dict[str, Any]:
+    @contextmanager
+    def _page(self, offset: int, wait_s: float) -> Iterator[dict[str, Any]]:
         """A saved job outlasts any silence, and so does this."""
         query = f"offset={offset}&limit={_PAGE_ROWS}&wait={wait_s:.1f}&{READING}"
         query += "&not_final=false" if self._final else ""
-        while True:
+        path = f"jobs/{self.id}/partial?{query}"
+        with tempfile.SpooledTemporaryFile(_IN_MEMORY_BYTES) as file:
+            while True:
+                try:
+                    read = partial(_page.read, file=file)
+                    page = self._peer.call_once("GET", path, work_s=FETCHING_S, read=read)
+                    break
+                except (Busy, NoAnswer):
+                    time.sleep(_PAUSE_AFTER_SILENCE_S)
             try:
-                return self._peer.call_once(
-                    "GET", f"jobs/{self.id}/partial?{query}", work_s=FETCHING_S
-                )
-            except (Busy, NoAnswer):
-                time.sleep(_PAUSE_AFTER_SILENCE_S)
+                yield page
+            except json.JSONDecodeError:
+                time.sleep(_PAUSE_AFTER_SILENCE_S)  # It was cut short. A later pass gets the rest.
 
     def _require_running(self, reply: dict[str, Any]) -> None:
         if reply["state"] == "cancelled":

@@ -241,6 +241,44 @@ class SweepTest {
   }
 
   @Test
+  void onlyAddedAndFailedRowsRunAgainAndTheJobHasThemAll() throws IOException {
+    Path job =
+        Files.writeString(
+            folder.resolve("Spread.java"),
+            """
+            import quarry.api.*;
+            public record Spread(int size, int tasks) implements Task<String> {
+              public Step<String> run() {
+                String text = Inputs.text("mark") + "x".repeat(size);
+                return Step.all(tasks, i -> () -> Step.done(i)).then(all -> Step.done(text));
+              }
+            }
+            """);
+    Path mark = Files.writeString(folder.resolve("mark"), "a");
+    String rows = "1,5000\n300000,5000\n-1,0\n" + "2,1\n".repeat(40);
+    Files.writeString(table(), "size,tasks\n" + rows);
+    sweep(job, "--input", mark).expect(Exit.FAILED);
+    String earlier = Files.readString(values());
+
+    Files.writeString(values(), earlier.replace("axx,", "edited,"));
+    Files.writeString(table(), "size,tasks\n3,1\n" + rows);
+    Shell added = sweep(job, "--input", mark, "--json").expect(Exit.FAILED);
+    assertThat(added.err()).contains("from the last sweep: 42.", "failed is number 4");
+    assertThat(values()).hasContent(earlier.replaceFirst("\n", "\n3,1,axxx,\n"));
+    String id = added.text("id");
+    assertThat(ask("result", id, "--json").json().get("value")).hasSize(44);
+    assertThat(ask("profile", id, "--json").json().get("tasks").asLong()).isLessThan(100);
+    assertThat(ask("replay", id, "--row", 2).out()).contains("ax");
+
+    assertThat(sweep(job, "--input", mark, "--collusion=2").err()).doesNotContain("last sweep");
+    Files.writeString(mark, "b");
+    assertThat(sweep(job, "--input", mark).err()).doesNotContain("last sweep");
+    assertThat(Files.readString(values())).contains("3,1,bxxx,").doesNotContain("ax");
+    Files.delete(values());
+    assertThat(sweep(job, "--input", mark).err()).doesNotContain("last sweep");
+  }
+
+  @Test
   void hiddenInputsAreNamedAndLeftOutUnlessAskedFor() throws IOException {
     Path data = Files.createDirectory(folder.resolve("data"));
     Files.createFile(data.resolve(".env"));

@@ -103,11 +103,12 @@ final class JobSource {
   }
 
   /** {@code tasks} is as for {@link Sweep#prepare}. */
-  JobPackage prepareSweep(InputPacker data, Sweep.Source table, Path tasks, Output output)
+  JobPackage prepareSweep(
+      InputPacker data, Sweep.Source table, Sweep.Memory memory, Path tasks, Output output)
       throws IOException, RefusedJob {
     byte[] jar = Sweep.jarOf(job(), flags.get(), UserFolders.cache());
     try (ProgressBar bar = new ProgressBar("Reading", output)) {
-      return Sweep.prepare(jar, args, data, table, tasks, bar);
+      return Sweep.prepare(jar, args, data, table, memory, tasks, bar);
     }
   }
 

@@ -1,6 +1,7 @@
 package quarry.cli.job;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import de.siegmar.fastcsv.reader.CsvParseException;
@@ -88,6 +89,8 @@ public final class SweepCommand implements Callable<Integer> {
         SweepFolder folder = new SweepFolder(outputFile);
         SweepTable table = new SweepTable(tableFile, folder.table, tableOptions, cellOptions)) {
       client.warm();
+      int collusion = requireNonNullElse(options.collusion(), Draft.DEFAULT_COLLUSION);
+      EarlierRows earlier = new EarlierRows(outputFile, collusion, client, output);
       JobPackage job =
           source.prepareSweep(
               settings.inputs(
@@ -97,14 +100,17 @@ public final class SweepCommand implements Callable<Integer> {
                   it -> folder.input(it, client.resolve(it)),
                   output),
               table,
+              earlier,
               folder.tasks,
               output);
       output.note(table.inWords() + " This is " + job.title() + ".");
+      earlier.tell();
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash id = save(options.draft(job, client), folder, client);
         output.note("Saved as " + id.hex());
-        return follow(id, new Failures.Code(job.jar(), job.inputs()), table, folder, client);
+        return follow(
+            id, new Failures.Code(job.jar(), job.inputs()), table, folder, earlier, client);
       } catch (GridException.NoAnswer e) {
         throw new Problem(Exit.NO_ANSWER, e.getMessage() + ". " + AGAIN);
       }
@@ -217,7 +223,12 @@ public final class SweepCommand implements Callable<Integer> {
   private record Written(PartialResult rest, int early, int rows, int errors, int firstFailed) {}
 
   private int follow(
-      Hash id, Failures.Code code, SweepTable table, SweepFolder folder, GridClient client)
+      Hash id,
+      Failures.Code code,
+      SweepTable table,
+      SweepFolder folder,
+      EarlierRows earlier,
+      GridClient client)
       throws IOException, InterruptedException {
     Path file = folder.rowsSoFar();
     if (!file.equals(outputFile)) {
@@ -253,6 +264,7 @@ public final class SweepCommand implements Callable<Integer> {
     // Last, since a command that is killed before it has reported will be run again.
     if (end.hasValue() && end.chain().hasEnded()) {
       folder.forget();
+      earlier.remember(id);
     }
     return status;
   }

@@ -25,6 +25,9 @@ public final class PlainElements {
   private final Rope elements;
   private @Nullable Iterator<?> settled;
 
+  /** Where in the window the latest value begins. */
+  private int start;
+
   /**
    * Takes the values in a row, without their list's header. Or else it takes a {@linkplain
    * TopJoins#settled settled} list, which it must read whole.
@@ -45,18 +48,25 @@ public final class PlainElements {
       return settled.next();
     }
     while (true) {
-      int start = (int) reader.position();
+      start = (int) reader.position();
       try {
         return reader.readElement();
       } catch (BufferUnderflowException | Malformed cutShort) {
         Malformed.unless(pieces.hasNext(), "a part's value cannot be written out");
-        widen(start);
+        widen();
       }
     }
   }
 
+  /** The next value as it is encoded. The list must not be settled. */
+  public ByteString nextEncoded() {
+    Malformed.unless(!TopJoins.isSettled(elements), "the values are encoded as one");
+    next();
+    return window.substring(start, (int) reader.position());
+  }
+
   /** A value does not say its size. Doubling keeps the reads that fall short in proportion. */
-  private void widen(int start) {
+  private void widen() {
     window = window.substring(start);
     long enough = 2L * window.size();
     do {

@@ -16,9 +16,10 @@ import quarry.model.Hasher;
 
 /**
  * The latest compiled or rewritten jars, by the hash of their sources. Starting javac takes most of
- * a second. A file ends with the hash of the rest, and one that is damaged counts as absent.
+ * a second. Another suffix keeps other small things in the same way. A file ends with the hash of
+ * the rest, and one that is damaged counts as absent.
  */
-record JarCache(Path folder, String suffix) {
+public record JarCache(Path folder, String suffix) {
   private static final int MAX_JARS = 200;
   private static final int HASH_BYTES = 32;
 
@@ -26,7 +27,7 @@ record JarCache(Path folder, String suffix) {
     this(folder, ".jar");
   }
 
-  byte @Nullable [] get(Hash sources) {
+  public byte @Nullable [] get(Hash sources) {
     try {
       byte[] file = Files.readAllBytes(file(sources));
       byte[] jar = Arrays.copyOf(file, Math.max(0, file.length - HASH_BYTES));
@@ -36,7 +37,7 @@ record JarCache(Path folder, String suffix) {
     }
   }
 
-  void put(Hash sources, byte[] jar) {
+  public void put(Hash sources, byte[] jar) {
     try {
       Path partial = Files.createTempFile(Files.createDirectories(folder), "job", ".partial");
       Files.write(partial, withHash(jar), StandardOpenOption.SYNC);

@@ -49,6 +49,10 @@ public record JobPackage(
   /** The one of those that this job needs. */
   @Override
   public String runtime() {
+    return runtimeOf(jar);
+  }
+
+  static String runtimeOf(byte[] jar) {
     return Language.of(jar).map(Language::runtime).orElse(RUNTIME);
   }
 

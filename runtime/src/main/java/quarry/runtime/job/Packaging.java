@@ -150,7 +150,7 @@ public final class Packaging {
     JobPackage job =
         request.getRows().isEmpty()
             ? startOne(jar, inputs, args)
-            : Sweep.start(jar, inputs, args, _ -> tableOf(request), rowTasks);
+            : Sweep.start(jar, inputs, args, _ -> tableOf(request), Sweep.Memory.NONE, rowTasks);
     if (rowTasks.size() > MAX_ROOT_BYTES) {
       throw new RefusedJob("the rows' tasks take more than 100 MiB; use `quarry sweep`");
     } else if (job.root().getBody().size() > MAX_ROOT_BYTES) {

@@ -1,5 +1,8 @@
 package quarry.runtime.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,6 +21,8 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputNames;
@@ -53,6 +58,18 @@ public final class Sweep {
    */
   public interface Source {
     Table open(SequencedMap<String, Class<?>> components) throws IOException;
+  }
+
+  /** Knows the values of rows that have run before. */
+  public interface Memory {
+    Memory NONE = _ -> null;
+
+    /**
+     * Is asked once for each row, in order. Gives the encoded value, or null if the row must run.
+     *
+     * @param row stands for the task, the code, the inputs and the runtime
+     */
+    @Nullable ByteString valueOf(Hash row) throws IOException;
   }
 
   private static final int MAX_ROWS = 10_000_000;
@@ -123,11 +140,12 @@ public final class Sweep {
       List<String> shared,
       InputPacker inputs,
       Source source,
+      Memory memory,
       Path tasks,
       InputPacker.Progress progress)
       throws RefusedJob, IOException {
     try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(tasks))) {
-      JobPackage job = start(jar, inputs.pack(progress), new Row(0, shared), source, out);
+      JobPackage job = start(jar, inputs.pack(progress), new Row(0, shared), source, memory, out);
       InputData all =
           inputs
               .add(JobInputs.LARGE_ROOT, tasks, 0, Files.size(tasks))
@@ -142,13 +160,13 @@ public final class Sweep {
    * Runs job code. The package still lacks what was written to {@code tasks}, as its root's data.
    */
   static JobPackage start(
-      byte[] jar, InputData inputs, Row shared, Source source, OutputStream tasks)
+      byte[] jar, InputData inputs, Row shared, Source source, Memory memory, OutputStream tasks)
       throws RefusedJob, IOException {
     try {
       return OnStepThread.call(() -> {
         try {
           return new Sweep(JobPackage.load(jar, inputs), jar, source, shared)
-              .write(jar, inputs, new RowTasks(tasks));
+              .write(jar, inputs, memory, new RowTasks(tasks));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
@@ -158,10 +176,13 @@ public final class Sweep {
     }
   }
 
-  private JobPackage write(byte[] jar, InputData inputs, RowTasks tasks)
+  private JobPackage write(byte[] jar, InputData inputs, Memory memory, RowTasks tasks)
       throws RefusedJob, IOException {
     double work = 0;
     String first = "";
+    String runtime = JobPackage.runtimeOf(jar);
+    Hash scope =
+        Hasher.of("sweep 1").add(jar).add(runtime.getBytes(UTF_8)).add(inputs.tree()).hash();
     while (table.rows().hasNext()) {
       if (tasks.count() == MAX_ROWS) {
         throw new RefusedJob("a sweep has at most 10 million rows");
@@ -176,8 +197,11 @@ public final class Sweep {
         if (alone.root().getBody().size() > RowTasks.MAX_ROW_BYTES) {
           throw new RefusedJob("its task takes more than 4 MiB: give large data as an input");
         }
-        tasks.add(alone.root());
-        work += alone.workTotal();
+        ByteString known = memory.valueOf(Hasher.of("row 1").add(scope).add(alone.root()).hash());
+        if (known == null || !tasks.addKnown(alone.root(), known)) {
+          tasks.add(alone.root());
+          work += alone.workTotal();
+        }
       } catch (RefusedJob e) {
         throw new RefusedJob("row " + row.number() + ": " + e.getMessage());
       }

@@ -122,6 +122,7 @@ class TopJoinTest {
             List.of(),
             new InputPacker(),
             _ -> table,
+            Sweep.Memory.NONE,
             folder.resolve("tasks"),
             InputPacker.Progress.NONE);
     Outcome outcome = TestJobs.with(TestJobs.load(job), it -> inEveryWay(it, job.root()));
