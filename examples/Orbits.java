@@ -39,7 +39,9 @@ public record Orbits(int clusters, int stars, long steps) implements Task<List<D
       for (long step = 0; step < now; step++) {
         advance();
       }
-      return now < left ? Step.forward(new Segment(places, speeds, left - now)) : Step.done(energy());
+      return now < left
+          ? Step.forward(new Segment(places, speeds, left - now))
+          : Step.done(energy());
     }
 
     /** All that is left, so that each segment adds its own steps to the job's progress. */
