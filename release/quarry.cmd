@@ -12,7 +12,7 @@ rem These are meant for other programs. One that names a collector or a heap wou
 set "JAVA_TOOL_OPTIONS="
 set "JDK_JAVA_OPTIONS="
 set "_JAVA_OPTIONS="
-set "quarry_tuning=-XX:TieredStopAtLevel=1"
+set "quarry_tuning=@%quarry_lib%\command.flags"
 set "quarry_from=-cp"
 set "quarry_class=quarry.cli.Quarry"
 rem These run job code, and -jar also starts the agent that makes hash tables repeatable.

@@ -60,7 +60,9 @@ def load_during(record: list[Event], t0: float, t1: float) -> str:
     if not samples:
         return "load unknown"
     busy = sum(e["busy"] for e in samples) / len(samples)
-    return f"cores {busy:.0%} busy, own lag up to {max(e['lag'] for e in samples):.1f} s"
+    stolen = sum(e.get("stolen", 0) for e in samples) / len(samples)
+    lag = max(e["lag"] for e in samples)
+    return f"cores {busy:.0%} busy, {stolen:.0%} taken by the host, own lag up to {lag:.1f} s"
 
 
 def is_documented(e: Event) -> bool:

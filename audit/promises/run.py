@@ -155,7 +155,7 @@ class Run:
 
     def sample_load(self) -> None:
         mine = {f"cpu{core}" for core in os.sched_getaffinity(0)}
-        last = (0, 0)
+        last = (0, 0, 0)
         while True:
             t0 = self.now()
             time.sleep(1)
@@ -163,8 +163,11 @@ class Run:
             rows = [list(map(int, words[1:9])) for words in lines if words[0] in mine]
             idle, total = sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
             busy = 1 - (idle - last[0]) / max(1, total - last[1])
-            self.write("cpu", busy=round(busy, 2), lag=round(self.now() - t0 - 1, 2))
-            last = idle, total
+            stolen = sum(row[7] for row in rows)
+            shares = dict(busy=busy, stolen=(stolen - last[2]) / max(1, total - last[1]))
+            shares["lag"] = self.now() - t0 - 1
+            self.write("cpu", **{name: round(value, 2) for name, value in shares.items()})
+            last = idle, total, stolen
 
     # The grid.
 

@@ -23,6 +23,7 @@ final class Packager implements AutoCloseable {
           1024,
           List.of(
               "-XX:TieredStopAtLevel=1",
+              "-XX:CICompilerCount=1",
               "-XX:-ShrinkHeapInSteps",
               "-XX:MarkSweepDeadRatio=0",
               "-XX:MaxHeapFreeRatio=50"));
@@ -71,9 +72,24 @@ final class Packager implements AutoCloseable {
       throw new Problem(
           Problem.Kind.TOO_LARGE, "unpacked, the job takes more than 128 MiB; use `quarry submit`");
     }
-    PackagingReply.Root root = starter.call(start, inputs).getRoot();
+    PackagingReply.Root root = starter.call(start, inputs, terms -> rewrite(jar, terms)).getRoot();
     share.take(root.getTask().getBody().size() + root.getRowTasks().size());
     return InstalledRuntime.CURRENT.assemble(jar.toByteArray(), root, inputs, packer);
+  }
+
+  /** This only saves time, so any trouble is left to the starter. */
+  private ByteString rewrite(ByteString jar, ByteString terms)
+      throws IOException, InterruptedException {
+    PackagingRequest request =
+        PackagingRequest.newBuilder()
+            .addCode(PackagingRequest.File.newBuilder().setData(jar))
+            .setRewriteWithout(terms)
+            .build();
+    try {
+      return compiler.call(request, InputData.NONE).getRewritten();
+    } catch (Problem busyOrEnded) {
+      return ByteString.EMPTY;
+    }
   }
 
   private static List<PackagingRequest.File> files(Map<String, byte[]> files) {

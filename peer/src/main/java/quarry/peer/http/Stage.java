@@ -1,5 +1,6 @@
 package quarry.peer.http;
 
+import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,14 +46,24 @@ final class Stage implements AutoCloseable {
     }
   }
 
+  /** Gives the job's rewritten classes without those named, or nothing. */
+  interface Rewriter {
+    ByteString without(ByteString terms) throws IOException, InterruptedException;
+  }
+
   /** {@code inputs} gives what the process asks for meanwhile. */
   PackagingReply call(PackagingRequest request, PayloadReader inputs)
+      throws IOException, InterruptedException {
+    return call(request, inputs, _ -> ByteString.EMPTY);
+  }
+
+  PackagingReply call(PackagingRequest request, PayloadReader inputs, Rewriter rewriter)
       throws IOException, InterruptedException {
     if (!turn.tryLock(QUEUE_LIMIT_S, TimeUnit.SECONDS)) {
       throw Problem.busy("this peer is " + activity + " other jobs", QUEUE_LIMIT_S);
     }
     try {
-      PackagingReply reply = exchange(arm(TIME_LIMIT), request, inputs);
+      PackagingReply reply = exchange(arm(TIME_LIMIT), request, inputs, rewriter);
       arm(IDLE_LIMIT);
       if (reply.hasRefused()) {
         throw new Problem(Kind.REFUSED, reply.getRefused());
@@ -75,7 +86,8 @@ final class Stage implements AutoCloseable {
     }
   }
 
-  private PackagingReply exchange(Process child, PackagingRequest request, PayloadReader inputs)
+  private PackagingReply exchange(
+      Process child, PackagingRequest request, PayloadReader inputs, Rewriter rewriter)
       throws IOException, InterruptedException {
     Duration cpuBefore = cpuOf(child);
     try {
@@ -85,10 +97,14 @@ final class Stage implements AutoCloseable {
         child.getOutputStream().flush();
         PackagingReply reply =
             PackagingReply.parseFrom(Frames.read(in, ChildProtocol.MAX_PACKAGING_BYTES));
-        if (!reply.hasWanted()) {
+        if (!reply.hasWanted() && !reply.hasRewriteWithout()) {
           return reply;
         }
-        next = PackagingRequest.newBuilder().setChunk(inputs.read(reply.getWanted())).build();
+        ByteString answer =
+            reply.hasWanted()
+                ? inputs.read(reply.getWanted())
+                : rewriter.without(reply.getRewriteWithout());
+        next = PackagingRequest.newBuilder().setAnswer(answer).build();
       }
     } catch (UncheckedIOException unreadable) {
       close();

@@ -23,9 +23,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -645,6 +647,24 @@ class ApiTest {
       assertThat(again.get(200, "/v1/jobs").get("total").asInt()).isOne();
     }
     assertThat(DataFolder.erase(member.folder())).isEmpty();
+  }
+
+  @Test
+  void aJobIsRewrittenOnceThoughItsServerRestarts(@TempDir Path cache) throws IOException {
+    Profile member = grid.cooperative.join("rewriter");
+    Set<Object> files = new HashSet<>();
+    for (int n = 5; n <= 6; n++) {
+      try (WebServer own =
+          WebServer.start(grid.daemons.getFirst(), member, WebServer.LOOPBACK, cache)) {
+        new Caller(own).save(job("Fib", "", n));
+      }
+      try (var kept = Files.newDirectoryStream(cache, "*.rewritten")) {
+        for (Path file : kept) {
+          files.add(List.of(file, Files.getLastModifiedTime(file)));
+        }
+      }
+    }
+    assertThat(files).hasSize(1);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import quarry.model.inputs.InputData;
 import quarry.runtime.confine.Confinement;
 import quarry.runtime.sandbox.Rewritten;
+import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.worker.ChildProtocol;
 import quarry.runtime.worker.Frames;
 import quarry.runtime.worker.HeapTrimmer;
@@ -40,8 +42,11 @@ import quarry.wire.Payload;
 public final class Packaging {
   private static final int MAX_ROOT_BYTES = 100 << 20;
 
+  /** They pass through the peer's memory. */
+  private static final int MAX_REWRITTEN_BYTES = 16 << 20;
+
   private static final OutputStream OUT = new FileOutputStream(FileDescriptor.out);
-  private static final BlockingQueue<ByteString> CHUNKS = new LinkedBlockingQueue<>();
+  private static final BlockingQueue<ByteString> ANSWERS = new LinkedBlockingQueue<>();
 
   private interface Stage {
     PackagingReply.Builder answer(PackagingRequest request) throws RefusedJob, IOException;
@@ -50,15 +55,21 @@ public final class Packaging {
   private Packaging() {}
 
   /**
-   * Makes the job's jar. It needs files, and loads no job code. Its arguments are the cache, and a
-   * folder of its own to unpack sources in.
+   * Makes the job's jar, and rewrites its classes. It needs files, and loads no job code. Its
+   * arguments are the cache, and a folder of its own to unpack sources in.
    */
   public static final class Compiler {
     private Compiler() {}
 
     public static void main(String[] args) throws IOException {
       JarCache cache = new JarCache(Path.of(args[0]));
-      serve(request -> compile(request, cache, Path.of(args[1])));
+      RewriteCache rewritings = new RewriteCache(cache.folder());
+      serve(
+          request ->
+              request.hasRewriteWithout()
+                  ? rewrite(request, rewritings)
+                  : compile(request, cache, Path.of(args[1])),
+          rewritings);
     }
   }
 
@@ -74,14 +85,17 @@ public final class Packaging {
       if (!Confinement.isOnTrial()) {
         Confinement.apply();
       }
-      serve(Packaging::start);
+      RecentRewritings recent = new RecentRewritings();
+      Rewritten.Cache rewritings =
+          (jar, leftOut, own) -> recent.get(jar, leftOut, () -> askCompiler(leftOut, own));
+      serve(Packaging::start, rewritings);
     }
   }
 
-  private static void serve(Stage stage) throws IOException {
+  private static void serve(Stage stage, Rewritten.Cache cache) throws IOException {
     System.setOut(System.err);
     HeapTrimmer.start();
-    var rewritings = ScopedValue.where(Rewritten.CACHE, new RecentRewritings());
+    var rewritings = ScopedValue.where(Rewritten.CACHE, cache);
     DataInputStream in = new DataInputStream(new FileInputStream(FileDescriptor.in));
 
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> {
@@ -92,8 +106,8 @@ public final class Packaging {
       while (true) {
         PackagingRequest request =
             PackagingRequest.parseFrom(Frames.read(in, ChildProtocol.MAX_PACKAGING_BYTES));
-        if (!request.getChunk().isEmpty()) {
-          CHUNKS.add(request.getChunk());
+        if (request.hasAnswer()) {
+          ANSWERS.add(request.getAnswer());
         } else {
           // On another thread, so that this one sees at once if the caller is killed.
           Thread.ofPlatform().start(() -> rewritings.run(() -> reply(stage, request)));
@@ -117,9 +131,38 @@ public final class Packaging {
   }
 
   private static ByteString read(Payload chunk) {
-    send(PackagingReply.newBuilder().setWanted(chunk));
+    return ask(PackagingReply.newBuilder().setWanted(chunk));
+  }
+
+  /** The compiler has the user's cache, which a process that runs job code must never write. */
+  private static Rewritten askCompiler(Map<String, String> leftOut, Rewritten.Rewriting own)
+      throws Refusal {
+    ByteString terms = ByteString.copyFrom(Rewritten.termsOf(leftOut));
+    ByteString answer = ask(PackagingReply.newBuilder().setRewriteWithout(terms));
+    Optional<Rewritten> classes = Rewritten.parse(answer.asReadOnlyByteBuffer());
+    return classes.isPresent() ? classes.get() : own.call();
+  }
+
+  private static PackagingReply.Builder rewrite(PackagingRequest request, RewriteCache cache) {
+    byte[] jar = request.getCode(0).getData().toByteArray();
+    byte[] classes;
     try {
-      return CHUNKS.take();
+      classes = OnStepThread.call(() -> cache.get(jar, request.getRewriteWithout()).toBytes());
+    } catch (RefusedJob | RuntimeException unsound) {
+      // The starter meets the same, and words the refusal.
+      classes = new byte[0];
+    }
+    return PackagingReply.newBuilder()
+        .setRewritten(
+            classes.length <= MAX_REWRITTEN_BYTES
+                ? ByteString.copyFrom(classes)
+                : ByteString.EMPTY);
+  }
+
+  private static ByteString ask(PackagingReply.Builder question) {
+    send(question);
+    try {
+      return ANSWERS.take();
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
     }

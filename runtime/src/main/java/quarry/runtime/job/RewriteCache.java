@@ -1,18 +1,19 @@
 package quarry.runtime.job;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URL;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.runtime.sandbox.Rewritten;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.runtime.worker.ClassPath;
 
 /**
  * Keeps the rewritten classes of a user's own jobs between commands. With a library, checking and
@@ -33,13 +34,17 @@ public final class RewriteCache implements Rewritten.Cache {
   @Override
   public Rewritten get(byte[] jar, Map<String, String> leftOut, Rewritten.Rewriting rewriting)
       throws Refusal {
+    return get(jar, Rewritten.termsOf(leftOut), rewriting);
+  }
+
+  /** For a process that only rewrites, on the terms that {@link Rewritten#termsOf} gave another. */
+  Rewritten get(byte[] jar, ByteString terms) throws Refusal {
+    return get(jar, terms.toByteArray(), () -> Rewritten.of(jar, terms.asReadOnlyByteBuffer()));
+  }
+
+  private Rewritten get(byte[] jar, byte[] terms, Rewritten.Rewriting rewriting) throws Refusal {
     try {
-      Hash key =
-          Hasher.of("rewritten 2")
-              .add(build().getBytes(UTF_8))
-              .add(Rewritten.termsOf(leftOut))
-              .add(jar)
-              .hash();
+      Hash key = Hasher.of("rewritten 2").add(build().getBytes(UTF_8)).add(terms).add(jar).hash();
       byte[] kept = files.get(key);
       Rewritten code = kept == null ? null : Rewritten.parse(ByteBuffer.wrap(kept)).orElse(null);
       if (code == null) {
@@ -54,8 +59,10 @@ public final class RewriteCache implements Rewritten.Cache {
 
   /** Tells builds apart, also those of one runtime while it is being developed. */
   private static String build() throws IOException {
-    URL self = requireNonNull(Rewritten.class.getResource("Rewritten.class"));
-    return "%s %s %d %s"
-        .formatted(Runtimes.JAVA, self, self.openConnection().getLastModified(), Runtime.version());
+    Path root = ClassPath.of(Rewritten.class);
+    String name = Rewritten.class.getName().replace('.', '/') + ".class";
+    Path file = Files.isDirectory(root) ? root.resolve(name) : root;
+    long changedMs = Files.getLastModifiedTime(file).toMillis();
+    return Runtimes.JAVA + " " + file + " " + changedMs + " " + Runtime.version();
   }
 }
