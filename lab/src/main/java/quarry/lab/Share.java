@@ -62,6 +62,9 @@ final class Share {
   private static final long ASK_AGAIN_MS = 30_000;
   private static final long POLL_MS = 100;
 
+  /** A file of this name among the records ends a stay early, once the jobs here have ended. */
+  static final String STOP = "stop";
+
   /**
    * What several machines have agreed.
    *
@@ -147,14 +150,14 @@ final class Share {
       if (time.nowMs() > -setup.leadInMs()) {
         throw new IOException("this machine was not ready at the start; choose a later one");
       }
-      perform(fleet, solved, time, rendezvous).write(records);
+      perform(fleet, solved, time, rendezvous, records.resolve(STOP)).write(records);
     } finally {
       researchers.values().forEach(Researcher::close);
     }
   }
 
   private ShareRecord perform(
-      Fleet fleet, Map<Recipe, Jobs.Solved> solved, Timeline time, @Nullable Rendezvous rendezvous)
+      Fleet fleet, Map<Recipe, Jobs.Solved> solved, Timeline time, @Nullable Rendezvous rendezvous, Path stop)
       throws IOException, InterruptedException {
     Saboteur saboteur = new Saboteur(fleet, text -> tell(time, text));
     Sampler sampler = new Sampler(fleet);
@@ -190,9 +193,15 @@ final class Share {
             findings.broken(Violation.Kind.LOST, id.hex(), "no whole result at the end of the run");
           }
         });
-        // Another machine may only begin its second looks at the limit.
-        time.sleepUntil(
-            rendezvous == null ? endMs : limitMs + (layout.shares() > 1 ? ASK_AGAIN_MS : 0));
+        time.sleepUntil(endMs);
+        if (rendezvous != null) {
+          tell(time, "This share is done, and stays for the others, or until " + stop + " exists.");
+          // Another machine may only begin its second looks at the limit.
+          long leaveMs = limitMs + (layout.shares() > 1 ? ASK_AGAIN_MS : 0);
+          while (time.nowMs() < leaveMs && !Files.exists(stop)) {
+            Thread.sleep(POLL_MS);
+          }
+        }
       } finally {
         pool.shutdownNow();
       }

@@ -154,6 +154,7 @@ public final class LabPeer implements Hooks {
       recorder.watch(peer.work(), daemon.metrics(), shaped);
       return peer;
     });
+    MetricsLog.start(daemon.metrics(), Path.of(options.records() + ".metrics"));
     BufferedReader cues = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     for (String line = cues.readLine(); line != null; line = cues.readLine()) {
       String[] words = line.split(" ", 2);
