@@ -7,3 +7,52 @@
 2. Does `fleet` on 1,000 real processes drain with every promise kept, and does the simulator predict it? They need about 100 cores and 200 GB.
 
 The smallest fleet that answers both has 32 machines of 8 cores.
+
+## 256 cores in four sites
+
+64 peers of four slots ran on 32 virtual machines of 8 cores, in four sites 20 to 80 ms apart, at f = 1 and with no faults. [The scripts](../benchmarks/README.md#several-sites) checked every answer, and read it again through other peers. None was wrong.
+The code was that of `d606c8d3`. The machines' speeds lay within 13% of their mean, and their traffic went through tunnels. Their hosts took 3 to 6% of the cores' time, and up to half of a few machines'.
+
+**The limit** is the larger of two times. One is the work, run twice, over 256 cores of the mean speed, which plain Java measured with all cores busy. The other is the critical path with one check at its end.
+A machine is done when its last step of the phase has ended. Slots' time is from the peers' records of each step, and cores' time from the kernel's counters for each thread. Both go up to when 90% of the machines were done.
+
+| | One tree | The mix | Rounds | Stencil | Connect Four |
+|---|---|---|---|---|---|
+| The load | 131,072 leaves of 50 ms | 266 jobs of 3 to 500 s, within a minute | 20 of 128 × 500 ms | the same | `Score 7 6 -` |
+| **Seconds** | **63.5** | **209.8** | **28.6, 26.4, 20.6** | **27.4, 24.8, 16.2** | **55.0** |
+| The limit | 51.2 | 160.5 | 10.5 | 10.5 | 2.7, if the search divided for free |
+| Goodput | 0.403 | 0.382 | 0.17 to 0.24 | 0.18 to 0.31 | |
+| Machines done: half; 90%; all | 62.7; 63.2; 63.3 | 208.3; 208.6; 209.7 | 24.4; 25.7; 26.2 | 23.7; 24.4; 24.7 | 54.1; 54.4; 54.8 |
+| *Of the slots' time, %* | | | *the second run* | *the second run* | |
+| First runs and checks | 81.8 | 78.0 | 39.4 | 41.1 | 13.2 |
+| Repeated or abandoned | 0.1 | 0.8 | 0.2 | 0.1 | 2.0 |
+| In a step, waiting for a core or its worker | 11.5 | 17.2 | 3.2 | 2.0 | 6.5 |
+| Starting, loading or fetching | 0.1 | 1.6 | 0.1 | 0.1 | 0.2 |
+| Idle, with a ready task elsewhere | 0.8 | 1.2 | 0.1 | 0.0 | 5.5 |
+| Idle, with no ready task anywhere | 5.6 | 1.2 | 57.1 | 56.6 | 72.5 |
+| *Of the cores' time, %* | | | | | |
+| Computing steps | 82.5 | 79.3 | 39.7 | 41.4 | 15.2 |
+| Workers' starts and compilers | 0.5 | 0.8 | 0.3 | 0.1 | 1.0 |
+| Peers: protocols, signing and sending | 2.6 | 5.5 | 1.5 | 1.7 | 1.8 |
+| Disk: its threads, and waits for it | 0.0 | 0.2 | 0.0 | 0.0 | 0.0 |
+| Tunnels, clients and measuring | 1.7 | 2.6 | 2.1 | 2.0 | 1.9 |
+| Taken by the machines' hosts | 6.0 | 6.1 | 6.1 | 3.4 | 3.8 |
+| Idle | 7.2 | 6.0 | 50.9 | 51.7 | 76.7 |
+| Mbit/s sent: the mean machine; the busiest | 0.8; 1.2 | 2.3; 3.2 | 0.5; 2.2 | 0.7; 10.2 | 0.6; 3.0 |
+
+| Single requests, s | Typical | Slowest 1% |
+|---|---|---|
+| A submission to the idle grid, of 200 | 0.27 | 0.44 |
+| A job of four tasks of 50 ms there, from submission to result | 0.55 | 0.92 |
+| A submission in the mix, of 266 | 0.55 | 1.48 |
+| One of the mix's 90 jobs of 3 to 10 s | 11.5 | 64.7 |
+
+**No phase has a long tail of machines.** The last ones ran the checks of the job's last joins, which wait for each other. The time is lost before that:
+
+- **The tree and the mix keep the cores busy.** Hosts and tunnels took 8 to 9% of them, so a goodput of 0.46 is the most that these machines allow. The peers' own threads take 1.2 ms for each message of the mix, sent and received.
+- **A round waits for its slowest task.** In the first run the median task took 0.51 s, and each round's slowest 0.85 to 1.36 s, nearly always on the same five machines. That is 12 s of the 18 that were lost.
+  Hand-overs of the root took 2.4 s, messages 2.3 s and the last checks 1.3 s. With an eighth of its peers at half speed, the simulator also takes 26 s.
+- **The stencil** has the same cause, and stood still for 2 s when its root was handed to a slow machine.
+- **The game** never had more than 69 slots until its proof, which took 4 s. Four times its team fell to half of that for some seconds, at about the ages when its root is handed over.
+- **In the mix a small job shares its researcher's cores with dozens of larger ones.** One peer on a machine that had lost half its time fell 6 s behind its messages, and was taken for dead, which moved 223 keepers' seats.
+  And 90 times a starved holder took its loans back as if a liar had stalled them.

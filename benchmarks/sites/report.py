@@ -62,7 +62,9 @@ class Grid:
 
     def read(self, folder: Path) -> None:
         self.samples[folder] = list(map(json.loads, whole_lines(folder / "watch.jsonl")))
-        self.paces[folder] = float((folder / "pace").read_text() if (folder / "pace").exists() else 1)
+        self.paces[folder] = float(
+            (folder / "pace").read_text() if (folder / "pace").exists() else 1
+        )
         for file in folder.glob("records/*.record"):
             peer = int(file.stem.removeprefix("peer-"))
             self.home[peer] = folder
@@ -78,7 +80,16 @@ class Grid:
                 if kind == "run":
                     job, task, _, hosted, cpu, wall, finished = numbers
                     self.steps.append(
-                        Step(at / 1e6, peer, job % 2**64 >> 24, task, hosted, cpu / 1e6, wall / 1e6, finished)
+                        Step(
+                            at / 1e6,
+                            peer,
+                            job % 2**64 >> 24,
+                            task,
+                            hosted,
+                            cpu / 1e6,
+                            wall / 1e6,
+                            finished,
+                        )
                     )
                 elif kind == "load":
                     slots = max(slots, numbers[1])
@@ -127,7 +138,7 @@ def print_slots(grid: Grid, steps: list[Step], since: float, until: float) -> No
             if level.at < until:
                 change = changes[max(0, int((level.at - since) / TICK_S))]
                 for index in range(3):
-                    change[index] += level[index + 1] - before[index + 1]
+                    change[index] += int(level[index + 1] - before[index + 1])
     ready = idle = slots = 0
     whole = unmatched = starved = 0.0
     for change in changes:
@@ -141,7 +152,9 @@ def print_slots(grid: Grid, steps: list[Step], since: float, until: float) -> No
     for step in steps:
         runs[step.task, step.hosted] += step.finished
         repeated = runs[step.task, step.hosted] > 1
-        kind = DROPPED if not step.finished else AGAIN if repeated else FIRST if step.hosted else CHECK
+        kind = (
+            DROPPED if not step.finished else AGAIN if repeated else FIRST if step.hosted else CHECK
+        )
         part = overlap(step.end - step.wall, step.end, since, until) / max(step.wall, 1e-9)
         rows[kind] += part * step.cpu
         off_core += part * (step.wall - step.cpu)
@@ -182,7 +195,9 @@ def print_cores(grid: Grid, since: float, until: float) -> None:
         print(f"{scale * most / (until - since):.1f} on the busiest machine")
 
 
-def print_last(grid: Grid, steps: list[Step], jobs: list[Any], ends: dict[Path, Step], since: float) -> None:
+def print_last(
+    grid: Grid, steps: list[Step], jobs: list[Any], ends: dict[Path, Step], since: float
+) -> None:
     names = {key_of(job): job["name"] for job in jobs}
     work: defaultdict[Path, float] = defaultdict(float)
     for step in steps:
@@ -225,8 +240,12 @@ def report(grid: Grid, name: str, jobs: list[Any], collusion: int) -> tuple[floa
     print(f"\n## {name}: {len(ended)} of {len(jobs)} jobs ended, in {until - since:.1f} s")
     print(f"Limits: {by_work:.1f} s for the work on {slots} slots, {by_path:.1f} s for the paths.")
     print(f"Goodput {work_s / slots / (until - since):.3f}.")
-    print(f"The first step ended at {steps[0].end - since:.1f} s. Of {len(ends)} machines,", end=" ")
-    print(f"half were done at {half - since:.1f} s, 90% at {most - since:.1f}, all at {last - since:.1f}.")
+    print(
+        f"The first step ended at {steps[0].end - since:.1f} s. Of {len(ends)} machines,", end=" "
+    )
+    print(
+        f"half were done at {half - since:.1f} s, 90% at {most - since:.1f}, all at {last - since:.1f}."
+    )
     print("Submissions:", spread([job["saved"] - job["due"] for job in saved]))
     small = [job["ended"] - job["due"] for job in ended if 0 < job["work_s"] <= SMALL_S]
     print("Small jobs:", spread(small))
@@ -236,14 +255,14 @@ def report(grid: Grid, name: str, jobs: list[Any], collusion: int) -> tuple[floa
     return since, until
 
 
+def first(share: Any, events: list[Any], time: str) -> float | None:
+    return min(((share["startMs"] + it[time]) / 1000 for it in events), default=None)
+
+
 def jobs_of_lab(folders: list[Path]) -> Iterator[Any]:
     for folder in folders:
         share = json.loads((folder / "records/share.json").read_text())
         history = share["history"]
-
-        def first(events: list[Any], time: str) -> float | None:
-            return min(((share["startMs"] + it[time]) / 1000 for it in events), default=None)
-
         for plan in history["plans"]:
             tries = [it for it in history["attempts"] if it["plan"] == plan["name"]]
             saves = [it for it in tries if it["reply"] == "SAVED"]
@@ -254,9 +273,9 @@ def jobs_of_lab(folders: list[Path]) -> Iterator[Any]:
                 "id": id,
                 "work_s": plan["cpuMs"] / 1000,
                 "path_s": plan["criticalPathMs"] / 1000,
-                "due": first(tries, "sentMs"),
-                "saved": first(saves, "answeredMs"),
-                "ended": first(ends, "answeredMs"),
+                "due": first(share, tries, "sentMs"),
+                "saved": first(share, saves, "answeredMs"),
+                "ended": first(share, ends, "answeredMs"),
             }
 
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from budget import read, threads  # noqa: E402
+from budget import read, threads
 
 CORE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
@@ -41,11 +41,15 @@ def main() -> None:
         used: defaultdict[str, float] = defaultdict(float)
         system = [(name, name, total) for name, total in counters().items()]
         for key, kind, total in [*system, *threads()]:
-            used[kind if key == kind else re.sub(r"[-# ]*\d+$", "", kind)] += total - before.get(key, 0)
+            used[kind if key == kind else re.sub(r"[-# ]*\d+$", "", kind)] += total - before.get(
+                key, 0
+            )
             before[key] = total
         if last:
             sample = {name: round(it, 4) for name, it in used.items() if it > 0}
-            print(json.dumps({"from": last, "to": now, "cores": os.cpu_count()} | sample), flush=True)
+            print(
+                json.dumps({"from": last, "to": now, "cores": os.cpu_count()} | sample), flush=True
+            )
         last = now
         time.sleep(period_s - time.time() % period_s)
 

@@ -63,7 +63,7 @@ final class Share {
   private static final long POLL_MS = 100;
 
   /** A file of this name among the records ends a stay early, once the jobs here have ended. */
-  static final String STOP = "stop";
+  private static final String STOP = "stop";
 
   /**
    * What several machines have agreed.
@@ -157,7 +157,11 @@ final class Share {
   }
 
   private ShareRecord perform(
-      Fleet fleet, Map<Recipe, Jobs.Solved> solved, Timeline time, @Nullable Rendezvous rendezvous, Path stop)
+      Fleet fleet,
+      Map<Recipe, Jobs.Solved> solved,
+      Timeline time,
+      @Nullable Rendezvous rendezvous,
+      Path stop)
       throws IOException, InterruptedException {
     Saboteur saboteur = new Saboteur(fleet, text -> tell(time, text));
     Sampler sampler = new Sampler(fleet);
