@@ -55,7 +55,7 @@ public final class MendedTasks {
     if (body.kind() != Body.SEARCH) {
       return "the value of the step that failed" + place;
     }
-    return Searches.Parts.of(body).task().hasProbe()
+    return Searches.Parts.of(body).task().hasTrace()
         ? "the score of the position at which the search failed" + place
         : "the value of the whole search that failed";
   }
@@ -70,7 +70,7 @@ public final class MendedTasks {
     Form.Goal goal =
         switch (task.getKindCase()) {
           case EXPLORE, FINISH -> explore.getMaximise() ? Form.Goal.MAXIMUM : Form.Goal.MINIMUM;
-          case NARROW, PROBE ->
+          case NARROW, PROBE, TRACE ->
               task.getNarrow().getWantsMove() ? Form.Goal.BEST_MOVE : Form.Goal.SCORE;
           case LEAST, NEGATE, CONFER, SEAT, PROOF, KIND_NOT_SET ->
               throw new Malformed("it is a part of a search that runs none of the job's code");

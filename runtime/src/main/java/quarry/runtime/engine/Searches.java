@@ -150,9 +150,15 @@ final class Searches implements Engine {
   public Outcome failure(Throwable thrown, @Nullable Object node, SearchTask shows) {
     caller.thrown = thrown;
     Rope input =
-        shows.hasProbe() || shows.hasExplore() ? Rope.EMPTY : wire.unload(running.getInput());
-    // Whether a team has tried the search is no part of its failure.
-    Rope task = body(shows.toBuilder().clearAlone().clearOrigin().build(), problem).rope();
+        shows.hasProbe() || shows.hasTrace() || shows.hasExplore()
+            ? Rope.EMPTY
+            : wire.unload(running.getInput());
+    // Whether a team has tried the search, or a probe was given up, is no part of its failure.
+    SearchTask.Builder plain = shows.toBuilder().clearAlone().clearOrigin();
+    if (plain.hasNarrow()) {
+      plain.getNarrowBuilder().clearBias();
+    }
+    Rope task = body(plain.build(), problem).rope();
     return wire.outcome(Failures.carrying(Failures.of(thrown, node), task, 0, input));
   }
 

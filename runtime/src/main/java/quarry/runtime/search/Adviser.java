@@ -66,7 +66,7 @@ final class Adviser {
   }
 
   void at(Object position, int above, int level) {
-    scores.name(position);
+    scores.name(position, above);
     if (writer.isFull()
         || calls.fuel > maxFuel
         || seen.size() == Advice.MAX_MOVES

@@ -13,6 +13,7 @@ final class Answers {
   private static final int NO = 0;
   private static final int YES = 1;
   private static final int ENDLESS = 2;
+  private static final int UNKNOWN = 3;
 
   // What was found last: a failure or else a truth, and how many plies it takes.
   @Nullable Outcome failure;
@@ -21,30 +22,22 @@ final class Answers {
 
   private final Memory memory;
   private final Table.Cursor table;
-  private final Results failures;
 
   Answers(Memory memory) {
     this.memory = memory;
     table = memory.tables().large().cursor();
-    failures = memory.tables().results();
   }
 
   /** Whether it is known for the position with that print. */
   boolean find(long high, long low, int above) {
-    if (!memory.hasSetbacks) {
+    if (!memory.hasSetbacks || !table.find(asked(high, above), asked(low, above))) {
       return false;
-    } else if (table.find(asked(high, above), asked(low, above))) {
-      failure = table.value == ENDLESS ? Join.ENDLESS : null;
-      isAbove = table.value == YES;
-      height = table.height;
-      return true;
     }
-    Results.Result found = failures.get(asked(high, above), asked(low, above));
-    if (found != null) {
-      failure = (Outcome) found.held();
-      height = found.height();
-    }
-    return found != null;
+    failure =
+        table.value == ENDLESS ? Join.ENDLESS : table.value == UNKNOWN ? Probing.UNKNOWN : null;
+    isAbove = table.value == YES;
+    height = table.height;
+    return true;
   }
 
   void put(long high, long low, int above, boolean truth, int plies, long fuel) {
@@ -55,13 +48,9 @@ final class Answers {
   /** Give it {@link Join#ENDLESS} only for a probe that has no other outcome at any ply. */
   void put(long high, long low, int above, Outcome failed, int plies, long fuel) {
     memory.hasSetbacks = true;
-    if (failed.equals(Join.ENDLESS)) {
-      table.put(asked(high, above), asked(low, above), ENDLESS, 0, 0, fuel);
-    } else {
-      // One that has come from a position below is held there too.
-      long bytes = plies == 0 ? failed.getSerializedSize() : 0;
-      failures.put(asked(high, above), asked(low, above), new Results.Result(failed, bytes, plies));
-    }
+    boolean isEndless = failed.equals(Join.ENDLESS);
+    int value = isEndless ? ENDLESS : UNKNOWN;
+    table.put(asked(high, above), asked(low, above), value, 0, isEndless ? 0 : plies, fuel);
   }
 
   /** One half of the print of a question about a position. */

@@ -214,7 +214,8 @@ final class Captain {
     }
     // Only a cycle leaves an open top with no leaf.
     isStuck = leaves.isEmpty() && all.stream().allMatch(hand -> hand.errands.isEmpty());
-    dealer.pace(nowNanos - bornNanos, open.likelyLeaves(), hands.seats() + 1);
+    int busy = all.stream().mapToInt(hand -> Math.min(hand.seats, hand.errands.size())).sum();
+    dealer.pace(nowNanos - bornNanos, open.likelyLeaves(), hands.seats() + 1, busy);
     // A seat has an errand to run, and one to hide the time that its report takes.
     for (int errands = 1; errands <= 2; errands++) {
       for (int seat = 0; deal(errands, seat, nowNanos); ) {
@@ -441,7 +442,8 @@ final class Captain {
     } else if (shift.guessing.hasRefuted
         || bound == Guessing.STOPPED
         || (bound > node.above) != audit.isAbove()) {
-      catchLiar(audit.hand());
+      hands.suspect(audit.hand());
+      beginTerm();
     } else {
       take(hands.own, TeamNote.Report.getDefaultInstance(), team.takeUntold(), System.nanoTime());
     }

@@ -24,7 +24,7 @@ import quarry.wire.Vertex;
  */
 final class Conference {
   /** With the captain's. */
-  static final int SEATS = 64;
+  static final int SEATS = 256;
 
   // A search goes on alone once its setbacks come to so much. A captain's lost worker counts 1.
   private static final int PATIENCE = 9;
@@ -70,7 +70,10 @@ final class Conference {
             && round.getMost() <= Minimax.MAX_SCORE,
         "a score is out of range");
     List<Integer> failed = new ArrayList<>();
-    if (confer.hasProven()) {
+    if (confer.hasProven() && !engine.hasInput()) {
+      // The proof has run out of memory, perhaps at a position to which one thread never comes.
+      next = next.toBuilder().setSetbacks(PATIENCE).build();
+    } else if (confer.hasProven()) {
       if (!(engine.input() instanceof List<?> leaves)) {
         throw new Malformed("a proof gave no list");
       } else if (leaves.isEmpty()) {
@@ -181,7 +184,7 @@ final class Conference {
       graph.waiting(Vertex.Kind.THEN, team, step.task.toBuilder().setConfer(after));
     } else {
       SearchTask.Builder alone = step.task.toBuilder().setAlone(true).setNarrow(round);
-      graph.afterProbe(graph.done(engine.outcome(Probing.TOO_LONG)), alone);
+      graph.afterAttempt(graph.done(engine.outcome(Probing.TOO_LONG)), alone);
     }
     return graph.report().setCut(cut.toByteString());
   }
@@ -222,10 +225,8 @@ final class Conference {
       int count = Math.min(PARTS, Math.ceilDiv(leaves.size(), LEAST_LEAVES_PER_PART));
       parts.addAll(Proof.spawn(graph, step.task, whole.build(), leaves, count));
     }
-    graph.waiting(
-        Vertex.Kind.THEN,
-        graph.gate(Vertex.Kind.CONCAT, parts),
-        step.task.toBuilder().setConfer(after));
+    int failed = graph.gate(Vertex.Kind.CONCAT, parts);
+    graph.afterAnything(failed, step.task.toBuilder().setConfer(after));
     return graph.report();
   }
 
@@ -242,7 +243,7 @@ final class Conference {
 
   private StepReport.Builder goOn(SearchTask.Narrow proven, Outcome answer) {
     GraphWriter graph = new GraphWriter(engine);
-    graph.afterProbe(graph.done(answer), step.task.toBuilder().setNarrow(proven));
+    graph.afterAttempt(graph.done(answer), step.task.toBuilder().setNarrow(proven));
     return graph.report();
   }
 }

@@ -1,6 +1,8 @@
 package quarry.runtime.search;
 
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -37,11 +39,11 @@ final class CyclicProbe {
   /** The number nearest to 0 for which every question so far would have gone the same way. */
   private int nearestAlike;
 
-  CyclicProbe(SearchStep step, Visit visit, BooleanSupplier stops) {
+  CyclicProbe(SearchStep step, Visit visit, int bias, BooleanSupplier stops) {
     this.step = step;
     this.visit = visit;
     this.stops = stops;
-    scores = new Scores(step.memory.tables(), step.calls.print, step.name());
+    scores = new Scores(step, bias);
     answers = new Answers(step.memory);
   }
 
@@ -66,6 +68,34 @@ final class CyclicProbe {
     return Fixpoint.explore(root, Visit.MAX_PLIES, stops);
   }
 
+  /**
+   * After a {@link #retrace} that has left its root open. Endless play is a draw, so only the
+   * player who needs more than 0 has to force anything. This says whether that player could, were
+   * all positions that lie too deep wins.
+   */
+  boolean dependsOnDepth() {
+    // For each open question, how many more of its open inputs that player has to win.
+    Map<Goal, Integer> missing = new HashMap<>(Map.of(root(), 0));
+    ArrayDeque<Goal> won = new ArrayDeque<>();
+    for (ArrayDeque<Goal> open = new ArrayDeque<>(List.of(root())); !open.isEmpty(); ) {
+      Question question = (Question) open.pop();
+      List<Goal> replies = question.inputs.stream().filter(it -> !it.isResolved).toList();
+      replies.stream().filter(it -> missing.putIfAbsent(it, 0) == null).forEach(open::add);
+      missing.put(question, !question.isOpen ? 0 : question.above >= 0 ? 1 : replies.size());
+      if (!question.isOpen) {
+        won.add(question);
+      }
+    }
+    while (!won.isEmpty()) {
+      for (Goal user : won.pop().users) {
+        if (missing.containsKey(user) && missing.merge(user, -1, Integer::sum) == 0) {
+          won.add(user);
+        }
+      }
+    }
+    return Objects.requireNonNull(missing.get(root())) <= 0;
+  }
+
   /** After {@link #retrace}: it would have found the same for all numbers as far as this one. */
   int nearestAlike() {
     return nearestAlike;
@@ -84,7 +114,7 @@ final class CyclicProbe {
   }
 
   private Question about(Object position, int above) {
-    scores.name(position);
+    scores.name(position, above);
     return questions.computeIfAbsent(
         new Key(scores.high, scores.low, above), key -> new Question(key, position, above));
   }
@@ -181,7 +211,9 @@ final class CyclicProbe {
     }
 
     private boolean fail() {
-      failure = visit.failure(step, position, above);
+      int worth = scores.worthOfFailure(above);
+      failure = worth == 0 ? Probing.UNKNOWN : null;
+      bound = worth > 0 ? above + 1 : above;
       return true;
     }
 

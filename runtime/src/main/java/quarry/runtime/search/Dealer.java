@@ -2,6 +2,8 @@ package quarry.runtime.search;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -23,6 +25,9 @@ final class Dealer {
   /** While few leaves are likely to be needed, it is up to so many times shorter. */
   private static final int HURRY = 4;
 
+  /** Each costs the captain's peer two notes. */
+  private static final int MAX_PER_SECOND = 1500;
+
   /** What leaves at each ply have lately taken. */
   private final double[] microsAt = new double[Guessing.MAX_PLIES + 2];
 
@@ -32,9 +37,10 @@ final class Dealer {
     return millis;
   }
 
-  void pace(long ageNanos, long likelyLeaves, int seats) {
+  void pace(long ageNanos, long likelyLeaves, int seats, int busySeats) {
     long usual = Math.clamp(ageNanos / Timer.MS / AGE_PARTS, SHORTEST_MS, LONGEST_MS);
-    millis = (int) Math.clamp(usual * likelyLeaves / seats, usual / HURRY, usual);
+    long wanted = Math.clamp(usual * likelyLeaves / seats, usual / HURRY, usual);
+    millis = Math.clamp(1000L * busySeats / MAX_PER_SECOND, (int) wanted, LONGEST_MS);
   }
 
   void took(int ply, long micros) {
@@ -47,31 +53,32 @@ final class Dealer {
   void deal(List<Top.Node> leaves, Collection<Hand> hands, BiConsumer<Hand, List<Top.Node>> give) {
     List<Hand> waiting = new ArrayList<>(hands);
     while (!waiting.isEmpty()) {
+      long marks = waiting.stream().mapToLong(hand -> hand.mark).reduce(0, (a, b) -> a | b);
+      Hand local = waiting.stream().filter(hand -> !hand.isRemote()).findAny().orElse(null);
       Top.Node chosen = null;
-      Hand taker = null;
       double best = 0;
       int weighed = 0;
       for (Top.Node leaf : leaves) {
         if (leaf.need * (1 + AFFINITY) <= best || weighed == MAX_LEAVES_WEIGHED) {
           break;
-        } else if (leaf.isFreeLeaf()) {
+        } else if (leaf.isFreeLeaf() && (local != null || !leaf.isBaffling())) {
           weighed++;
-          for (Hand hand : waiting) {
-            double merit = leaf.need * (1 + AFFINITY * leaf.warmth(hand.mark));
-            if (merit > best && !(leaf.isBaffling() && hand.isRemote())) {
-              best = merit;
-              chosen = leaf;
-              taker = hand;
-            }
-          }
+          double merit = leaf.need * (1 + AFFINITY * leaf.warmth(marks));
+          chosen = merit > best ? leaf : chosen;
+          best = Math.max(best, merit);
         }
       }
-      if (chosen == null || taker == null) {
+      if (chosen == null) {
         return;
       }
+      Top.Node leaf = chosen;
+      Hand taker =
+          local != null && leaf.isBaffling()
+              ? local
+              : Collections.max(waiting, Comparator.comparingDouble(it -> leaf.warmth(it.mark)));
       waiting.remove(taker);
       List<Top.Node> errand = withSiblings(chosen);
-      errand.forEach(leaf -> leaf.isRunning = true);
+      errand.forEach(it -> it.isRunning = true);
       give.accept(taker, errand);
     }
   }

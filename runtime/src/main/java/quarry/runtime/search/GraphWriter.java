@@ -46,6 +46,17 @@ final class GraphWriter {
     graph.getVerticesBuilder(waiting(Vertex.Kind.THEN, input, task)).setTakesEndless(true);
   }
 
+  /** The same, with the outcome of a probe that has no bias as an {@link quarry.api.Attempt}. */
+  void afterAttempt(int input, SearchTask.Builder task) {
+    afterProbe(gate(Vertex.Kind.ATTEMPT, List.of(input)), task);
+  }
+
+  /** A THEN that runs whatever becomes of its input. */
+  void afterAnything(int input, SearchTask.Builder task) {
+    int then = waiting(Vertex.Kind.THEN, input, task);
+    graph.getVerticesBuilder(then).setTakesEndless(true).setTakesFailures(true);
+  }
+
   StepReport.Builder report() {
     return StepReport.newBuilder().setGraph(graph);
   }

@@ -11,8 +11,10 @@ import quarry.runtime.codec.Fingerprint;
 import quarry.wire.TeamNote;
 
 /**
- * Alpha-beta with a null window that believes its team. Nothing that it finds is signed, so it
- * needs no repeatable cut, and it leaves failures and cycles to {@link Probing}: it is then stuck.
+ * Alpha-beta with a null window that believes its team. Its answers are not signed, so it needs no
+ * repeatable cut, and it leaves failures and cycles to {@link Probing}: it is then stuck. What
+ * rests on no claim is proved, and goes into the {@link Scores}, where this worker's proofs will
+ * find it.
  */
 final class Guessing {
   /** A team searches no longer line. */
@@ -26,10 +28,13 @@ final class Guessing {
   /** A few milliseconds. An average over less says nothing. */
   private static final long SAMPLE_FUEL = 1 << 28;
 
-  // From these sizes of a ply's searches on, the large table is asked about a position and its
-  // moves.
-  private static final int LARGE_VISITS = 32;
-  private static final int HUGE_VISITS = 200;
+  private static final long LEAST_CLAIMED_FUEL = Hearsay.fuelOf(Claims.FIRST_EFFORT);
+
+  /** Where a ply's searches have lately been smaller, a claim is too rare to look for. */
+  private static final long HEAVY_FUEL = LEAST_CLAIMED_FUEL / 64;
+
+  /** The height of a claim, and so the least of whatever rests on one. No proof is that high. */
+  private static final int TOLD = 1 << 20;
 
   /** An average is a sum over about so many of the latest searches. */
   private static final int AVERAGED = 16;
@@ -49,7 +54,8 @@ final class Guessing {
   private final Calls calls;
   private final Timer timer;
   private final Fingerprint print;
-  private final int[] visitsAt = new int[MAX_PLIES + 2];
+  private final Scores scores;
+  private final long[] weightAt = new long[MAX_PLIES + 2];
   private final long[] fuelAt = new long[MAX_PLIES + 2];
 
   // Of the positions under way: their moves, the one at hand, the one that went first, and the fuel
@@ -67,8 +73,10 @@ final class Guessing {
   private int firstPly;
   private int stoppedPly;
 
-  // Of the latest search: the fuel that it stands for, and the move that gave its lower bound.
+  // Of the latest search: the fuel that it stands for, how many plies its proof takes, and the move
+  // that gave its lower bound.
   private long weight;
+  private int height;
   private int refutation;
 
   /** What the entries that were used stand for. Each counts half, since their proofs overlap. */
@@ -80,6 +88,7 @@ final class Guessing {
     calls = step.calls;
     visit = new Visit(game, calls);
     print = calls.printWith(team.secret);
+    scores = new Scores(step, 0);
     hearsay = team.hearsay();
   }
 
@@ -98,7 +107,8 @@ final class Guessing {
     claimEffort = team.effort();
     isStuck = false;
     hasRefuted = false;
-    Arrays.fill(visitsAt, AVERAGED * HUGE_VISITS);
+    scores.expectLarge();
+    Arrays.fill(weightAt, AVERAGED * LEAST_CLAIMED_FUEL);
     Arrays.fill(fuelAt, AVERAGED * Hearsay.fuelOf(claimEffort));
   }
 
@@ -157,6 +167,7 @@ final class Guessing {
     long fuelBefore = calls.fuel;
     long visitsBefore = calls.visits;
     weight = 0;
+    height = 0;
     refutation = Ply.NONE;
     if (ply > MAX_PLIES || !visit.bounds(position)) {
       return stuck();
@@ -166,27 +177,46 @@ final class Guessing {
     if (least > above || most <= above) {
       return least > above ? least : most;
     }
-    long key = keyOf(position);
-    boolean isLarge = visitsAt[ply] >= AVERAGED * LARGE_VISITS || ply <= firstPly + 1;
+    boolean isLarge = scores.isLarge(ply) || ply <= firstPly + 1;
+    boolean isHeavy = isHeavy(ply);
+    // The move that has refuted before, if only for a lower number, goes first.
     int advised = Ply.NONE;
     int knownMove = Ply.NONE;
+    int knownHeight = 0;
     long knownWeight = 0;
+    scores.name(position, above);
+    long high = scores.high;
+    long low = scores.low;
+    if (scores.find(ply, isLarge)) {
+      boolean decides = scores.least > above || scores.most <= above;
+      if (scores.fuel >= LEAST_CLAIMED_FUEL) {
+        // The captain may lack the claims below it, which a plan needs.
+        isHeavy = true;
+        knownWeight = decides ? scores.fuel : 0;
+      } else if (decides) {
+        refutation = scores.refutation;
+        borrow(scores.fuel, scores.height);
+        return scores.least > above ? scores.least : scores.most;
+      } else {
+        least = scores.least;
+        most = scores.most;
+        knownMove = scores.refutation;
+        knownHeight = scores.height;
+      }
+      advised = scores.refutation;
+    }
+    long key = isHeavy ? keyOf(position) : 0;
     int doubtedSide = 0;
-    if (hearsay.find(key, above, isLarge)) {
-      boolean isBelieved = isBelieved(key);
-      if (isBelieved && hearsay.decides(above)) {
+    if (isHeavy && hearsay.find(key)) {
+      if (hearsay.decides(above) && isBelieved(key)) {
         refutation = hearsay.move;
-        borrow();
+        borrow(Hearsay.fuelOf(hearsay.effort), TOLD);
         return hearsay.least > above ? hearsay.least : hearsay.most;
       } else if (hearsay.decides(above)) {
-        advised = hearsay.least > above ? hearsay.move : Ply.NONE;
         knownWeight = Hearsay.fuelOf(hearsay.effort);
         doubtedSide = hearsay.term != term ? 0 : hearsay.least > above ? 1 : -1;
-      } else if (hearsay.term == Hearsay.ALWAYS) {
-        least = hearsay.least;
-        most = hearsay.most;
-        knownMove = hearsay.move;
       }
+      advised = hearsay.move == Ply.NONE ? advised : hearsay.move;
     }
     long borrowedBefore = borrowed;
     if (!visit.moves(position)) {
@@ -194,10 +224,11 @@ final class Guessing {
     }
     Object[] moves = visit.moves;
     if (moves.length == 0) {
+      height = knownHeight;
       return Math.clamp(visit.score, least, most);
     }
     int bound =
-        isLarge && advised == Ply.NONE && moves.length > 1
+        isLarge && (knownWeight == 0 || advised == Ply.NONE) && moves.length > 1
             ? knownRefutation(moves, above, ply)
             : STOPPED;
     if (bound == STOPPED) {
@@ -208,21 +239,27 @@ final class Guessing {
       return STOPPED;
     }
     bound = Math.clamp(bound, least, most);
-    long fuel = calls.fuel - fuelBefore;
-    long visits = calls.visits - visitsBefore;
-    visitsAt[ply] += (int) Math.min(visits, 32 * LARGE_VISITS) - visitsAt[ply] / AVERAGED;
-    fuelAt[ply] += fuel - fuelAt[ply] / AVERAGED;
-    weight = Math.max(Math.max(weight, knownWeight), fuel + borrowed - borrowedBefore);
-    int effort = effortOf(weight);
     boolean isLower = bound > above;
-    hearsay.least = isLower ? bound : least;
-    hearsay.most = isLower ? most : bound;
-    hearsay.move = isLower ? refutation : knownMove;
-    hearsay.effort = effort;
-    hearsay.term = effort < Claims.FIRST_EFFORT ? Hearsay.ALWAYS : term;
-    hearsay.put(key, visits >= LARGE_VISITS || effort >= Claims.FIRST_EFFORT - 6);
-    if (effort >= claimEffort) {
-      team.tell(term, new Claim(key, isLower, bound, refutation, effort, effortOf(fuel)));
+    long fuel = calls.fuel - fuelBefore;
+    height = Math.max(height + 1, knownHeight);
+    weight = Math.max(Math.max(weight, knownWeight), fuel + borrowed - borrowedBefore);
+    fuelAt[ply] += fuel - fuelAt[ply] / AVERAGED;
+    weightAt[ply] += Math.min(weight, LEAST_CLAIMED_FUEL) - weightAt[ply] / AVERAGED;
+    if (height < TOLD) {
+      scores.least = isLower ? bound : least;
+      scores.most = isLower ? most : bound;
+      scores.refutation = isLower ? refutation : knownMove;
+      scores.height = height;
+      scores.fuel = weight;
+      scores.put(high, low, ply, calls.visits - visitsBefore, fuel);
+    }
+    if (weight >= LEAST_CLAIMED_FUEL) {
+      key = isHeavy ? key : keyOf(position);
+      Claim claim = new Claim(key, isLower, bound, refutation, effortOf(weight), effortOf(fuel));
+      hearsay.put(claim, term);
+      if (claim.effort() >= claimEffort) {
+        team.tell(term, claim);
+      }
     }
     if (doubtedSide != 0) {
       doubted.remove(key);
@@ -231,17 +268,35 @@ final class Guessing {
     return bound;
   }
 
+  /** Whether claims are looked for at that ply. */
+  private boolean isHeavy(int ply) {
+    return weightAt[ply] >= AVERAGED * HEAVY_FUEL || ply <= firstPly + 1;
+  }
+
   /** The bound from a move that is known to be good enough, or else {@link #STOPPED}. */
   private int knownRefutation(Object[] moves, int above, int ply) {
-    boolean isHuge = visitsAt[ply] >= AVERAGED * HUGE_VISITS || ply <= firstPly + 1;
+    boolean isHuge = scores.isHuge(ply) || ply <= firstPly + 1;
+    boolean isHeavy = isHuge && isHeavy(ply + 1);
     for (int move = 0; move < moves.length; move++) {
-      long key = keyOf(moves[move]);
-      if (hearsay.find(key, -above - 1, isHuge) && -hearsay.most > above && isBelieved(key)) {
-        borrow();
+      scores.name(moves[move], -above - 1);
+      int bound = STOPPED;
+      if (scores.find(ply + 1, isHuge)
+          && -scores.most > above
+          && scores.fuel < LEAST_CLAIMED_FUEL) {
+        borrow(scores.fuel, scores.height);
+        bound = -scores.most;
+      } else if (isHeavy) {
+        long key = keyOf(moves[move]);
+        if (hearsay.find(key) && -hearsay.most > above && isBelieved(key)) {
+          borrow(Hearsay.fuelOf(hearsay.effort), TOLD);
+          bound = -hearsay.most;
+        }
+      }
+      if (bound != STOPPED) {
         // One who lacks that entry would search the earlier moves.
         weight = Math.max(weight, move == 0 ? 0 : fuelAt[ply] / AVERAGED);
         refutation = move;
-        return -hearsay.most;
+        return bound;
       }
     }
     return STOPPED;
@@ -252,6 +307,7 @@ final class Guessing {
     advisedAt[ply] = advised;
     int best = -Minimax.MAX_SCORE;
     long heaviest = 0;
+    int highest = 0;
     for (int turn = advised == Ply.NONE ? 0 : -1; turn < moves.length; turn++) {
       if (turn == advised && turn >= 0) {
         continue;
@@ -271,7 +327,9 @@ final class Guessing {
       }
       best = Math.max(best, -reply);
       heaviest = Math.max(heaviest, weight);
+      highest = Math.max(highest, height);
     }
+    height = highest;
     weight = heaviest;
     refutation = Ply.NONE;
     return best;
@@ -284,12 +342,12 @@ final class Guessing {
 
   /** Of the entry that was found last. */
   private boolean isBelieved(long key) {
-    return hearsay.term == Hearsay.ALWAYS
-        || (hearsay.term == term && (doubted.isEmpty() || !doubted.contains(key)));
+    return hearsay.term == term && (doubted.isEmpty() || !doubted.contains(key));
   }
 
-  private void borrow() {
-    weight = Hearsay.fuelOf(hearsay.effort);
+  private void borrow(long fuel, int plies) {
+    weight = fuel;
+    height = plies;
     borrowed += weight / 2;
   }
 

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,14 @@ final class Hands {
   private static final int FREE_CLAIMS = 20_000;
 
   /** Seats move from peer to peer. */
-  private static final int MAX_HANDS = 4 * Conference.SEATS;
+  private static final int MAX_HANDS = 2 * Conference.SEATS;
+
+  private static final int MAX_SEATS_OF_A_HAND = 64;
+
+  // A peer drops the notes beyond 1 MiB a second, so briefs wait and merge instead.
+  private static final long NANOS_PER_BYTE = 1100;
+  private static final long BURST_NANOS = 1_000 * Timer.MS;
+  private static final int NOTE_BYTES = 220;
 
   /** An earlier captain may have lied about who lies. */
   private static final int MAX_INHERITED_DISMISSALS = 4;
@@ -39,10 +48,15 @@ final class Hands {
   final Hand own;
 
   private final Team team;
-  private final Map<ByteString, Hand> byPeer = new HashMap<>();
+
+  /** The one that was briefed last comes last. */
+  private final SequencedMap<ByteString, Hand> byPeer = new LinkedHashMap<>();
+
   private final Set<Long> dismissed = new HashSet<>();
   private final Map<ByteString, TeamNote.Bequest.Hand> inherited = new HashMap<>();
   private final List<Claim> shared = new ArrayList<>();
+  private final Set<Long> suspected = new HashSet<>();
+  private @Nullable Long pardonable;
   private long firstShared;
   private int joined;
 
@@ -52,10 +66,14 @@ final class Hands {
   private long windowNanos;
   private long sharedInWindow;
 
+  /** Until when the briefs so far take up the allowance. */
+  private long spentNanos;
+
   Hands(Team team, long nowNanos) {
     this.team = team;
     own = new Hand(ByteString.EMPTY, 0, 0, nowNanos);
     windowNanos = nowNanos;
+    spentNanos = nowNanos;
   }
 
   Collection<Hand> all() {
@@ -94,7 +112,7 @@ final class Hands {
       return null;
     }
     hand.serial = serial;
-    hand.seats = Math.clamp(report.getSeats(), 1, Conference.SEATS);
+    hand.seats = Math.clamp(report.getSeats(), 1, MAX_SEATS_OF_A_HAND);
     hand.claims += heard.note().getKeysCount();
     return hand;
   }
@@ -114,6 +132,16 @@ final class Hands {
       dismissed.add(hand.owner);
       byPeer.values().removeIf(other -> other.isRemote() && other.owner == hand.owner);
     }
+  }
+
+  /**
+   * It has failed an audit, for a lie of its own or for one that it or the audit believed. So the
+   * one who failed before it may have been wronged, and gets a second chance.
+   */
+  void suspect(Hand hand) {
+    dismissed.remove(pardonable);
+    pardonable = suspected.add(hand.owner) ? hand.owner : null;
+    dismiss(hand);
   }
 
   void beginTerm() {
@@ -145,7 +173,7 @@ final class Hands {
       if (told.getPeer().equals(self)) {
         boolean isWhole = told.getTerm() == team.term() && told.getSerial() == team.serial();
         own.term = isWhole ? told.getTerm() : own.term;
-      } else if (told.getTerm() != Hearsay.ALWAYS && inherited.size() < MAX_HANDS) {
+      } else if (inherited.size() < MAX_HANDS) {
         inherited.put(told.getPeer(), told);
       }
     }
@@ -175,9 +203,11 @@ final class Hands {
       byPeer.values().removeIf(it -> it.errands.isEmpty() && nowNanos - it.heardNanos > GONE_NANOS);
     }
     team.enter(own.term, effort);
-    for (Hand hand : byPeer.values()) {
-      if (hand.isBriefDue) {
+    spentNanos += Math.max(0, nowNanos - spentNanos);
+    for (Hand hand : List.copyOf(byPeer.values())) {
+      if (hand.isBriefDue && spentNanos - nowNanos < BURST_NANOS) {
         brief(hand, effort, post);
+        byPeer.putLast(hand.peer, hand);
       }
     }
   }
@@ -195,6 +225,7 @@ final class Hands {
     int to = Math.min(shared.size(), from + Team.MAX_CLAIMS_PER_NOTE / 2);
     shared.subList(from, to).forEach(claim -> claim.addTo(note));
     hand.sentClaims = firstShared + to;
+    spentNanos += NANOS_PER_BYTE * (NOTE_BYTES + note.build().getSerializedSize());
     team.send(hand.peer, note, post);
   }
 }

@@ -1,15 +1,15 @@
 package quarry.runtime.search;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quarry.api.Attempt;
 import quarry.api.BestMove;
 import quarry.api.Minimax;
-import quarry.model.Join;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.search.Fixpoint.Verdict;
-import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -20,6 +20,9 @@ import quarry.wire.StepReport;
  *
  * <p>Play that can only go round in circles counts as a draw. The search fails if that alone gives
  * the score, so that neither player can force it.
+ *
+ * <p>A probe that is {@link Probing#UNKNOWN} is asked again with positions that fail as wins for
+ * the player who needs more than 0, and then as losses. If the answers differ, the search fails.
  *
  * <p>A probe that gives no truth was too long for one core, and is left to a {@link Conference}.
  */
@@ -51,21 +54,37 @@ final class Narrowing {
     thresholds = new Thresholds(root.least, root.most);
     if (!round.getProbed()) {
       round.setLeast(root.least).setMost(root.most).setProbed(true);
-    } else if (!engine.hasInput()) {
-      SearchTask.Probe asked = question();
-      StepReport.Builder trouble = takeAsDraw(asked, start);
-      if (trouble != null) {
-        return trouble;
-      }
-      isMoveFound = asked.getTo() > 0 && hear(asked.getAbove() < 0);
-    } else if (engine.input() instanceof Boolean isAbove) {
-      isMoveFound = hear(isAbove);
     } else {
-      return step.task.getAlone() ? probe() : confer();
+      SearchTask.Probe asked = question();
+      int bias = round.getBias();
+      round.clearBias();
+      Object heard = engine.hasInput() ? engine.input() : null;
+      if (heard instanceof Attempt<?> attempt) {
+        if (attempt.failed()) {
+          return probe(1);
+        }
+        heard = attempt.value();
+      }
+      boolean isForced = Objects.equals(heard, asked.getAbove() >= 0);
+      if (bias > 0 && isForced) {
+        return probe(-1);
+      } else if (bias < 0 && !isForced) {
+        return Trace.begin(step, root, asked).setFuel(calls.fuel);
+      } else if (heard == null) {
+        StepReport.Builder trouble = takeAsDraw(asked, start, bias);
+        if (trouble != null) {
+          return trouble;
+        }
+        isMoveFound = asked.getTo() > 0 && hear(asked.getAbove() < 0);
+      } else if (heard instanceof Boolean isAbove) {
+        isMoveFound = hear(isAbove);
+      } else {
+        return step.task.getAlone() ? probe(0) : confer();
+      }
     }
     int score = round.getLeast();
     if (score < round.getMost()) {
-      return probe();
+      return probe(0);
     } else if (!round.getWantsMove()) {
       return report().setOutcome(engine.outcome(score));
     } else if (!root.moves(start)) {
@@ -75,7 +94,7 @@ final class Narrowing {
     // One move must get the score, unless the position only has it from its bound.
     int doubtful = score > root.least ? root.moves.length - 1 : root.moves.length;
     if (!isMoveFound && move < doubtful) {
-      return probe();
+      return probe(0);
     }
     move = move == root.moves.length ? 0 : move;
     Optional<Object> next = Optional.empty();
@@ -110,17 +129,21 @@ final class Narrowing {
   }
 
   /** Narrows the score by an endless probe. Gives the step's report if that is no draw. */
-  private StepReport.@Nullable Builder takeAsDraw(SearchTask.Probe asked, Object start) {
+  private StepReport.@Nullable Builder takeAsDraw(SearchTask.Probe asked, Object start, int bias) {
     Probing.validate(asked);
     Visit visit = new Visit(game, calls);
     Timer timer = new Timer(step, order);
     BooleanSupplier isSpent = timer.beginCircuit();
     CyclicProbe circuit =
-        new CyclicProbe(step, visit, () -> isSpent.getAsBoolean() && order.hasMaxFuel());
+        new CyclicProbe(step, visit, 1, () -> isSpent.getAsBoolean() && order.hasMaxFuel());
     Verdict verdict = circuit.retrace(start, asked);
     step.memory.staked(timer.stake);
     if (verdict == Verdict.STOPPED) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
+    }
+    boolean isDraw = !circuit.root().isResolved && !circuit.dependsOnDepth();
+    if (!isDraw && bias == 0) {
+      return probe(1);
     }
     boolean bordersOnDraw = false;
     if (asked.getTo() == 0 && asked.getAbove() >= 0) {
@@ -130,16 +153,14 @@ final class Narrowing {
       round.setLeast(Math.min(round.getMost(), circuit.nearestAlike() + 1));
       bordersOnDraw = round.getLeast() == 0;
     }
-    Outcome failure =
-        circuit.root().isResolved ? Join.ENDLESS : FailureDependence.about(circuit.root());
-    if (Join.ENDLESS.equals(failure) || (bordersOnDraw && round.getDrawn())) {
+    if (!isDraw || (bordersOnDraw && round.getDrawn())) {
       calls.begin();
       throw TaskFailure.limit(
           "the score depends on a line of more than 1,000 moves: if positions can repeat, count"
               + " the moves in the position and end the game at some number");
     }
     round.setDrawn(round.getDrawn() || bordersOnDraw);
-    return failure == null ? null : report().setOutcome(failure);
+    return null;
   }
 
   private int threshold() {
@@ -156,14 +177,20 @@ final class Narrowing {
     return report().mergeFrom(graph.report().build());
   }
 
-  private StepReport.Builder probe() {
-    if (step.task.getOrigin() != 0 && !step.task.getAlone()) {
+  private StepReport.Builder probe(int bias) {
+    boolean wantsTeam = bias == 0 && !step.task.getAlone();
+    if (wantsTeam && step.task.getOrigin() != 0) {
       return confer();
     }
     GraphWriter graph = new GraphWriter(engine);
-    SearchTask.Probe.Builder asked = question().toBuilder().setTrial(!step.task.getAlone());
+    SearchTask.Probe.Builder asked = question().toBuilder().setTrial(wantsTeam).setBias(bias);
     int isAbove = graph.spawn(step.task.toBuilder().setProbe(asked), 1);
-    graph.afterProbe(isAbove, step.task.toBuilder().setNarrow(round));
+    SearchTask.Builder next = step.task.toBuilder().setNarrow(round.setBias(bias));
+    if (bias == 0) {
+      graph.afterAttempt(isAbove, next);
+    } else {
+      graph.afterProbe(isAbove, next);
+    }
     return report().mergeFrom(graph.report().build());
   }
 

@@ -19,7 +19,7 @@ final class Ply {
   /** The move that has got more than {@link #above}, if one has. */
   int refutation = NONE;
 
-  /** The leftmost among the moves so far. */
+  /** Among the moves so far. An endless one outweighs one that is unknown. */
   @Nullable Outcome failure;
 
   long openedFuel;

@@ -11,6 +11,7 @@ import quarry.model.Cuts;
 import quarry.model.Join;
 import quarry.model.Malformed;
 import quarry.runtime.search.Fixpoint.Verdict;
+import quarry.wire.Failure;
 import quarry.wire.Outcome;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
@@ -18,10 +19,10 @@ import quarry.wire.StepReport;
 
 /**
  * Finds whether a position's score is above a number: alpha-beta with a null window. As under
- * {@code any}, it is true if one move makes it so, and otherwise fails if one move fails. The table
- * holds only what this worker has proved, so it changes no answer. Past the limit on plies a line
- * is {@link Join#ENDLESS}. Where lines repeat or come to that limit, a {@link CyclicProbe} finds
- * the answer.
+ * {@code any}, it is true if one move makes it so, and otherwise {@link #UNKNOWN} if one move
+ * fails. The table holds only what this worker has proved, so it changes no answer. Past the limit
+ * on plies a line is {@link Join#ENDLESS}. Where lines repeat or come to that limit, a {@link
+ * CyclicProbe} finds the answer.
  *
  * <p>A cut is a line of moves. Those to its left are searched, and the rest become tasks. The table
  * is not asked about positions on the line, so every worker leaves the same tasks.
@@ -43,6 +44,18 @@ final class Probing {
   static final Integer TOO_LONG = 0;
 
   private static final ByteString GIVEN_UP = ByteString.copyFromUtf8("long");
+
+  /** Any probe with no bias may give this, and {@link Narrowing} then asks with one. */
+  static final Outcome UNKNOWN =
+      Outcome.newBuilder()
+          .setFailure(Failure.newBuilder().setKind("limit").setMessage("a probe is given up"))
+          .build();
+
+  /** The cut of a step that does so because of {@link #MAX_FAILURES}. */
+  private static final ByteString FAILING = ByteString.copyFromUtf8("failing");
+
+  /** An unknown move prunes nothing, so where there are many, a probe would walk the whole game. */
+  private static final int MAX_FAILURES = 64;
 
   /** A team takes about this long to gather and to have its answer proved. */
   private static final long TRIAL_MS = 250;
@@ -68,6 +81,8 @@ final class Probing {
   /** If it is not null, it alone says when to stop, and there is no cut. */
   private @Nullable BooleanSupplier limit;
 
+  private long maxFailures = Long.MAX_VALUE;
+
   /** Once it has stopped: how many frames the cut has, or 0 if there is no result. */
   private int cutPlies;
 
@@ -91,7 +106,7 @@ final class Probing {
     firstPly = probe.getPly();
     visit = new Visit(game, calls);
     timer = new Timer(step, order);
-    scores = new Scores(step.memory.tables(), calls.print, step.name());
+    scores = new Scores(step, probe.getBias());
     answers = new Answers(step.memory);
   }
 
@@ -105,6 +120,7 @@ final class Probing {
   static void validate(SearchTask.Probe probe) {
     Malformed.unless(
         Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1
+            && Math.abs((long) probe.getBias()) <= 1
             && probe.getFrom() >= 0
             && probe.getTo() >= 0
             && probe.getPly() >= 0
@@ -118,6 +134,8 @@ final class Probing {
     StepReport.Builder report = null;
     if (probe.getTrial() && order.getCut().equals(GIVEN_UP)) {
       report = givenUp();
+    } else if (probe.getBias() == 0 && order.getCut().equals(FAILING)) {
+      report = unknown();
     } else if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
       line = Paths.parse(order.getCut(), MAX_CUT_PLIES);
       report = attempt(start);
@@ -128,8 +146,9 @@ final class Probing {
       if (probe.getTrial() && !order.getHost().isEmpty()) {
         limit = () -> timer.ageNanos > TRIAL_MS * Timer.MS;
       }
+      maxFailures = probe.getBias() == 0 ? MAX_FAILURES : Long.MAX_VALUE;
       report = attempt(start);
-      report = report == null && limit != null ? givenUp() : report;
+      report = report != null ? report : isFailing() ? unknown() : limit != null ? givenUp() : null;
     }
     if (report == null) {
       report = StepReport.newBuilder().setOutOfFuel(true);
@@ -142,6 +161,14 @@ final class Probing {
 
   private StepReport.Builder givenUp() {
     return StepReport.newBuilder().setOutcome(engine.outcome(TOO_LONG)).setCut(GIVEN_UP);
+  }
+
+  private static StepReport.Builder unknown() {
+    return StepReport.newBuilder().setOutcome(UNKNOWN).setCut(FAILING);
+  }
+
+  private boolean isFailing() {
+    return visit.failures > maxFailures;
   }
 
   /** Whether the score is above the number just as is expected. Null if it was stopped. */
@@ -176,9 +203,9 @@ final class Probing {
       frame.isWhole = false;
       bound = searchMoves(frame, 0, onLine, advice);
     } else {
-      bound = failed(start, above);
+      bound = failed(above);
     }
-    if (bound == STOPPED && cutPlies == 0) {
+    if (bound == STOPPED && (cutPlies == 0 || isFailing())) {
       return null;
     }
     List<Ply> cut = List.of(Arrays.copyOf(frames, bound == STOPPED ? cutPlies : 0));
@@ -214,7 +241,7 @@ final class Probing {
     if (ply > Visit.MAX_PLIES) {
       return circuit(position, above, level, outermost(level), beginCircuit());
     } else if (!visit.bounds(position)) {
-      return failed(position, above);
+      return failed(above);
     }
     int least = visit.least;
     int most = visit.most;
@@ -222,7 +249,7 @@ final class Probing {
     if (least > above || most <= above) {
       return least > above ? least : most;
     }
-    scores.name(position);
+    scores.name(position, above);
     long high = scores.high;
     long low = scores.low;
     int knownHeight = 0;
@@ -242,6 +269,7 @@ final class Probing {
     if (!onLine && answers.find(high, low, above) && ply + answers.height <= Visit.MAX_PLIES) {
       height = answers.height;
       failure = answers.failure;
+      visit.failures += UNKNOWN.equals(failure) ? 1 : 0;
       return failure != null ? FAILED : answers.isAbove ? above + 1 : above;
     } else if (!onLine && trail.has(high, Answers.asked(low, above))) {
       return circuit(position, above, level, level, beginCircuit());
@@ -252,7 +280,7 @@ final class Probing {
     int refutation = Ply.NONE;
     int bound;
     if (!visit.moves(position)) {
-      bound = failed(position, above);
+      bound = failed(above);
     } else if (visit.moves.length == 0) {
       bound = Math.clamp(visit.score, least, most);
       if (!Scores.isSlow(calls.fuel - fuelBefore)) {
@@ -295,7 +323,7 @@ final class Probing {
    */
   private int circuit(Object position, int above, int level, int goal, BooleanSupplier stops) {
     boolean isOutermost = goal == outermost(level);
-    CyclicProbe circuit = new CyclicProbe(step, visit, stops);
+    CyclicProbe circuit = new CyclicProbe(step, visit, probe.getBias(), stops);
     Verdict verdict =
         circuit.answer(
             goal == level ? position : frames[goal].position,
@@ -318,7 +346,9 @@ final class Probing {
   private BooleanSupplier beginCircuit() {
     BooleanSupplier isSpent = timer.beginCircuit();
     BooleanSupplier given = limit;
-    return given == null ? isSpent : () -> timer.ticks() && given.getAsBoolean();
+    return () ->
+        isFailing()
+            || (given == null ? isSpent.getAsBoolean() : timer.ticks() && given.getAsBoolean());
   }
 
   private int outermost(int level) {
@@ -331,7 +361,7 @@ final class Probing {
   /** Whether the table has one of the moves as good enough. It then holds that. */
   private boolean hasKnownRefutation(Ply frame, int ply) {
     for (int move = 0; move < frame.end; move++) {
-      scores.name(frame.moves[move]);
+      scores.name(frame.moves[move], -frame.above - 1);
       if (scores.find(ply + 1, scores.isHuge(ply)) && -scores.most > frame.above) {
         height = scores.height + 1;
         borrowedFuel += scores.fuel / 2;
@@ -349,6 +379,9 @@ final class Probing {
     int best = -Minimax.MAX_SCORE - 1;
     int highest = 0;
     for (int turn = isAdvised ? frame.first - 1 : frame.first; turn < frame.end; turn++) {
+      if (isAdvised && turn == advised) {
+        continue;
+      }
       int move = turn < frame.first ? advised : turn;
       frame.move = move;
       boolean staysOnLine = onLine && Objects.requireNonNull(line)[level] == move;
@@ -368,8 +401,7 @@ final class Probing {
       if (reply == STOPPED || reply == OVERTAKEN) {
         return reply;
       } else if (reply == FAILED) {
-        boolean counts = turn == move && (frame.failure == null || Join.ENDLESS.equals(failure));
-        frame.failure = counts ? failure : frame.failure;
+        frame.failure = Join.ENDLESS.equals(frame.failure) ? frame.failure : failure;
         highest = Math.max(highest, height);
       } else if (-reply > frame.above) {
         height++;
@@ -404,10 +436,11 @@ final class Probing {
     return frames[level];
   }
 
-  private int failed(Object position, int above) {
-    failure = visit.failure(step, position, above);
+  private int failed(int above) {
+    int worth = scores.worthOfFailure(above);
+    failure = UNKNOWN;
     height = 0;
-    return FAILED;
+    return worth == 0 ? FAILED : worth > 0 ? above + 1 : above;
   }
 
   /**
@@ -416,7 +449,9 @@ final class Probing {
    */
   private boolean stops(int level) {
     cutPlies = 0;
-    if (limit != null) {
+    if (isFailing()) {
+      return true;
+    } else if (limit != null) {
       return limit.getAsBoolean();
     } else if (line != null) {
       return timer.givesUp(true);

@@ -132,7 +132,10 @@ final class Proof {
     ProofCut.Builder cut = ProofCut.newBuilder();
     Boolean holds = true;
     int leaf = 0;
-    while (leaf < lines.size() && (leaf == 0 || !isDue())) {
+    // This worker may have found them all as a hand, and its checker none.
+    long most =
+        Math.min(lines.size(), (2L << MOST_LIMIT) >> Math.clamp(proof.getEffort(), 0, MAX_EFFORT));
+    while (leaf < most && (leaf == 0 || !isDue())) {
       long limit = calls.fuel + limit(proof.getEffort());
       holds = holds(start, leaf, null, () -> calls.fuel > limit);
       if (holds == null) {

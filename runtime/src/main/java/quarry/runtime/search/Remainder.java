@@ -44,10 +44,10 @@ final class Remainder {
   }
 
   /** Asks about a position that is so many moves below the step's own. */
-  static SearchTask.Builder probe(SearchStep step, Object position, int above, int level) {
-    int ply = step.task.getProbe().getPly() + level;
-    return SearchTask.newBuilder()
-        .setStart(step.calls.bytesOf(position))
-        .setProbe(SearchTask.Probe.newBuilder().setAbove(above).setPly(ply));
+  private static SearchTask.Builder probe(SearchStep step, Object position, int above, int level) {
+    SearchTask.Probe own = step.task.getProbe();
+    SearchTask.Builder task = SearchTask.newBuilder().setStart(step.calls.bytesOf(position));
+    task.getProbeBuilder().setAbove(above).setPly(own.getPly() + level).setBias(own.getBias());
+    return task;
   }
 }

@@ -5,8 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcomes of shared tasks and probes that do not fit in the {@link Table}. The least used are
- * forgotten.
+ * The outcomes of shared tasks that do not fit in the {@link Table}. The least used are forgotten.
  */
 public final class Results {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 8;

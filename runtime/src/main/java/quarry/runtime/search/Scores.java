@@ -24,6 +24,9 @@ final class Scores {
   /** The average at a ply is a sum over about so many of its latest searches. */
   private static final int AVERAGED = 16;
 
+  /** Cores that shared one would keep taking its lines from each other's caches. */
+  private static final ThreadLocal<Table> SMALL = ThreadLocal.withInitial(() -> new Table(false));
+
   // What was found last: bounds on the score, the move that gets the lower one, and how many plies
   // and about how much fuel their proof takes.
   int least;
@@ -40,13 +43,21 @@ final class Scores {
   private final Table.Cursor large;
   private final Fingerprint print;
   private final Hash salt;
+  private final int bias;
   private final int[] visits = new int[Visit.MAX_PLIES + 3];
 
-  Scores(Tables tables, Fingerprint print, Hash salt) {
-    small = tables.small().cursor();
-    large = tables.large().cursor();
-    this.print = print;
-    this.salt = salt;
+  /** A probe's {@code bias} makes another game of it, with entries of its own. */
+  Scores(SearchStep step, int bias) {
+    small = SMALL.get().cursor();
+    large = step.memory.tables().large().cursor();
+    print = step.calls.print;
+    salt = step.name();
+    this.bias = bias;
+    expectLarge();
+  }
+
+  /** Precedes a search elsewhere in the game, whose plies may be of any size. */
+  void expectLarge() {
     Arrays.fill(visits, AVERAGED * HUGE_VISITS);
   }
 
@@ -58,8 +69,14 @@ final class Scores {
     return visits[ply] >= AVERAGED * HUGE_VISITS;
   }
 
-  void name(Object position) {
-    print.takeNode(position, salt.a(), salt.b());
+  /** What a position that fails is to its own player, who needs more than that number. */
+  int worthOfFailure(int above) {
+    return above >= 0 ? bias : -bias;
+  }
+
+  void name(Object position, int above) {
+    int worth = worthOfFailure(above);
+    print.takeNode(position, salt.a() + worth, salt.b() + worth);
     high = print.high;
     low = print.low;
   }

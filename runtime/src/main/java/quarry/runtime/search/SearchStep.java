@@ -96,6 +96,7 @@ public final class SearchStep {
         case FINISH -> new Bounding(this, problem(BranchAndBound.class), task.getFinish()).finish();
         case NARROW -> new Narrowing(this, problem(Minimax.class), order).run();
         case PROBE -> new Probing(this, problem(Minimax.class), order).run();
+        case TRACE -> Trace.run(this, problem(Minimax.class));
         case CONFER -> new Conference(this, problem(Minimax.class), order).run();
         case SEAT -> new Seat(this, problem(Minimax.class), order).run();
         case PROOF -> new Proof(this, problem(Minimax.class), order).run();

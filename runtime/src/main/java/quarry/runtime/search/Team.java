@@ -30,10 +30,13 @@ final class Team {
   /** A note takes at most 64 KiB. */
   static final int MAX_CLAIMS_PER_NOTE = 2000;
 
-  private static final int MAX_QUEUED = 512;
+  private static final int MAX_QUEUED = 4 * Conference.SEATS;
 
-  /** Idle seats ask for work this often. */
+  /** Idle seats ask for work this often, until the captain knows of them all. */
   private static final long ASK_NANOS = 100 * Timer.MS;
+
+  /** From then on they only show that they are still there. */
+  private static final long REMIND_NANOS = 5 * ASK_NANOS;
 
   private final long search;
   final Fingerprint.Secret secret;
@@ -54,6 +57,10 @@ final class Team {
   private long askedNanos = System.nanoTime() - ASK_NANOS;
   private int serial;
   private int seats;
+
+  // The seats that its last report told of, and whether a brief has come since.
+  private int toldSeats;
+  private boolean isAnswered;
 
   Team(Hash name, Tables tables) {
     this.tables = tables;
@@ -104,7 +111,7 @@ final class Team {
     Captain own = captain;
     if (!peer.equals(captainsPeer) && (peer.isEmpty() || own == null || !own.lock.isLocked())) {
       captainsPeer = peer;
-      askedNanos = System.nanoTime() - ASK_NANOS;
+      askedNanos = System.nanoTime() - REMIND_NANOS;
       errands.clear();
     }
   }
@@ -114,7 +121,7 @@ final class Team {
     if (newTerm != term) {
       term = newTerm;
       serial = 0;
-      askedNanos = System.nanoTime() - ASK_NANOS;
+      askedNanos = System.nanoTime() - REMIND_NANOS;
       untold.clear();
       errands.clear();
     }
@@ -132,10 +139,11 @@ final class Team {
   }
 
   synchronized void brief(ByteString peer, TeamNote note) {
-    if (!peer.equals(captainsPeer) || note.getTerm() == Hearsay.ALWAYS) {
+    if (!peer.equals(captainsPeer)) {
       return;
     }
     TeamNote.Brief brief = note.getBrief();
+    isAnswered = true;
     enter(note.getTerm(), brief.getEffort());
     Hearsay hearsay = hearsay();
     Claim.allIn(note).forEach(claim -> hearsay.put(claim, term));
@@ -158,7 +166,8 @@ final class Team {
   @SuppressWarnings("WaitNotInLoop") // The seat loops, and heeds a pause in between.
   synchronized @Nullable Given nextErrand(Consumer<Note> post) throws InterruptedException {
     if (errands.isEmpty()) {
-      if (System.nanoTime() - askedNanos >= ASK_NANOS) {
+      boolean isKnown = isAnswered && seats <= toldSeats;
+      if (System.nanoTime() - askedNanos >= (isKnown ? REMIND_NANOS : ASK_NANOS)) {
         send(TeamNote.Report.newBuilder(), post);
       }
       wait(2);
@@ -187,6 +196,8 @@ final class Team {
 
   private void send(TeamNote.Report.Builder report, Consumer<Note> post) {
     askedNanos = System.nanoTime();
+    toldSeats = seats;
+    isAnswered = false;
     TeamNote.Builder note = TeamNote.newBuilder().setTerm(term);
     if (captainsPeer.isEmpty()) {
       // That captain takes the claims itself.

@@ -219,7 +219,7 @@ final class Top {
       node.answer = told.claim();
     } else {
       Hearsay hearsay = rules.hearsay;
-      if (hearsay.find(key, above, true) && hearsay.decides(above)) {
+      if (hearsay.find(key) && hearsay.decides(above)) {
         node.refutes = hearsay.least > above ? 1 - TRUST : TRUST;
       }
       unanswered.put(Answers.asked(key, above), node);

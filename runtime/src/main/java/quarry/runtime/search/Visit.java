@@ -22,6 +22,9 @@ final class Visit {
   /** If there are no moves. */
   int score;
 
+  /** So far. */
+  long failures;
+
   private final Minimax<Object> game;
   private final Calls calls;
   private final boolean hasBounds;
@@ -74,15 +77,9 @@ final class Visit {
     return engine.failure(Objects.requireNonNull(thrown), failed, shows);
   }
 
-  /** The same for a probe. It does not show the ply, so that it holds at any. */
-  Outcome failure(SearchStep step, Object position, int above) {
-    SearchTask.Builder shows = Remainder.probe(step, position, above, 0);
-    shows.getProbeBuilder().clearPly();
-    return failure(step.engine, shows.build());
-  }
-
   private boolean fail(Throwable caught, @Nullable Object position) {
     thrown = calls.failed(caught);
+    failures++;
     failed = position;
     return false;
   }

@@ -45,6 +45,8 @@ class SearchEndsTest {
           SideLine      | false false    | 100   | 100   | 1
           SideLine      | true true      | 100   | 100   | !the side line
           SideLine      | false true     | 100   | 100   | !more than 1,000 moves
+          Minefield     | 12 15 1        | 100   | 2000  | !a mine at -3439590154741417204
+          Minefield     | 12 4 1         | 100   | 2000  | !a mine at -2172470921505729374
           Turnstiles    | 5000 0         | 100   | 10000 | true
           Subsets       | 4095           | 10    | 1000  | 479001600
           Lattice       | 30 30 true     | 100   | 1000  | 118264581564861424

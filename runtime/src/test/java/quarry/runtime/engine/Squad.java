@@ -17,9 +17,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Attempts;
 import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Rope;
@@ -51,6 +53,9 @@ final class Squad {
 
   /** The cut that a host is told for a task, if any. */
   Function<SearchTask, ByteString> cuts = _ -> ByteString.EMPTY;
+
+  /** The tasks that kill every worker, and so fail as their last try does. */
+  Predicate<SearchTask> lacksMemory = _ -> false;
 
   /** Whether every game is left to a team, however small it is. */
   boolean skipsTrials;
@@ -140,6 +145,12 @@ final class Squad {
 
     private void step(Node node) {
       SearchTask search = searchIn(node.task);
+      if (lacksMemory.test(search)) {
+        StepReport.Builder death = StepReport.newBuilder();
+        death.getOutcomeBuilder().getFailureBuilder().setKind(Attempts.NO_MEMORY);
+        finish(node, death.build());
+        return;
+      }
       ByteString cut =
           skipsTrials && search.getProbe().getTrial()
               ? ByteString.copyFromUtf8("long")

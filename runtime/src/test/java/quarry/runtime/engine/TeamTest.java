@@ -244,6 +244,35 @@ class TeamTest {
     assertThat(proofs(squad)).isZero();
   }
 
+  /** A proof may come to a position that one thread never visits. */
+  @Test
+  void aProofThatRunsOutOfMemoryDoesNotFailTheSearch() throws Exception {
+    Squad squad = squad();
+    squad.lacksMemory = task -> task.hasProof() && task.getProof().getFirst() == 0;
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(proofs(squad)).isOne();
+    assertThat(squad.stepped).anyMatch(SearchTask::getAlone);
+  }
+
+  /** A host may say of any probe that too many of its positions fail. */
+  @ParameterizedTest
+  @CsvSource({"GAME, 30", "CYCLIC_GAME, 40", "FAR_GAME, 6"})
+  void probesThatAreGivenUpChangeNoOutcome(String kind, int seeds) throws Exception {
+    Program woods = TestJobs.load(TestJobs.resource("Woods", kind, "0", "true"));
+    int biased = 0;
+    for (long seed = 0; seed < seeds; seed++) {
+      Task root = SearchTest.root(woods, kind, seed, false);
+      Squad squad = new Squad(woods, 1, 1);
+      squad.cuts =
+          task ->
+              ByteString.copyFromUtf8(
+                  task.hasProbe() && task.getProbe().getBias() == 0 ? "failing" : "");
+      assertThat(squad.solve(root)).as("seed %d", seed).isEqualTo(SearchTest.alone(woods, root));
+      biased += squad.stepped.stream().anyMatch(task -> task.getProbe().getBias() < 0) ? 1 : 0;
+    }
+    assertThat(biased).isPositive();
+  }
+
   /** Every probe seems long here, so each game is first left to a team. */
   @ParameterizedTest
   @CsvSource({"GAME, 40, true", "CYCLIC_GAME, 30, true", "FAR_GAME, 6, false"})
