@@ -6,6 +6,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Credit;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Members;
 
 /**
@@ -33,9 +34,7 @@ final class CheckQuotas {
   private final Members members;
   private final Slots slots;
   private final Credit credit;
-
-  /** When each owner's recent checks will have come down to its part. */
-  private final Lru<OwnerId, Long> paidOffMs = new Lru<>(64);
+  private final Lru<OwnerId, RateLimit> quotas = new Lru<>(64);
 
   CheckQuotas(Clock clock, Members members, Slots slots) {
     this.clock = clock;
@@ -48,15 +47,15 @@ final class CheckQuotas {
     long nowMs = clock.nowMs();
     // However many owners ask for all that they can get, some time is left for other work.
     long rivals =
-        paidOffMs.entrySet().stream()
-            .filter(it -> !it.getKey().equals(owner) && it.getValue() > nowMs + BURST_MS / 2)
+        quotas.entrySet().stream()
+            .filter(it -> !it.getKey().equals(owner) && it.getValue().debtMs(nowMs) > BURST_MS / 2)
             .count();
     long costMs =
         (long) ((double) micros * Math.max(parts(), rivals + 1 + SPARE_PARTS))
             / 1000
             / Math.max(1, slots.count());
-    long untilMs = Math.max(nowMs, paidOffMs.getOrDefault(owner, nowMs)) + costMs;
-    paidOffMs.put(owner, Math.min(untilMs, nowMs + MAX_DEBT_MS));
+    quotaOf(owner).charge(nowMs, (double) costMs);
+    oweAtLeast(owner, 0);
   }
 
   void confirmed(Identity host, long micros) {
@@ -68,8 +67,7 @@ final class CheckQuotas {
     credit.wasted(host, micros / 1000);
     long waitMs = DEBTORS_FACTOR * credit.waitMs(host.peer());
     if (waitMs > 0) {
-      paidOffMs.merge(
-          host.owner(), clock.nowMs() + Math.min(BURST_MS + waitMs, MAX_DEBT_MS), Math::max);
+      oweAtLeast(host.owner(), Math.min(BURST_MS + waitMs, MAX_DEBT_MS));
     }
     return waitMs > 0;
   }
@@ -79,13 +77,13 @@ final class CheckQuotas {
    * those in a row, asked of every peer at once, would stop the whole grid.
    */
   void forfeit(OwnerId owner) {
-    paidOffMs.merge(owner, clock.nowMs() + BURST_MS + BURST_MS / 2, Math::max);
+    oweAtLeast(owner, BURST_MS + BURST_MS / 2);
   }
 
   /** How long the owner's next check must wait; 0 if it need not. */
   long delayMs(OwnerId owner) {
-    long nowMs = clock.nowMs();
-    return Math.max(0, paidOffMs.getOrDefault(owner, nowMs) - nowMs - BURST_MS);
+    RateLimit quota = quotas.get(owner);
+    return quota == null ? 0 : quota.delayMs(clock.nowMs());
   }
 
   boolean isGridSmall() {
@@ -94,5 +92,13 @@ final class CheckQuotas {
 
   private int parts() {
     return Math.clamp(members.size() / 4, 1, MAX_PARTS);
+  }
+
+  private void oweAtLeast(OwnerId owner, long debtMs) {
+    quotaOf(owner).clampDebt(clock.nowMs(), debtMs, MAX_DEBT_MS);
+  }
+
+  private RateLimit quotaOf(OwnerId owner) {
+    return quotas.computeIfAbsent(owner, _ -> new RateLimit(1, BURST_MS));
   }
 }

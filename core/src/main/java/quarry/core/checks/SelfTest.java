@@ -19,6 +19,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Bulletins;
@@ -124,8 +125,7 @@ public final class SelfTest implements Certifier.Screening {
   /** The bases of the items on which a panel has outvoted this peer, until its trial hears that. */
   private final Set<Hash> outvoted = new HashSet<>();
 
-  /** When the trials so far will have been paid for. */
-  private long paidMs;
+  private final RateLimit trialTime = new RateLimit(TIME_PER_TRIAL_TIME, 0);
 
   private boolean polling;
 
@@ -136,7 +136,6 @@ public final class SelfTest implements Certifier.Screening {
     this.provenance = provenance;
     this.onRecall = onRecall;
     env = certifier.env;
-    paidMs = env.clock().nowMs();
     largeItems = new LargeItems(env);
     specimens = new Specimens(env, bulletins, certifier.lies, largeItems, this::heard);
     couriers = new SpecimenCouriers(env, certifier.standing.members(), specimens, largeItems);
@@ -441,7 +440,7 @@ public final class SelfTest implements Certifier.Screening {
    * researcher's job shuns it in all.
    */
   private boolean isRationed(Case given) {
-    double owedMs = (double) Math.max(0, paidMs - env.clock().nowMs()) / TIME_PER_TRIAL_TIME;
+    double owedMs = (double) trialTime.debtMs(env.clock().nowMs()) / TIME_PER_TRIAL_TIME;
     double runs = owedMs / Math.max(Timings.LONGEST_STEP_MS, lengthMs(given, maxMs(given.job())));
     return runs > 1
         && env.random().nextDouble() > StrictMath.pow(2, 1 - runs)
@@ -484,7 +483,7 @@ public final class SelfTest implements Certifier.Screening {
   }
 
   private void charge(long ms) {
-    paidMs = Math.max(paidMs, env.clock().nowMs()) + TIME_PER_TRIAL_TIME * ms;
+    trialTime.charge(env.clock().nowMs(), (double) ms);
   }
 
   /** A peer that differs calls a fresh panel, or four plotters could convict the whole grid. */

@@ -3,6 +3,7 @@ package quarry.core.cores;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.RateLimit;
 
 /**
  * Lets a job that has had little run out of its researcher's turn. Otherwise that researcher's
@@ -19,9 +20,7 @@ final class HeadStarts {
   private static final int ATTAINED_FACTOR = 6;
 
   private final Clock clock;
-
-  /** When each researcher's allowance is whole again. */
-  private final Lru<OwnerId, Long> repaidMs = new Lru<>(256);
+  private final Lru<OwnerId, RateLimit> allowances = new Lru<>(256);
 
   HeadStarts(Clock clock) {
     this.clock = clock;
@@ -33,12 +32,15 @@ final class HeadStarts {
   }
 
   void charge(OwnerId researcher, long micros) {
-    long debtMs = debtMs(researcher) + COST_FACTOR * micros / 1000;
-    repaidMs.put(researcher, clock.nowMs() + Math.min(debtMs, 2 * MAX_DEBT_MS));
+    RateLimit allowance =
+        allowances.computeIfAbsent(researcher, _ -> new RateLimit(1, MAX_DEBT_MS));
+    long costMs = COST_FACTOR * micros / 1000;
+    allowance.charge(clock.nowMs(), (double) costMs);
+    allowance.clampDebt(clock.nowMs(), 0, 2 * MAX_DEBT_MS);
   }
 
   private long debtMs(OwnerId researcher) {
-    Long untilMs = repaidMs.get(researcher);
-    return untilMs == null ? 0 : Math.max(0, untilMs - clock.nowMs());
+    RateLimit allowance = allowances.get(researcher);
+    return allowance == null ? 0 : allowance.debtMs(clock.nowMs());
   }
 }

@@ -13,9 +13,7 @@ public final class ByteQuota {
   private final Clock clock;
   private final long bytes;
   private final long periodMs;
-
-  /** When each owner's allowance is whole again. */
-  private final Lru<OwnerId, Double> wholeMs = new Lru<>(MAX_OWNERS);
+  private final Lru<OwnerId, RateLimit> limits = new Lru<>(MAX_OWNERS);
 
   /** So many {@code bytes} at once, and as many again in each period. */
   public ByteQuota(Clock clock, long bytes, long periodMs) {
@@ -25,13 +23,13 @@ public final class ByteQuota {
   }
 
   public boolean isSpent(OwnerId owner) {
-    Double untilMs = wholeMs.get(owner);
-    return untilMs != null && untilMs > clock.nowMs() + periodMs;
+    RateLimit limit = limits.get(owner);
+    return limit != null && limit.delayMs(clock.nowMs()) > 0;
   }
 
   public void charge(OwnerId owner, long used) {
-    double nowMs = (double) clock.nowMs();
-    double fromMs = Math.max(nowMs, wholeMs.getOrDefault(owner, nowMs));
-    wholeMs.put(owner, fromMs + (double) used * periodMs / bytes);
+    limits
+        .computeIfAbsent(owner, _ -> new RateLimit((double) periodMs / bytes, periodMs))
+        .charge(clock.nowMs(), (double) used);
   }
 }

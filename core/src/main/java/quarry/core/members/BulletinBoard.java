@@ -21,6 +21,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Disk;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Incoming;
@@ -66,7 +67,7 @@ final class BulletinBoard implements Bulletins {
   private final BooleanSupplier passesOn;
 
   private final MemberRateLimit answers;
-  private long offersPaidMs = Long.MIN_VALUE;
+  private final RateLimit offerRate = new RateLimit(OFFER_GAP_MS, OFFER_BURST * OFFER_GAP_MS);
   private long digest;
   private long heldBytes;
   private long nextExpiryMs = Long.MAX_VALUE;
@@ -320,12 +321,11 @@ final class BulletinBoard implements Bulletins {
     if (!isFirst) {
       return;
     }
-    long nowMs = env.clock().nowMs();
-    offersPaidMs = Math.max(offersPaidMs, nowMs - OFFER_BURST * OFFER_GAP_MS) + OFFER_GAP_MS;
-    if (offersPaidMs <= nowMs) {
+    long delayMs = offerRate.book(env.clock().nowMs(), 1);
+    if (delayMs == 0) {
       sendOffers();
     } else {
-      env.clock().after(offersPaidMs - nowMs, this::sendOffers);
+      env.clock().after(delayMs, this::sendOffers);
     }
   }
 

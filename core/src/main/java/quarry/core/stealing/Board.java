@@ -18,6 +18,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Members;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Idle;
@@ -131,8 +132,8 @@ final class Board implements BoardReporter.Source {
   /** The rows of {@link #totals} that lower boards are told each time; null until one is. */
   private @Nullable Usage urgentTotals;
 
-  /** Each notice that answers no report costs {@link #NOTICE_MS} of this. */
-  private long noticesPaidMs = Long.MIN_VALUE;
+  /** Of the notices that answer no report. */
+  private final RateLimit notices = new RateLimit(NOTICE_MS, NOTICE_BURST * NOTICE_MS);
 
   Board(Env env, Members members, BoardPosition post) {
     this.env = env;
@@ -278,7 +279,7 @@ final class Board implements BoardReporter.Source {
     for (Child taker : takers) {
       if (taker.notice.getThievesCount() > 0 && !taker.equals(reporter)) {
         tell(taker);
-        noticesPaidMs += NOTICE_MS;
+        notices.charge(env.clock().nowMs(), 1);
       }
     }
     if (reporter != null) {
@@ -305,7 +306,8 @@ final class Board implements BoardReporter.Source {
       takers.sort(Comparator.comparingInt(taker -> taker.cost / COST_STEP));
     }
     takers.sort(Comparator.comparing(taker -> taker.onlyBackups != backupsFirst));
-    List<Child> served = takers.subList(0, Math.clamp(affordableNotices(), 1, takers.size()));
+    List<Child> served =
+        takers.subList(0, Math.clamp(notices.affordable(env.clock().nowMs()), 1, takers.size()));
     List<Map.Entry<Child, Idle>> fromBelow = interleaved(givers);
     fromBelow.removeIf(name -> isResting(name.getValue()));
     // A name that stays listed though it was given out may be dead or made up.
@@ -324,12 +326,6 @@ final class Board implements BoardReporter.Source {
   private boolean isOverdue(Child giver) {
     long listedMs = env.clock().nowMs() - giver.relistedMs;
     return !giver.notice.hasFrom() && listedMs > OVERDUE_FROM_MS && listedMs < OVERDUE_UNTIL_MS;
-  }
-
-  /** Dealing each report's names among all takers would cost the square of their number. */
-  private long affordableNotices() {
-    noticesPaidMs = Math.max(noticesPaidMs, env.clock().nowMs() - NOTICE_BURST * NOTICE_MS);
-    return (env.clock().nowMs() - noticesPaidMs) / NOTICE_MS;
   }
 
   private void dealFromAbove(List<Idle> names, List<Child> takers) {

@@ -10,6 +10,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
@@ -72,7 +73,7 @@ final class CoreRequests {
   private final PledgedCores pledged;
   private final EarliestTimer earliestTimer;
   private final Lru<Hash, Cause> causes = new Lru<>(MAX_JOBS);
-  private long paidMs = Long.MIN_VALUE;
+  private final RateLimit calls = new RateLimit(CALL_MS, BURST * CALL_MS);
 
   CoreRequests(
       Env env,
@@ -219,9 +220,8 @@ final class CoreRequests {
   /** How many of so many calls may go now. A peer may host hundreds of young jobs at once. */
   private long afford(int count) {
     long nowMs = env.clock().nowMs();
-    paidMs = Math.max(paidMs, nowMs - BURST * CALL_MS);
-    long afforded = Math.min(count, (nowMs - paidMs) / CALL_MS);
-    paidMs += afforded * CALL_MS;
+    long afforded = Math.min(count, calls.affordable(nowMs));
+    calls.charge(nowMs, (double) afforded);
     return afforded;
   }
 

@@ -6,6 +6,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Members;
 
 /**
@@ -50,7 +51,8 @@ final class JobFetches {
   /** When each job last ran here, by the first eight bytes of its ID. */
   private final Lru<Long, Long> usedMs = new Lru<>(MAX_JOBS);
 
-  private long fetchesPaidMs = Long.MIN_VALUE;
+  private final RateLimit fetchedBytes =
+      new RateLimit(1.0 / FETCHED_BYTES_PER_MS, FREE_FETCH_DEBT_MS);
 
   JobFetches(Env env, Members members, Shares shares, WarmPeers warmPeers) {
     this.warmPeers = warmPeers;
@@ -73,8 +75,7 @@ final class JobFetches {
   /** This peer has left other work for a loan of the job. */
   void yieldedTo(Job job) {
     if (!usedMs.containsKey(job.id().a()) && divideTheGrid()) {
-      fetchesPaidMs =
-          Math.max(fetchesPaidMs, env.clock().nowMs()) + codeBytes(job) / FETCHED_BYTES_PER_MS;
+      fetchedBytes.charge(env.clock().nowMs(), (double) codeBytes(job));
     }
   }
 
@@ -84,7 +85,7 @@ final class JobFetches {
   }
 
   boolean mayFetchForAnyone() {
-    return fetchesPaidMs < env.clock().nowMs() + FREE_FETCH_DEBT_MS;
+    return fetchedBytes.hasRoom(env.clock().nowMs());
   }
 
   boolean standsStill(Demand demand) {

@@ -10,6 +10,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Members;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
@@ -90,7 +91,8 @@ final class Thief {
 
   private long anyJobFromMs = NEVER;
   private long watchAtMs = Long.MIN_VALUE;
-  private long introductionsPaidMs = Long.MIN_VALUE;
+  private final RateLimit introductions =
+      new RateLimit(INTRODUCTION_MS, INTRODUCTION_BURST * INTRODUCTION_MS);
 
   /** The largest offer that it passed up while idle, as another answer was due. It goes next. */
   private @Nullable Passed passedUp;
@@ -190,10 +192,8 @@ final class Thief {
     long nowMs = env.clock().nowMs();
     if (idleSlots() > 0
         && (!offer.getOnlyBackups() || takesBackups())
-        && introductionsPaidMs < nowMs) {
-      introductionsPaidMs =
-          Math.max(introductionsPaidMs, nowMs - INTRODUCTION_BURST * INTRODUCTION_MS)
-              + INTRODUCTION_MS;
+        && introductions.hasRoom(nowMs)) {
+      introductions.charge(nowMs, 1);
       watch(victim);
     }
   }

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.RateLimit;
 import quarry.core.kernel.SlowSenderDetector;
 import quarry.core.transport.Connection;
 import quarry.core.transport.LinkTimers;
-import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Address;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
@@ -222,7 +222,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   public void read(@Nullable Frame frame) {
     slowSenderDetector.note(wire.decoder().missingBytes(), clock.nowMs());
     long delayMs =
-        rate.delayMs(
+        rate.book(
             clock.nowMs(),
             frame == null ? PART_COST : Limits.packetsFor(wire.decoder().latestWeight()));
     if (delayMs > 0) {

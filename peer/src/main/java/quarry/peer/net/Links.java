@@ -14,8 +14,8 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.kernel.Monitor;
+import quarry.core.kernel.RateLimit;
 import quarry.core.transport.LinkRules;
-import quarry.core.transport.RateLimit;
 import quarry.peer.keys.Contact;
 import quarry.wire.Frame;
 import quarry.wire.Frame.Hello;
@@ -27,7 +27,7 @@ final class Links {
   /** What all the machines of one member share. */
   private final class Allowance {
     final Budget halfReceived = receiving.part(Packets.MAX_FRAME_BYTES + (8 << 20));
-    final RateLimit packets = new RateLimit(limits.packetsPerOwnerPerSecond());
+    final RateLimit packets = RateLimit.perSecond(limits.packetsPerOwnerPerSecond());
     int links;
   }
 
@@ -56,7 +56,7 @@ final class Links {
     monitor = host.monitor();
     limits = host.limits();
     receiving = new Budget(limits.queuedBytes());
-    dials = new RateLimit(limits.dialsPerSecond());
+    dials = RateLimit.perSecond(limits.dialsPerSecond());
   }
 
   List<Link> all() {
@@ -81,7 +81,7 @@ final class Links {
       loop.execute(() -> failed.accept(new IOException("too many dials are waiting")));
       return;
     }
-    long delayMs = dials.delayMs(loop.nowMs());
+    long delayMs = dials.book(loop.nowMs(), 1);
     dialsDueUntilMs = loop.nowMs() + delayMs;
     loop.after(
         delayMs,

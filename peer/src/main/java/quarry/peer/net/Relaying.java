@@ -11,9 +11,9 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Member;
 import quarry.core.transport.Announcements;
-import quarry.core.transport.RateLimit;
 import quarry.core.transport.Router;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -155,7 +155,7 @@ final class Relaying extends Router<Link, Frame> {
     RateLimit rate = rateOf(sender.owner());
     long nowMs = host.loop().nowMs();
     // The link cannot be read more slowly, since it carries other members' messages too.
-    if (rate.delayMs(nowMs, 0) > 0) {
+    if (rate.delayMs(nowMs) > 0) {
       host.monitor().count("net_frames_dropped", 1);
       return;
     }
@@ -173,7 +173,7 @@ final class Relaying extends Router<Link, Frame> {
     try {
       Message message =
           Incoming.parse(
-              Message.parser(), bytes, weight -> rate.delayMs(nowMs, Limits.packetsFor(weight)));
+              Message.parser(), bytes, weight -> rate.book(nowMs, Limits.packetsFor(weight)));
       heard(sender.peer(), relay);
       host.monitor().count("net_messages_relayed_here", 1);
       if (!host.trust().admits(sender) || !takes(sender, message)) {
@@ -187,7 +187,7 @@ final class Relaying extends Router<Link, Frame> {
   private RateLimit rateOf(OwnerId owner) {
     RateLimit rate = rates.get(owner);
     if (rate == null) {
-      rate = new RateLimit(host.limits().packetsPerOwnerPerSecond());
+      rate = RateLimit.perSecond(host.limits().packetsPerOwnerPerSecond());
       rates.put(owner, rate);
     }
     return rate;

@@ -11,7 +11,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quarry.core.kernel.Network;
-import quarry.core.transport.RateLimit;
+import quarry.core.kernel.RateLimit;
 import quarry.peer.Metrics;
 import quarry.wire.Message;
 
@@ -159,13 +159,13 @@ class DeliveryTest extends NodeFixture {
 
   @Test
   void dialsAreSpacedOutAfterABurst() {
-    RateLimit dials = new RateLimit(50);
+    RateLimit dials = RateLimit.perSecond(50);
     for (int i = 0; i < 100; i++) {
-      assertThat(dials.delayMs(0)).isZero();
+      assertThat(dials.book(0, 1)).isZero();
     }
-    assertThat(dials.delayMs(0)).isEqualTo(20);
-    assertThat(dials.delayMs(0)).isEqualTo(40);
-    assertThat(dials.delayMs(60_000)).isZero();
+    assertThat(dials.book(0, 1)).isEqualTo(20);
+    assertThat(dials.book(0, 1)).isEqualTo(40);
+    assertThat(dials.book(60_000, 1)).isZero();
   }
 
   @Test

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Clock;
+import quarry.core.kernel.RateLimit;
 import quarry.core.transport.LinkRules;
-import quarry.core.transport.RateLimit;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Socket;
 
@@ -25,7 +25,7 @@ final class Links {
   private final SimTransport owner;
   private final Machine machine;
   private final Clock clock;
-  private final RateLimit dials = new RateLimit(LinkRules.DIALS_PER_SECOND);
+  private final RateLimit dials = RateLimit.perSecond(LinkRules.DIALS_PER_SECOND);
   private final List<Link> open = new ArrayList<>();
 
   /** Holds every open link that is slow, so that a relay need not look through hundreds. */
@@ -78,7 +78,7 @@ final class Links {
       clock.after(0, failed);
       return;
     }
-    long delayMs = dials.delayMs(clock.nowMs());
+    long delayMs = dials.book(clock.nowMs(), 1);
     dialsDueUntilMs = clock.nowMs() + delayMs;
     clock.after(delayMs, () -> connect(to, address, failed));
   }

@@ -32,6 +32,7 @@ class ForgettingTest {
           "checks.Checker$Answer",
           "checks.CheckerDraw",
           "kernel.Credit",
+          "kernel.RateLimit",
           "work.LenderRecords",
           "transfer.Transfers.standings",
           "transfer.SourceReputation",
