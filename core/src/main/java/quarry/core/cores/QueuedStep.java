@@ -78,6 +78,12 @@ public final class QueuedStep {
           .thenComparingLong(turn -> turn.order)
           .thenComparingLong(turn -> turn.serial);
 
+  /** A longer check never pauses for its job's steps: it would end too late if they are as long. */
+  private static final long YIELDING_CHECK_MICROS = 1_000_000;
+
+  /** Nor does one that is this far behind. Its host would soon engage a second checker. */
+  private static final long CHECK_DELAY_MS = 300;
+
   final JobQueue account;
   final Kind kind;
   final long order;
@@ -171,6 +177,25 @@ public final class QueuedStep {
     step = running;
     startedMs = nowMs;
     resumedMs = nowMs;
+  }
+
+  CoreClaim.Running asRunning(long nowMs) {
+    return new CoreClaim.Running(
+        account.job.owner(),
+        account.serial,
+        account.priority(),
+        ranMs(nowMs),
+        sizeMicros(nowMs),
+        slackMs(nowMs));
+  }
+
+  /** A check's order is when its batch would have ended, had it started on arrival. */
+  long slackMs(long nowMs) {
+    if (kind != Kind.CHECK || expectedMicros > YIELDING_CHECK_MICROS) {
+      return 0;
+    }
+    long endMs = nowMs + Math.max(0, expectedMicros / 1000 - ranMs(nowMs));
+    return CHECK_DELAY_MS - (endMs - order);
   }
 
   /** How much its job has had, with this step. */

@@ -24,7 +24,7 @@ import quarry.wire.StepReport;
 
 /**
  * The one run queue, for steps and checks. No core idles while there is something that it may run.
- * {@link RunOrder} says what goes first.
+ * {@link RunOrder} says what goes first, and {@link CoreClaim} what pauses for it.
  */
 public final class Scheduler {
   /** How far into one job's queue to look for a turn that can start. */
@@ -309,7 +309,8 @@ public final class Scheduler {
       boolean hasCore =
           free
               || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
-              || (queuedStep.errand.overtakes() && slots.yieldsToOvertaker(account))
+              || (queuedStep.errand.overtakes()
+                  && slots.yieldsTo(new CoreClaim.OfNeededTask(account.serial)))
               || (fitsExpress(queuedStep) && queuedStep.errand.mayRunBeside())
               || ((hasSlot
                       || (queuedStep.kind == QueuedStep.Kind.CHECK

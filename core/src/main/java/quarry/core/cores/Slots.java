@@ -14,13 +14,9 @@ import quarry.core.kernel.Workers;
 /**
  * The steps that this peer's worker has, and which of them have a core. Two things never wait
  * behind a step of half a minute: work of a few milliseconds, which has one express lane beside the
- * slots, and much smaller work, for which that step pauses.
+ * slots, and work with a {@link CoreClaim}, for which that step pauses.
  */
 public final class Slots {
-  /** A step pauses for work that is this many times smaller than its own, with some margin. */
-  private static final int SMALLER_BY = 3;
-
-  private static final long MARGIN_MICROS = 300_000;
 
   /** Paused steps keep their memory. */
   private static final int MAX_STEPS_PER_SLOT = 4;
@@ -37,12 +33,6 @@ public final class Slots {
 
   /** Past this a step leaves that lane. It allows for the trip to the worker and back. */
   private static final long EXPRESS_MS = 5 * Timings.EXPRESS_MICROS / 1000;
-
-  /** A longer check never pauses for its job's steps: it would end too late if they are as long. */
-  private static final long YIELDING_CHECK_MICROS = 1_000_000;
-
-  /** Nor does one that is this far behind. Its host would soon engage a second checker. */
-  private static final long CHECK_DELAY_MS = 300;
 
   private final Clock clock;
   private final Workers workers;
@@ -130,29 +120,10 @@ public final class Slots {
     return headStarts.allows(researcher, attainedMicros);
   }
 
-  /**
-   * Whether such a job gets a slot now. A small job takes one from any much larger job. Any other
-   * takes one only from a long step, since a short one soon ends anyway: of a rich researcher's for
-   * the others, and of any other's for their own earlier job.
-   */
+  /** Whether such a job gets a slot now. */
   public boolean yieldsTo(OwnerId researcher, int priority, long attainedMicros) {
-    long nowMs = clock.nowMs();
-    boolean small = hasHeadStart(researcher, attainedMicros);
-    long largerMicros = SMALLER_BY * attainedMicros + MARGIN_MICROS;
-    return yields(step -> {
-      boolean sibling = step.account.job.owner().equals(researcher);
-      boolean isLong = step.ranMs(nowMs) > Timings.LONG_STEP_MS;
-      if (isLong
-          && !small
-          && isRich.test(step.account.job.owner())
-          && (!sibling || priority == step.account.priority())) {
-        return !isRich.test(researcher);
-      }
-      int precedence = sibling ? Integer.compare(priority, step.account.priority()) : 0;
-      return precedence == 0
-          ? step.sizeMicros(nowMs) >= largerMicros && (small || (sibling && isLong))
-          : precedence > 0 && (small || isLong);
-    });
+    boolean isSmall = hasHeadStart(researcher, attainedMicros);
+    return yieldsTo(new CoreClaim.OfJob(researcher, priority, attainedMicros, isSmall, isRich));
   }
 
   public boolean yieldsTo(JobQueue account) {
@@ -190,28 +161,19 @@ public final class Slots {
   void pauseCheckOf(JobQueue account) {
     steps.stream()
         .filter(step -> givesWay(step, account))
-        .min(Comparator.comparingLong(this::delayMs))
+        .max(Comparator.comparingLong(step -> step.slackMs(clock.nowMs())))
         .ifPresent(check -> check.gaveWay = true);
   }
 
   private boolean givesWay(QueuedStep step, JobQueue account) {
-    return step.kind == QueuedStep.Kind.CHECK
-        && step.account == account
-        && account.briefLoansOwed == 0
+    return account.briefLoansOwed == 0
+        && new CoreClaim.OfLoan(account.serial).pauses(step.asRunning(clock.nowMs()))
         && !((step.paused && steps.size() > count)
             || step.gaveWay
             || rests(step)
             || step.express
             || step.spare)
-        && step.expectedMicros <= YIELDING_CHECK_MICROS
-        && delayMs(step) < CHECK_DELAY_MS
         && !workers.takesRoom(account.job);
-  }
-
-  /** A check's order is when its batch would have ended, had it started on arrival. */
-  private long delayMs(QueuedStep check) {
-    long nowMs = clock.nowMs();
-    return nowMs + Math.max(0, check.expectedMicros / 1000 - check.ranMs(nowMs)) - check.order;
   }
 
   boolean fitsExpress(long micros) {
@@ -223,16 +185,17 @@ public final class Slots {
     return fits;
   }
 
-  /** In a full grid checks halve a long step's pace, and a round waits for its longest step. */
-  boolean yieldsToCheck(long micros) {
-    long longMs = Math.max(Timings.LONG_STEP_MS, micros / 1000 * SMALLER_BY);
-    return yields(
-        step -> step.ranMs(clock.nowMs()) > longMs && !isOwed.test(step.account.job.owner()));
+  boolean yieldsTo(CoreClaim claim) {
+    int rivals = 0;
+    for (QueuedStep step : steps) {
+      boolean yields = claim.pauses(step.asRunning(clock.nowMs())) && !isStarting(step);
+      rivals += step.express || rests(step) || step.spare || yields ? 0 : 1;
+    }
+    return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
   }
 
-  boolean yieldsToOvertaker(JobQueue account) {
-    return yields(
-        step -> step.account == account && step.ranMs(clock.nowMs()) >= Timings.OVERLONG_MS);
+  boolean yieldsToCheck(long micros) {
+    return yieldsTo(new CoreClaim.OfCheck(micros, isOwed));
   }
 
   /** Whether a running step is of a lower priority than the account's job, and its researcher's. */
@@ -389,14 +352,5 @@ public final class Slots {
       expressPaidMs =
           Math.max(expressPaidMs, nowMs) + EXPRESS_COST * Math.min(step.ranMs(nowMs), EXPRESS_MS);
     }
-  }
-
-  private boolean yields(Predicate<QueuedStep> givesWay) {
-    int rivals = 0;
-    for (QueuedStep step : steps) {
-      boolean yields = givesWay.test(step) && !isStarting(step);
-      rivals += step.express || rests(step) || step.spare || yields ? 0 : 1;
-    }
-    return rivals < count && steps.size() < MAX_STEPS_PER_SLOT * count;
   }
 }
