@@ -108,9 +108,9 @@ final class Contacts {
 
   /** Steady peers, then others that can be dialled, then gone ones, which may come back first. */
   private List<Listing> choose() {
-    List<Member> members = list.sample(REMEMBERED, m -> isDialable(m) && m.presence().steady());
+    List<Member> members = list.sample(REMEMBERED, m -> m.isDialable() && m.presence().steady());
     members.addAll(
-        list.sample(REMEMBERED - members.size(), m -> isDialable(m) && !m.presence().steady()));
+        list.sample(REMEMBERED - members.size(), m -> m.isDialable() && !m.presence().steady()));
     List<Listing> chosen = new ArrayList<>();
     for (Member member : members) {
       Listing listing = list.get(member.peer());
@@ -129,14 +129,10 @@ final class Contacts {
     Roster roster = list.roster();
     for (int i = 0; i < roster.size - roster.live && chosen.size() < REMEMBERED; i++) {
       Listing gone = roster.at(i, false);
-      if (isDialable(gone.member()) && !gone.peer().equals(env.self().peer())) {
+      if (gone.member().isDialable() && !gone.peer().equals(env.self().peer())) {
         chosen.add(gone.withVerdict(List.of()));
       }
     }
     return chosen;
-  }
-
-  static boolean isDialable(Member member) {
-    return !member.presence().address().isEmpty();
   }
 }

@@ -188,7 +188,7 @@ final class ListDownload {
     if (!asked.contains(guide)) {
       return guide;
     }
-    Predicate<Member> fresh = peer -> Contacts.isDialable(peer) && !asked.contains(peer.peer());
+    Predicate<Member> fresh = peer -> peer.isDialable() && !asked.contains(peer.peer());
     String campus = env.self().campus();
     List<Member> near = list.sample(1, fresh.and(peer -> peer.identity().campus().equals(campus)));
     List<Member> drawn = near.isEmpty() ? list.sample(1, fresh) : near;

@@ -30,6 +30,12 @@ import quarry.wire.Signature;
 
 /** A verified entry of the member list: a machine's announcement, and any verdict on it. */
 final class Listing {
+  /** A casual peer stays out of a list of this many live peers. */
+  static final int ENOUGH = 192;
+
+  /** The same for one that could not be a registrar, so that those who could take the places. */
+  private static final int ENOUGH_WITHOUT_ADDRESS = 160;
+
   static final int MAX_WITNESSES = 3;
 
   private static final int MAX_ENTRY_BYTES = 8 << 10;
@@ -105,13 +111,18 @@ final class Listing {
     version = 2 * entry.getAnnouncement().getIncarnation() + (witnesses > 0 ? 1 : 0);
     kind = Kind.of(entry.getAnnouncement());
     alive = witnesses == 0 && kind == Kind.LISTED;
-    registers = Contacts.isDialable(member) && member.presence().duty() != Member.Duty.EXCUSED;
+    registers = member.isDialable() && member.presence().duty() != Member.Duty.EXCUSED;
     onDuty = member.presence().isOnDuty();
     tier = Tier.of(member);
     // Leaves out who testified, so that two verdicts on one death make equal lists.
     fingerprint =
         Hasher.of("listing 1").add(entry.getSignature().getBytes()).add(version).hash().a();
     campusBit = campusBit(member.identity().campus());
+  }
+
+  /** How many more live peers a list of so many should have before this peer stays out of it. */
+  int shortfall(int live) {
+    return (registers ? ENOUGH : ENOUGH_WITHOUT_ADDRESS) - live;
   }
 
   /** The same in under half the memory. It takes microseconds to give its entry or its member. */

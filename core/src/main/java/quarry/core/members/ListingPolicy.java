@@ -12,11 +12,6 @@ import quarry.core.kernel.Env;
  * count on.
  */
 final class ListingPolicy {
-  /** A casual peer stays out of a list of this many live peers. */
-  static final int ENOUGH = 192;
-
-  /** The same for one that could not be a registrar, so that those who could take the places. */
-  private static final int ENOUGH_WITHOUT_ADDRESS = 160;
 
   /** Places are filled over about so many beats, which is longer than the news of it takes. */
   private static final int BEATS_TO_FILL = 8;
@@ -71,14 +66,9 @@ final class ListingPolicy {
     heardMs = nowMs;
   }
 
-  /** How many more live peers a list of so many should have before this peer stays out of it. */
-  static int shortfall(Listing self, int live) {
-    return (self.registers ? ENOUGH : ENOUGH_WITHOUT_ADDRESS) - live;
-  }
-
   /** For an unlisted peer, once a beat. Each draws a lot, so that about enough of them enlist. */
   boolean isCalledUp(Listing self) {
-    int shortfall = shortfall(self, list.roster().live);
+    int shortfall = self.shortfall(list.roster().live);
     return shortfall > 0
         && env.random().nextLong(1 + (long) BEATS_TO_FILL * unlistedEstimate.unlisted())
             < shortfall;

@@ -64,4 +64,8 @@ public record Member(Identity identity, Presence presence, Abilities abilities) 
   public OwnerId owner() {
     return identity.owner();
   }
+
+  boolean isDialable() {
+    return !presence().address().isEmpty();
+  }
 }

@@ -16,6 +16,9 @@ import quarry.wire.MembersMessage.ShortEntry;
 
 /** This peer's own view of the grid. */
 final class MemberList {
+  static final int MIN_BEAT_MS = 1000;
+  static final int MAX_BEAT_MS = 2000;
+
   static final int MAX_MACHINES_PER_OWNER = Identity.USUAL_MACHINES;
 
   /** Up to here a grid is small: its peers may drop each other without a full verdict. */
@@ -70,7 +73,7 @@ final class MemberList {
 
   /** A large grid has more news and more hops, and beats more slowly to stay cheap. */
   int beatMs() {
-    return Math.min(Neighbours.MAX_BEAT_MS, Neighbours.MIN_BEAT_MS + roster.live / 2);
+    return Math.min(MAX_BEAT_MS, MIN_BEAT_MS + roster.live / 2);
   }
 
   Listing verify(Entry entry) {

@@ -279,7 +279,7 @@ public final class Membership {
    */
   private boolean isWorthTelling(Member.Presence before, Member.Presence now) {
     boolean isMinor =
-        list.roster().live >= ListingPolicy.ENOUGH
+        list.roster().live >= Listing.ENOUGH
             && before.steady()
             && now.steady()
             && before.duty() == now.duty()
@@ -290,7 +290,7 @@ public final class Membership {
   }
 
   private boolean isSpare(int othersListed) {
-    return ListingPolicy.shortfall(gossip.self(), othersListed) <= 0
+    return gossip.self().shortfall(othersListed) <= 0
         && !(offered != null && offered.steady())
         && !hasRole.getAsBoolean();
   }
@@ -592,7 +592,7 @@ public final class Membership {
   }
 
   private void testReach() {
-    List<Member> anyone = list.sample(1, Contacts::isDialable);
+    List<Member> anyone = list.sample(1, Member::isDialable);
     if (anyone.isEmpty()) {
       localHealth.contacted(true);
     } else {
@@ -643,8 +643,7 @@ public final class Membership {
   /** In a small grid news goes out at once. In a large one it waits for the next beat. */
   private void hurryNews() {
     long delayMs =
-        MIN_NEWS_DELAY_MS
-            + (listingPolicy.isUnlisted() ? ListingPolicy.ENOUGH : list.roster().live) / 2;
+        MIN_NEWS_DELAY_MS + (listingPolicy.isUnlisted() ? Listing.ENOUGH : list.roster().live) / 2;
     if (running && !newsDue && env.clock().nowMs() + delayMs < tickDueMs) {
       newsDue = true;
       env.clock()

@@ -18,8 +18,6 @@ import quarry.wire.Message;
 
 /** Opens, keeps and closes the links to neighbours, and notices when one falls silent. */
 final class Neighbours {
-  static final int MIN_BEAT_MS = 1000;
-  static final int MAX_BEAT_MS = 2000;
   static final int MAX_LINKS = 24;
 
   private static final int MAX_LINKS_PER_OWNER = 4;
@@ -205,7 +203,7 @@ final class Neighbours {
       if (!beat.getOpens() || !hasRoomFor(from) || !listingPolicy.isListed()) {
         part(
             from.peer(),
-            beat.getOpens() ? list.sample(OTHERS_NAMED, Contacts::isDialable) : List.of());
+            beat.getOpens() ? list.sample(OTHERS_NAMED, Member::isDialable) : List.of());
         return null;
       }
       if (beat.getOptional() && links.stream().filter(l -> l.optional).count() >= MAX_OPTIONAL) {
@@ -222,7 +220,7 @@ final class Neighbours {
     neighbour.reopenings = 0;
     neighbour.heardMs = env.clock().nowMs();
     neighbour.beatMs =
-        Math.clamp(beat.getPeriodMs(), MIN_BEAT_MS, MAX_BEAT_MS)
+        Math.clamp(beat.getPeriodMs(), MemberList.MIN_BEAT_MS, MemberList.MAX_BEAT_MS)
             * (listingPolicy.isUnlisted() ? Registrars.PER_PEER : 1);
     neighbour.headcount = beat.getHeadcount();
     full.remove(neighbour.peer);
@@ -246,7 +244,7 @@ final class Neighbours {
   void refuse(PeerId peer, boolean isFull) {
     part(
         peer,
-        list.sample(OTHERS_NAMED, Contacts::isDialable),
+        list.sample(OTHERS_NAMED, Member::isDialable),
         MembersMessage.Part.newBuilder().setFull(isFull));
   }
 

@@ -102,7 +102,7 @@ final class Registry {
         || !(beat.hasSelf() || beat.getSelfFingerprint() == lease.listing.fingerprint)) {
       return null;
     }
-    long beatMs = Math.clamp(beat.getPeriodMs(), list.beatMs(), Neighbours.MAX_BEAT_MS);
+    long beatMs = Math.clamp(beat.getPeriodMs(), list.beatMs(), MemberList.MAX_BEAT_MS);
     lease.untilMs = env.clock().nowMs() + LEASE_BEATS * beatMs;
     Notices.Builder notices = Notices.newBuilder();
     for (var latest = news.descendingIterator(); lease.told++ < newsCount && latest.hasNext(); ) {

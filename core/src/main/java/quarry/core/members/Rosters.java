@@ -72,7 +72,7 @@ public final class Rosters {
   private void listEnoughCasual() {
     casual.sort(Comparator.comparing(listing -> !listing.registers));
     for (Listing listing : casual) {
-      if (ListingPolicy.shortfall(listing, enrolled.live) > 0) {
+      if (listing.shortfall(enrolled.live) > 0) {
         list(listing);
       }
     }

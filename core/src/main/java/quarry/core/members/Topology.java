@@ -112,7 +112,7 @@ final class Topology {
 
   private boolean suitsShortcut(Member member) {
     Neighbour neighbour = links.to(member.peer());
-    return Contacts.isDialable(member)
+    return member.isDialable()
         && !links.isAvoided(member.peer())
         && (neighbour == null || neighbour.purpose == Purpose.VISIT);
   }
@@ -131,7 +131,7 @@ final class Topology {
 
   /** Nobody could reach such a peer yet, so watching it would bury it. */
   private boolean isFindingRelays(Listing listing) {
-    return !Contacts.isDialable(listing.member())
+    return !listing.member().isDialable()
         && listing.member().presence().relays().isEmpty()
         && Math.abs(env.clock().wallMs() - listing.incarnation()) < FINDS_RELAYS_MS;
   }
@@ -174,8 +174,7 @@ final class Topology {
 
   /** For an unlisted peer that reaches no listed one. They may all be gone. */
   void callUnlisted(Consumer<Member> introduce) {
-    List<Listing> dialable =
-        samples.ofGrid().filter(it -> Contacts.isDialable(it.member())).toList();
+    List<Listing> dialable = samples.ofGrid().filter(it -> it.member().isDialable()).toList();
     if (!dialable.isEmpty()) {
       Listing drawn = dialable.get(env.random().nextInt(dialable.size()));
       introduce.accept(drawn.member());
