@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Heap;
+import quarry.core.transport.Echoes;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
 import quarry.wire.Frame;
@@ -86,15 +87,18 @@ final class FrameDecoder {
   /** The length of the body that follows the header. */
   static int bodyBytes(int header) {
     int length = header & 0xffffff;
-    Malformed.unless(header >>> 24 <= Packets.ABRIDGED, "a packet is of no known kind");
+    Malformed.unless(header >>> 24 < 2 * Packets.SHORTENED, "a packet is of no known kind");
     Malformed.unless(length <= Packets.MAX_BODY_BYTES, "a packet is too long");
     return length;
   }
 
   /** The frame that this packet completes, if any. A large frame that finds no room is skipped. */
-  @Nullable Frame accept(int header, ByteBuffer body) {
+  @Nullable Frame accept(int header, ByteBuffer sent) {
+    boolean isShortened = header >>> 24 >= Packets.SHORTENED;
+    Malformed.unless(!isShortened || budget != null, "a shortened packet came before the hello");
+    ByteBuffer body = isShortened ? Echoes.restore(sent, Packets.MAX_BODY_BYTES) : sent;
     try {
-      return switch (header >>> 24) {
+      return switch ((header >>> 24) % Packets.SHORTENED) {
         case Packets.WHOLE -> parse(UnsafeByteOperations.unsafeWrap(body));
         case Packets.ABRIDGED -> {
           Malformed.unless(budget != null, "an abridged frame came before the hello");

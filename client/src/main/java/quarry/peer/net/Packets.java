@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import quarry.core.kernel.Network;
+import quarry.core.transport.Echoes;
 import quarry.core.transport.LinkRules;
 import quarry.wire.Frame;
 
@@ -24,18 +25,28 @@ final class Packets implements Iterator<ByteBuffer> {
   /** A whole frame, as a {@link Glossary} has shortened it. */
   static final int ABRIDGED = 3;
 
+  /** Added to the kind of a packet whose body {@link Echoes} has shortened. */
+  static final int SHORTENED = 4;
+
   static final int HEADER_BYTES = LinkRules.PACKET_HEADER_BYTES;
 
   static final int MAX_BODY_BYTES = LinkRules.PACKET_BYTES - HEADER_BYTES;
 
   static final int MAX_FRAME_BYTES = Network.MAX_MESSAGE_BYTES + 4096;
 
+  final boolean hasEchoes;
   private final ByteString bytes;
   private boolean started;
   private int sent;
 
   Packets(Frame frame) {
     bytes = UnsafeByteOperations.unsafeWrap(frame.toByteArray());
+    hasEchoes = hasEchoes(frame);
+  }
+
+  /** Whether the frame is worth searching. Facts repeat much, and an envelope may hold some. */
+  static boolean hasEchoes(Frame frame) {
+    return frame.getMessage().hasWork() || frame.hasRelayed();
   }
 
   static boolean isSmall(int frameBytes) {

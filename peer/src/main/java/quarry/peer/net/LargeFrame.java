@@ -15,12 +15,14 @@ import quarry.wire.Frame;
  */
 final class LargeFrame extends OutputStream {
   final int bytes;
+  final boolean hasEchoes;
   private final Deque<ByteBuf> packets = new ArrayDeque<>();
   private int unwrittenBytes;
   private boolean started;
 
   LargeFrame(Frame frame) {
     bytes = frame.getSerializedSize();
+    hasEchoes = Packets.hasEchoes(frame);
     unwrittenBytes = bytes;
     add(Packets.START, Integer.BYTES).writeInt(bytes);
     try {

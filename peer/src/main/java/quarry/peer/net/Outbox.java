@@ -1,12 +1,15 @@
 package quarry.peer.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Network;
+import quarry.core.transport.Echoes;
 import quarry.wire.Frame;
 
 /**
@@ -41,6 +44,7 @@ final class Outbox {
   private final Queue<Packets> small = new ArrayDeque<>();
   private final Queue<LargeFrame> large = new ArrayDeque<>(1);
   private final Queue<LargeFrame> bulk = new ArrayDeque<>(1);
+  private boolean shortens;
 
   Outbox(Room shared) {
     room = shared.share();
@@ -59,7 +63,7 @@ final class Outbox {
     Packets whole = small.poll();
     if (whole != null) {
       room.giveBack(whole.frameBytes());
-      return Unpooled.wrappedBuffer(glossary.abridge(whole.next()));
+      return shortened(Unpooled.wrappedBuffer(glossary.abridge(whole.next())), whole.hasEchoes);
     }
     Queue<LargeFrame> queue = nextLarge();
     LargeFrame frame = queue.peek();
@@ -70,7 +74,26 @@ final class Outbox {
     if (!frame.hasNext()) {
       free(queue.remove());
     }
-    return packet;
+    return shortened(packet, frame.hasEchoes);
+  }
+
+  /** The link has agreed on this protocol. */
+  void speak(int protocol) {
+    shortens = protocol >= Echoes.PROTOCOL;
+  }
+
+  private ByteBuf shortened(ByteBuf packet, boolean hasEchoes) {
+    int bodyBytes = packet.readableBytes() - Packets.HEADER_BYTES;
+    ByteBuffer body =
+        shortens && hasEchoes
+            ? Echoes.shorten(ByteBufUtil.getBytes(packet, Packets.HEADER_BYTES, bodyBytes))
+            : null;
+    if (body == null) {
+      return packet;
+    }
+    int kind = packet.getByte(0) + Packets.SHORTENED;
+    packet.setInt(0, kind << 24 | body.remaining());
+    return packet.writerIndex(Packets.HEADER_BYTES).writeBytes(body);
   }
 
   boolean hasLarge() {

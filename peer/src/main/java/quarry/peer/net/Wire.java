@@ -53,6 +53,10 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     this.reader = reader;
   }
 
+  void speak(int protocol) {
+    outbox.speak(protocol);
+  }
+
   FrameDecoder decoder() {
     return decoder;
   }

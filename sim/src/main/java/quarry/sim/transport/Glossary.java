@@ -1,15 +1,18 @@
 package quarry.sim.transport;
 
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import quarry.core.identity.Identity;
+import quarry.core.transport.Echoes;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.Repeats;
 import quarry.wire.Message;
 
-/** What one end of a link saves by naming the credentials and submissions that it has sent. */
+/** What one end of a link saves by naming what it has sent, and by {@link Echoes}. */
 final class Glossary {
   /** A name, and the head of the piece after it. */
   private static final int NAME_BYTES = 4;
@@ -21,15 +24,47 @@ final class Glossary {
 
   /** The message must then be sent. */
   int savedBytes(Message message) {
+    ByteArrayOutputStream abridged = new ByteArrayOutputStream();
+    int saved = savedByNames(message, abridged);
+    return saved + (message.hasWork() ? savedByEchoes(abridged.toByteArray()) : 0);
+  }
+
+  /** Writes what is left of the message. */
+  int savedByNames(Message message, ByteArrayOutputStream abridged) {
     if (!Repeats.IN_MESSAGES.canBeIn(message.getConcernCase().getNumber())) {
       return 0;
     }
     byte[] whole = message.toByteArray();
     int saved = 0;
+    int at = 0;
     for (Repeats.Span span : Repeats.IN_MESSAGES.in(whole, 0, whole.length)) {
       if (span.length() >= LinkRules.MIN_ENTRY_BYTES) {
-        saved += (isKnown(whole, span) ? span.length() : 0) - NAME_BYTES;
+        saved -= NAME_BYTES;
+        if (isKnown(whole, span)) {
+          saved += span.length();
+          // The entry's last bytes stand for its name.
+          abridged.write(whole, at, span.start() - at);
+          at = span.start() + span.length();
+          abridged.write(whole, at - NAME_BYTES, NAME_BYTES);
+        }
       }
+    }
+    abridged.write(whole, at, whole.length - at);
+    return saved;
+  }
+
+  /** For a message of several packets, which has no names. */
+  static int savedInParts(Message message) {
+    return message.hasWork() ? savedByEchoes(message.toByteArray()) : 0;
+  }
+
+  private static int savedByEchoes(byte[] bytes) {
+    int bodyBytes = LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES;
+    int saved = 0;
+    for (int at = 0; at < bytes.length; at += bodyBytes) {
+      byte[] body = Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + bodyBytes));
+      ByteBuffer shorter = Echoes.shorten(body);
+      saved += shorter == null ? 0 : body.length - shorter.remaining();
     }
     return saved;
   }

@@ -169,10 +169,14 @@ final class Link implements Connection<Frame> {
       return;
     }
     int bytes = frame.bytes();
-    if (frame instanceof Frame.Direct(var message) && isSmall(bytes)) {
-      bytes -= glossary.savedBytes(message);
-    } else if (frame instanceof Frame.Relayed it && it.message() != null && isSmall(bytes)) {
-      bytes -= glossary.savedBytes(it.message()) + glossary.savedBytes(it.sender());
+    boolean isBulk = bytes > Network.BULK_BYTES;
+    if (frame instanceof Frame.Direct(var message)) {
+      bytes -= isSmall(bytes) ? glossary.savedBytes(message) : Glossary.savedInParts(message);
+    } else if (frame instanceof Frame.Relayed it && it.message() != null) {
+      bytes -=
+          isSmall(bytes)
+              ? glossary.savedBytes(it.message()) + glossary.savedBytes(it.sender())
+              : Glossary.savedInParts(it.message());
     }
     int packets = Math.ceilDiv(bytes, LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES);
     // The signal shares the frame's write and its TLS record, and so costs only its bytes.
@@ -188,7 +192,7 @@ final class Link implements Connection<Frame> {
     }
     spendOn(frame);
     Link reader = Objects.requireNonNull(otherEnd);
-    if (bytes > Network.BULK_BYTES) {
+    if (isBulk) {
       socket.sendBulk(
           sentAs,
           receivedAs,

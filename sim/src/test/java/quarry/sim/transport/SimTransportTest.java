@@ -3,6 +3,7 @@ package quarry.sim.transport;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntFunction;
@@ -125,8 +126,8 @@ class SimTransportTest {
     Message lend = Message.newBuilder().setWork(WorkMessage.newBuilder().setLoan(loan)).build();
 
     Glossary glossary = new Glossary();
-    assertThat(glossary.savedBytes(lend)).isNegative();
-    assertThat(glossary.savedBytes(lend)).isEqualTo(job.getSerializedSize() - 4);
+    assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream())).isNegative();
+    assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream())).isEqualTo(job.getSerializedSize() - 4);
     assertThat(TrafficKinds.of(lend)).isEqualTo("work.loan.lend");
   }
 
