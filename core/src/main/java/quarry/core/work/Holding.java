@@ -160,7 +160,7 @@ final class Holding {
   LoanMessage.Report.Entry report(long ticket) {
     toldStage = stage();
     // Adding it up takes time in step with the graph, and anyone can ask.
-    reported = reportsInTick++ < MAX_REPORTS_IN_TICK ? progress().build() : reported;
+    reported = reportsInTick++ < MAX_REPORTS_IN_TICK ? progressToReport() : reported;
     Progress progress = reported;
     if (isJobRoot() && !progress.getBest().equals(toldBest)) {
       // Any keeper's account may be the one that a cancelled search keeps, and most ask seldom.
@@ -172,6 +172,12 @@ final class Holding {
         .setStage(toldStage)
         .setProgress(progress)
         .build();
+  }
+
+  /** A job's status shows only the parts of its root, and theirs. */
+  private Progress progressToReport() {
+    boolean isShown = isJobRoot() || depositor.origin().equals(share.job.rootId().bytes());
+    return (isShown ? progress() : progress().clearParts()).build();
   }
 
   private LoanMessage.Stage stage() {
