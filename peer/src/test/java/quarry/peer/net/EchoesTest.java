@@ -55,9 +55,10 @@ class EchoesTest {
 
   @Test
   void changedPiecesGiveABodyOrARefusal() {
+    byte[] body = ledger(2).toByteArray();
     int refused = 0;
     for (int round = 0; round < 20_000; round++) {
-      ByteBuffer pieces = Objects.requireNonNull(Echoes.shorten(new byte[1000]));
+      ByteBuffer pieces = Objects.requireNonNull(Echoes.shorten(body));
       pieces.put(random.nextInt(pieces.limit()), (byte) random.nextInt());
       try {
         Echoes.restore(pieces.limit(pieces.limit() - random.nextInt(2)), Packets.MAX_BODY_BYTES);

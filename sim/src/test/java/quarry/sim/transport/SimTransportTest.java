@@ -127,7 +127,8 @@ class SimTransportTest {
 
     Glossary glossary = new Glossary();
     assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream())).isNegative();
-    assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream())).isEqualTo(job.getSerializedSize() - 4);
+    assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream()))
+        .isEqualTo(job.getSerializedSize() - 4);
     assertThat(TrafficKinds.of(lend)).isEqualTo("work.loan.lend");
   }
 
