@@ -192,7 +192,7 @@ public final class Stealing implements WorkMatcher {
 
   @Override
   public List<PeerId> loadedFor(Job job) {
-    return warmPeers.withLoaded(job);
+    return warmPeers.withLoaded(job, !fetches.divideTheGrid());
   }
 
   @Override

@@ -51,7 +51,10 @@ final class WarmPeers {
   private final Lru<PeerId, Told> told = new Lru<>(MAX_PEERS);
   private final Lru<Sent, Times> sent = new Lru<>(MAX_PEERS);
 
-  /** By job: the peers that have loaded it, for a loan or a check that this one took part in. */
+  /**
+   * By job: the peers that have loaded it, for a loan or a check that this one took part in, and
+   * whether each hosts it.
+   */
   private final Lru<JobOf, Lru<PeerId, Boolean>> loaded = new Lru<>(MAX_JOBS);
 
   /** Every researcher in those two, or null if they have changed. */
@@ -124,7 +127,7 @@ final class WarmPeers {
     if (!isWorthNoting(peer)) {
       return 0;
     }
-    noteLoad(peer, job);
+    noteLoad(peer, job, isLoan);
     OwnerId researcher = job.owner();
     long startMs = env.workers().tenants().startMs();
     long nowMs = env.clock().nowMs();
@@ -139,25 +142,26 @@ final class WarmPeers {
 
   void hosts(PeerId peer, Job job) {
     if (isWorthNoting(peer)) {
-      noteLoad(peer, job);
+      noteLoad(peer, job, true);
       hosts(peer, job.owner());
     }
   }
 
-  private void noteLoad(PeerId peer, Job job) {
+  private void noteLoad(PeerId peer, Job job, boolean hosts) {
     loaded
         .computeIfAbsent(new JobOf(job.owner(), job.id()), _ -> new Lru<>(MAX_PEERS_OF_A_JOB))
-        .put(peer, true);
+        .merge(peer, hosts, Boolean::logicalOr);
   }
 
   /**
    * Those of {@link #of} that need not load and compile the job either. It names none for a
-   * researcher's only job, which all of those have.
+   * researcher's only job, which all of those have. Nor does it for one that has spread while it
+   * {@code mayTakeAll} of them: each thief would name only its lender, who would check them all.
    */
-  List<PeerId> withLoaded(Job job) {
+  List<PeerId> withLoaded(Job job, boolean mayTakeAll) {
     Lru<PeerId, Boolean> peers = loaded.get(new JobOf(job.owner(), job.id()));
     long jobs = loaded.keySet().stream().filter(it -> it.researcher().equals(job.owner())).count();
-    return peers == null || jobs == 1
+    return peers == null || jobs == 1 || (mayTakeAll && peers.containsValue(true))
         ? List.of()
         : of(job.owner()).stream().filter(peers::containsKey).toList();
   }

@@ -2,8 +2,11 @@ package quarry.sim.stealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -129,6 +132,32 @@ class FewStartsTest {
       assertThat(grid.finish(10_000)).isTrue();
     }
     assertThat(checkers).hasSizeBetween(10, 20);
+  }
+
+  /** Of the peers that have loaded a new job, a thief knows only its lender. */
+  @Test
+  void theChecksOfALaterJobThatSpreadsAreNotLeftToItsLender() {
+    Grid grid = grid(16);
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(JobSpec.of(Shape.BINARY, 640, 100), 1);
+    finish(grid);
+    Map<Object, Long> checkedUs = new HashMap<>();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          for (var entry : message.getWork().getCheck().getRequest().getEntriesList()) {
+            checkedUs.merge(to, entry.getItem().getCpuMicros(), Long::sum);
+          }
+          return true;
+        });
+    long busiestUs = 0;
+    for (int job = 0; job < 5; job++) {
+      checkedUs.clear();
+      researcher.submit(JobSpec.of(Shape.WIDE, 128, 50).withSalt(job), 1);
+      assertThat(grid.finish(20_000)).isTrue();
+      busiestUs += Collections.max(checkedUs.values());
+    }
+    assertThat(busiestUs / 5).as("a fifth of a job").isLessThan(128 * 50_000 / 5);
   }
 
   /** If cold peers answered claims as readily as warm ones, each would start about six workers. */
