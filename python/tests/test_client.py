@@ -361,6 +361,20 @@ class ClientTest(GridCase):
         )
         self.assertEqual(self.client.submit(source, inputs={"r": first}).result(), "!" + text)
 
+    def test_a_key_gives_the_same_stage_before_and_after_its_input_has_ended(self):
+        source = self.scratch / "Next.java"
+        source.write_text("""import quarry.api.*;
+            public record Next() implements Task<Object> {
+              public Step<Object> run() { return Step.done(Inputs.result("r")); }
+            }""")
+        endless = self.client.submit(*ENDLESS)
+        self.addCleanup(endless.cancel)
+        inputs = {"r": endless, "uploaded": os.urandom(4 << 20)}
+        waiting = self.client.submit(source, inputs=inputs, key="stage")
+        endless.cancel()
+        self.assertIn("cancelled", str(waiting.exception(PATIENCE_S)))
+        self.assertEqual(self.client.submit(source, inputs=inputs, key="stage").id, waiting.id)
+
     def test_files_as_windows_saves_them_and_inputs_of_both_kinds(self):
         folder = self.scratch / "my job"
         folder.mkdir()

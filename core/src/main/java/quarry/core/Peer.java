@@ -22,6 +22,8 @@ import quarry.core.operator.UsageSurvey;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Stealing;
+import quarry.core.work.AwaitingRoots;
+import quarry.core.work.Roots;
 import quarry.core.work.Work;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
@@ -62,8 +64,10 @@ public final class Peer {
     work =
         new Work(joined, membership.coworkers(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.coworkers(), work.workload());
-    keepers =
-        new Keepers(joined, membership.members(), blobs, payloads, work.roots(), keeperLimits);
+    Roots roots =
+        new AwaitingRoots(
+            work.roots(), env.clock(), (request, reply) -> serve(env.self(), request, reply));
+    keepers = new Keepers(joined, membership.members(), blobs, payloads, roots, keeperLimits);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
     operatorRequests = new OperatorRequests(joined, membership.bulletins(), publications);

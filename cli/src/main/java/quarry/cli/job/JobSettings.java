@@ -27,7 +27,8 @@ final class JobSettings {
   @Option(
       names = "--input-result",
       paramLabel = "NAME=ID",
-      description = "A finished job's value as an input, with no download; may be repeated.")
+      description =
+          "Another job's value as an input. The grid waits for that job to end; may be repeated.")
   private List<String> results = new ArrayList<>();
 
   @Option(
@@ -69,14 +70,19 @@ final class JobSettings {
     return !results.isEmpty();
   }
 
-  /** The source's inputs, and the results that were named. */
+  /** The source's inputs, and the results that were named. See {@link GridClient#addResult}. */
   InputPacker inputs(
-      JobSource source, InputPacker.Filter filter, GridClient client, Lookup lookup, Output output)
+      JobSource source,
+      InputPacker.Filter filter,
+      GridClient client,
+      Lookup lookup,
+      List<Hash> awaited,
+      Output output)
       throws IOException, RefusedJob {
     NativeSha256.install();
     InputPacker inputs = source.inputs(filter, output);
     for (Map.Entry<String, String> result : resultsByName().entrySet()) {
-      client.addResult(inputs, result.getKey(), lookup.resolve(result.getValue()));
+      client.addResult(inputs, result.getKey(), lookup.resolve(result.getValue()), awaited);
     }
     return inputs;
   }

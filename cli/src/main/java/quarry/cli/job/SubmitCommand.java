@@ -2,6 +2,7 @@ package quarry.cli.job;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -127,10 +128,13 @@ public final class SubmitCommand implements Callable<Integer> {
 
   private Draft draft(GridClient client, JobOptions options) throws IOException, RefusedJob {
     boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
+    List<Hash> awaited =
+        resume != null && settings.hasInputs() ? client.awaitedBy(resume) : List.of();
     JobPackage job =
         isGiven
             ? source.prepare(
-                settings.inputs(source, _ -> true, client, client::resolve, output), output)
+                settings.inputs(source, _ -> true, client, client::resolve, awaited, output),
+                output)
             : null;
     client.deduct(Startup.elapsed());
     Draft draft = options.draft(job, client);

@@ -98,6 +98,7 @@ public final class SweepCommand implements Callable<Integer> {
                   file -> !folder.owns(file),
                   client,
                   it -> folder.input(it, client.resolve(it)),
+                  folder.awaited(),
                   output),
               table,
               earlier,

@@ -9,9 +9,11 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Problem;
+import quarry.core.job.AwaitedJobs;
 import quarry.core.job.Job;
 import quarry.model.Hash;
 import quarry.peer.keys.Presence;
@@ -64,6 +66,12 @@ final class SweepFolder implements AutoCloseable {
 
   @Nullable JobRecord signed() throws IOException {
     return Presence.exists(job) ? JobRecord.parseFrom(Files.readAllBytes(job)) : null;
+  }
+
+  /** The jobs whose results the unfinished sweep has waited for. */
+  List<Hash> awaited() throws IOException {
+    JobRecord signed = signed();
+    return signed == null ? List.of() : AwaitedJobs.of(signed.getSubmission().getBody());
   }
 
   /** The job to read for a reference. A name that the sweep itself has taken means what it did. */

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import quarry.core.blobs.Chunks;
+import quarry.core.job.AwaitedJobs;
 import quarry.model.Hash;
 import quarry.model.inputs.InputData;
 import quarry.runtime.job.PreparedJob;
@@ -34,7 +35,8 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
             .setTitle(job.title())
             .setWorkTotal(job.workTotal());
     if (job.inputs().tree().hasRoot()) {
-      body.setInputTree(job.inputs().tree());
+      body.setInputTree(job.inputs().tree())
+          .setAdditions(AwaitedJobs.encode(job.inputs().local().getAwaitedJobsList()));
     }
     return new Draft(body.build(), chunks, job.inputs());
   }

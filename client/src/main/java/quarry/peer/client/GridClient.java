@@ -29,6 +29,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
+import quarry.core.job.AwaitedJobs;
 import quarry.core.job.Job;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
@@ -44,6 +45,7 @@ import quarry.wire.ClientReply;
 import quarry.wire.GridUsage;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.PeerListing;
 import quarry.wire.Submission;
@@ -233,23 +235,59 @@ public final class GridClient implements AutoCloseable {
         inputsToSend(job));
   }
 
-  /** Makes a finished job's value an input of a new one. Its large parts stay on the grid. */
+  /**
+   * Makes a job's value an input of a new one. Its large parts stay on the grid. If that job has
+   * not ended, the new one waits for it there.
+   */
   public void addResult(InputPacker inputs, String name, Hash id) throws IOException {
-    JobStatus status = status(id);
+    addResult(inputs, name, id, List.of());
+  }
+
+  /**
+   * The same for a job that may repeat or resume an earlier one, and so needs the same inputs.
+   *
+   * @param awaited the jobs that the earlier one waited for, though they may have ended since
+   */
+  public void addResult(InputPacker inputs, String name, Hash id, List<Hash> awaited)
+      throws IOException {
+    JobStatus status = awaited.contains(id) ? null : status(id);
+    try {
+      if (status == null || !status.chain().hasEnded()) {
+        inputs.addAwaited(name, id, () -> endOf(id));
+      } else {
+        inputs.addResult(name, id, valueOnGrid(status));
+      }
+    } catch (Malformed pastLimit) {
+      throw new GridException.Refused(String.valueOf(pastLimit.getMessage()));
+    }
+  }
+
+  /** The jobs whose results a job has waited for. The reference is as for {@link #resolve}. */
+  public List<Hash> awaitedBy(String reference) throws IOException {
+    return AwaitedJobs.of(status(resolve(reference)).chain().job().body());
+  }
+
+  private Rope valueOnGrid(JobStatus status) throws GridException.Refused {
     Chain chain = status.chain();
     if (!status.convicted().isEmpty()) {
       throw new GridException.Refused(JobJson.doubtAbout(status) + "; submit that job again");
     }
     Resumption.require(
         chain.state() == JobListing.State.DONE,
-        "only a job that is done has a result, and " + id + " is not");
-    ByteString value = chain.record().getEnd().getMotion().getOutcome().getOutcome().getValue();
+        "job %s has no result: its state is %s"
+            .formatted(chain.id(), JobJson.state(chain.state())));
     ValueDownload.Source parts =
-        (part, index, patienceMs) -> answer(done -> client.part(id, part, index, patienceMs, done));
+        (part, index, patienceMs) ->
+            answer(done -> client.part(chain.id(), part, index, patienceMs, done));
+    return Rope.parse(chain.asInput().getValue(), readerOf(parts));
+  }
+
+  private Outcome endOf(Hash id) {
     try {
-      inputs.addResult(name, id, Rope.parse(value, readerOf(parts)));
-    } catch (Malformed pastLimit) {
-      throw new GridException.Refused(String.valueOf(pastLimit.getMessage()));
+      Chain chain = withValue(status(id)).chain();
+      return chain.hasEnded() ? chain.asInput() : InputData.notAtHand(id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -258,7 +296,7 @@ public final class GridClient implements AutoCloseable {
     ValueDownload.Source parts =
         (part, index, patienceMs) ->
             answer(done -> client.inputPart(job.id(), part, index, patienceMs, done));
-    return InputData.remote(job.body().getInputTree(), readerOf(parts));
+    return InputData.remote(job.body().getInputTree(), readerOf(parts)).withResults(this::endOf);
   }
 
   /** As much of them as it takes to submit them again. */

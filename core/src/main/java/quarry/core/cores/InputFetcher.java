@@ -28,4 +28,12 @@ public interface InputFetcher {
       Hash job, InputRange range, List<PeerId> readers, Consumer<ByteString> done) {
     return fetch(job, List.of(), readers, _ -> done.accept(ByteString.EMPTY));
   }
+
+  /**
+   * Gives the encoded outcome of a job that has ended, once its payloads are here, or else no
+   * bytes. The callback runs as that of {@link #fetchRange}.
+   */
+  default Payloads.Hold fetchResult(Hash job, Consumer<ByteString> done) {
+    return fetch(job, List.of(), List.of(), _ -> done.accept(ByteString.EMPTY));
+  }
 }

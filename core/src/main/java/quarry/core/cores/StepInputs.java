@@ -93,7 +93,9 @@ final class StepInputs implements Workers.InputSupply {
     brief.cancel();
     brief = env.clock().after(BRIEF_MS, () -> listener.waits(true));
     Runnable whole = () -> awaitChunk(range.getChunk(), arrived);
-    if (BlockTree.isSound(range)
+    if (range.getResultOf().size() == Hash.BYTES) {
+      awaitResult(Hash.from(range.getResultOf()), arrived);
+    } else if (BlockTree.isSound(range)
         && range.getSize() <= InputFetcher.MAX_RANGE_BYTES
         && ranges < FIRST_RANGES + listener.ranMs() / RAN_MS_PER_RANGE) {
       ranges++;
@@ -119,6 +121,21 @@ final class StepInputs implements Workers.InputSupply {
     brief.cancel();
     arrived.accept(range);
     listener.waits(false);
+  }
+
+  private void awaitResult(Hash other, Consumer<ByteString> arrived) {
+    Payloads.Hold before = awaited;
+    awaited =
+        fetcher.fetchResult(
+            other,
+            outcome -> {
+              if (outcome.isEmpty()) {
+                listener.lacks("no peer in reach serves the result of job " + other);
+              } else {
+                goOn(arrived, outcome);
+              }
+            });
+    before.release();
   }
 
   private void awaitChunk(Payload chunk, Consumer<ByteString> arrived) {

@@ -13,11 +13,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
 import quarry.model.PayloadHash;
 import quarry.model.PayloadReader;
 import quarry.wire.InputTree;
 import quarry.wire.LocalInputs;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
 /** A job's inputs outside a worker: on this machine's disk, in memory, or on the grid. */
@@ -26,10 +29,16 @@ public final class InputData implements PayloadReader {
 
   private final LocalInputs local;
   private final PayloadReader grid;
+  private final Function<Hash, Outcome> results;
   private final Map<ByteString, LocalInputs.Recipe> recipes = new HashMap<>();
 
   /** {@code grid} reads what has no recipe. */
   public InputData(LocalInputs local, PayloadReader grid) {
+    this(local, grid, InputData::notAtHand);
+  }
+
+  private InputData(LocalInputs local, PayloadReader grid, Function<Hash, Outcome> results) {
+    this.results = results;
     this.local = local;
     this.grid = grid;
     local.getRecipesList().forEach(recipe -> recipes.put(recipe.getPayload().getHash(), recipe));
@@ -60,7 +69,25 @@ public final class InputData implements PayloadReader {
     LocalInputs.Builder fuller = local.toBuilder();
     copies.forEach((payload, bytes) ->
         fuller.addRecipesBuilder().setPayload(payload).addSlices(InputPacker.sliceOf(bytes)));
-    return new InputData(fuller.build(), grid);
+    return new InputData(fuller.build(), grid, results);
+  }
+
+  /** The same, with a way to answer {@link #resultOf}. */
+  public InputData withResults(Function<Hash, Outcome> ends) {
+    return new InputData(local, grid, ends);
+  }
+
+  /**
+   * The whole value of a job that the tree only names, or a failure whose kind says how else it
+   * ended. Throws {@link UncheckedIOException} if it has not ended, or cannot be read.
+   */
+  public Outcome resultOf(Hash job) {
+    return results.apply(job);
+  }
+
+  public static Outcome notAtHand(Hash job) {
+    throw new UncheckedIOException(
+        new IOException("the result of job " + job + " is not at hand: read it in a task's run()"));
   }
 
   /** It has no root if there are no files. */

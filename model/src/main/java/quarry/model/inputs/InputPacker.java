@@ -1,6 +1,7 @@
 package quarry.model.inputs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import quarry.model.Hash;
@@ -34,6 +36,7 @@ import quarry.wire.LocalInputs;
 import quarry.wire.LocalInputs.Recipe;
 import quarry.wire.LocalInputs.Slice;
 import quarry.wire.NamePage;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
 /**
@@ -76,6 +79,7 @@ public final class InputPacker {
   private final Map<Payload, Piece> onGrid = new HashMap<>();
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
   private final List<LocalInputs.Source> sources = new ArrayList<>();
+  private final SortedMap<Hash, Supplier<Outcome>> awaited = new TreeMap<>();
   private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
@@ -183,6 +187,20 @@ public final class InputPacker {
     return this;
   }
 
+  /**
+   * Adds the value that a job will have. Only its ID goes into the tree.
+   *
+   * @param end gives the job's end on this machine, as {@link InputData#resultOf} does
+   */
+  public InputPacker addAwaited(String given, Hash job, Supplier<Outcome> end) {
+    String name = list(given, 0, true);
+    files.computeIfPresent(name, (_, file) -> file.toBuilder().setResultOf(job.bytes()).build());
+    awaited.put(job, end);
+    Malformed.unless(
+        awaited.size() <= MAX_SOURCE_JOBS, "a job can wait for the results of at most 62 others");
+    return this;
+  }
+
   private void appendFromGrid(Piece piece) {
     endSharedChunk();
     chunks.add(Recipe.newBuilder().setPayload(piece.name()).build());
@@ -215,6 +233,7 @@ public final class InputPacker {
     }
     LocalInputs.Builder local =
         LocalInputs.newBuilder().addAllSourceJobs(sourceJobs).addAllSources(sources);
+    awaited.keySet().forEach(job -> local.addAwaitedJobs(job.bytes()));
     InputRoot.Builder root = InputRoot.newBuilder();
     addSegments(root, local);
     for (List<InputFile> page :
@@ -230,8 +249,10 @@ public final class InputPacker {
     chunks.stream().filter(chunk -> chunk.getSlicesCount() > 0).forEach(local::addRecipes);
     Map<Payload, Piece> pieces = Map.copyOf(onGrid);
     return new InputData(
-        local.build(),
-        chunk -> pieces.containsKey(chunk) ? pieces.get(chunk).bytes() : InputData.absent(chunk));
+            local.build(),
+            chunk ->
+                pieces.containsKey(chunk) ? pieces.get(chunk).bytes() : InputData.absent(chunk))
+        .withResults(job -> requireNonNull(awaited.get(job)).get());
   }
 
   /** Files such as those in /proc have bytes and a size of 0. */

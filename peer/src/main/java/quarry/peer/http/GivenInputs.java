@@ -56,6 +56,9 @@ final class GivenInputs {
    */
   final Map<String, Hash> resolved = new TreeMap<>();
 
+  /** The jobs that the first try waited for, or the job that this one resumes. */
+  final List<Hash> awaited = new ArrayList<>();
+
   boolean isEmpty() {
     return inputs.isEmpty() && arrays.isEmpty();
   }
@@ -166,7 +169,7 @@ final class GivenInputs {
           Hash known = resolved.get(result.job());
           Hash id = known != null ? known : client.resolve(result.job());
           resolved.put(result.job(), id);
-          client.addResult(packer, name, id);
+          client.addResult(packer, name, id, awaited);
         }
         case Staged staged ->
             packer.add(

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quarry.core.job.AwaitedJobs;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -106,6 +107,9 @@ final class Submitter implements AutoCloseable {
   private Draft draft(Upload upload, UploadRoom.Share share)
       throws IOException, InterruptedException {
     if (!upload.code.isEmpty()) {
+      if (upload.resume != null && upload.inputs.hasResults()) {
+        upload.inputs.awaited.addAll(client.get().awaitedBy(upload.resume));
+      }
       return upload.options().draft(prepare(upload, share), client.get());
     }
     // Its files come from the grid.
@@ -132,6 +136,10 @@ final class Submitter implements AutoCloseable {
     Hash earlier = claim.signed();
     Optional<FirstTry> first = earlier == null ? Optional.empty() : claim.firstTry(earlier);
     first.ifPresent(it -> upload.inputs.resolved.putAll(it.resolved()));
+    Ticket bare = earlier == null ? null : claim.withoutData();
+    if (bare != null) {
+      upload.inputs.awaited.addAll(AwaitedJobs.of(bare.record().getSubmission().getBody()));
+    }
     boolean isRepeated = first.filter(it -> it.digest().equals(upload.digest)).isPresent();
     Submission.Body signed = claim.resumption(upload.options());
     Draft draft;

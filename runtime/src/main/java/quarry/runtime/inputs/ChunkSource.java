@@ -2,8 +2,11 @@ package quarry.runtime.inputs;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import quarry.model.Hash;
 import quarry.model.PayloadReader;
+import quarry.model.inputs.InputData;
 import quarry.wire.InputRange;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
 /** Gives the payloads of a job's inputs. A read waits until its bytes have come. */
@@ -19,5 +22,10 @@ public interface ChunkSource extends PayloadReader {
   /** The range's bytes, or else those of its whole chunk. */
   default ByteString readRange(InputRange range) {
     return read(range.getChunk());
+  }
+
+  /** As {@link InputData#resultOf}. */
+  default Outcome resultOf(Hash job) {
+    return InputData.notAtHand(job);
   }
 }

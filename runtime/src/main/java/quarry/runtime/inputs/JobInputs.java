@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Inputs;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.inputs.InputData;
 import quarry.model.inputs.InputNames;
@@ -23,6 +24,8 @@ import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.sandbox.support.StepThread;
 import quarry.wire.InputFile;
 import quarry.wire.InputTree;
+import quarry.wire.Outcome;
+import quarry.wire.Payload;
 
 /** One thread's view of a job's inputs. */
 public final class JobInputs implements Inputs.Source {
@@ -77,16 +80,28 @@ public final class JobInputs implements Inputs.Source {
   /** A chunk that cannot be read is no outcome: it stops the step, as the stop's cause. */
   public static JobInputs of(InputData data) {
     ChunkSource source =
-        chunk -> {
-          try {
-            return data.read(chunk);
-          } catch (UncheckedIOException e) {
-            StepStopped stop = new StepStopped(StepStopped.Reason.CANCELLED, "an input is lost");
-            stop.initCause(e);
-            throw uncatchable(stop);
+        new ChunkSource() {
+          @Override
+          public ByteString read(Payload chunk) {
+            return orStop(() -> data.read(chunk));
+          }
+
+          @Override
+          public Outcome resultOf(Hash job) {
+            return orStop(() -> data.resultOf(job));
           }
         };
     return new JobInputs(data.tree(), source, new InputCache());
+  }
+
+  private static <T> T orStop(Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (UncheckedIOException e) {
+      StepStopped stop = new StepStopped(StepStopped.Reason.CANCELLED, "an input is lost");
+      stop.initCause(e);
+      throw uncatchable(stop);
+    }
   }
 
   /** For code that runs as plain Java. */
@@ -299,12 +314,31 @@ public final class JobInputs implements Inputs.Source {
     } else if (codec == null) {
       throw mistake(file, "is a result, which only a task can read, and no static initialiser");
     }
-    charge(file.getSize());
+    ByteString value = file.getResultOf().isEmpty() ? storedValue(file) : awaitedValue(file);
     try {
-      return codec.decodeResult(UnsafeByteOperations.unsafeWrap(whole(file)));
+      return codec.decodeResult(value);
     } catch (Malformed e) {
       throw mistake(file, "cannot be read with this job's classes: " + e.getMessage());
     }
+  }
+
+  private ByteString storedValue(InputFile file) {
+    charge(file.getSize());
+    return UnsafeByteOperations.unsafeWrap(whole(file));
+  }
+
+  /** A job has one end, so this is the same on every peer. */
+  private ByteString awaitedValue(InputFile file) {
+    Hash job = sound(() -> Hash.from(file.getResultOf()));
+    Outcome end = source.resultOf(job);
+    if (end.hasFailure()) {
+      throw mistake(
+          file,
+          "is the result of job %s, which has none: its state is %s"
+              .formatted(job, end.getFailure().getKind()));
+    }
+    charge(end.getValue().size());
+    return end.getValue();
   }
 
   private byte[] whole(InputFile file) {

@@ -3,13 +3,17 @@ package quarry.runtime.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+import quarry.model.Named;
 import quarry.runtime.inputs.ChunkSource;
 import quarry.runtime.inputs.JobInputs;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.FromWorker;
 import quarry.wire.InputRange;
+import quarry.wire.Outcome;
 import quarry.wire.Payload;
 
 /**
@@ -48,6 +52,18 @@ final class PipedInputs implements ChunkSource {
       return fetch(range);
     } catch (StepStopped stop) {
       throw JobInputs.uncatchable(stop);
+    }
+  }
+
+  @Override
+  public Outcome resultOf(Hash job) {
+    try {
+      ByteString end = await(InputRange.newBuilder().setResultOf(job.bytes()).build());
+      return Named.readInto(Outcome.parseFrom(end), this::read);
+    } catch (StepStopped stop) {
+      throw JobInputs.uncatchable(stop);
+    } catch (InvalidProtocolBufferException e) {
+      throw JobInputs.uncatchable(new StepStopped(StepStopped.Reason.CANCELLED, e.toString()));
     }
   }
 

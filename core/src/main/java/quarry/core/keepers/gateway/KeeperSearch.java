@@ -18,6 +18,7 @@ import quarry.core.keepers.record.FaultTolerance;
 import quarry.core.keepers.storage.KeeperContext;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
+import quarry.model.inputs.InputPacker;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.InputRange;
@@ -31,6 +32,7 @@ public final class KeeperSearch implements InputFetcher {
   private final Gateway gateway;
   public final InputRanges ranges;
   private final Lru<Hash, List<PeerId>> found = new Lru<>(MAX_JOBS);
+  private final Lru<Hash, Chain> ended = new Lru<>(InputPacker.MAX_SOURCE_JOBS);
   private final Map<Hash, List<Consumer<List<PeerId>>>> searches = new HashMap<>();
 
   KeeperSearch(KeeperContext keeperContext, Gateway gateway) {
@@ -49,6 +51,18 @@ public final class KeeperSearch implements InputFetcher {
   public Payloads.Hold fetchRange(
       Hash job, InputRange range, List<PeerId> readers, Consumer<ByteString> done) {
     return ranges.fetch(job, range, readers, likely(job), done);
+  }
+
+  @Override
+  public Payloads.Hold fetchResult(Hash job, Consumer<ByteString> done) {
+    ResultFetch fetch = new ResultFetch(this, done);
+    Runnable found = () -> keeperContext.env().clock().after(0, () -> fetch.found(ended.get(job)));
+    if (ended.get(job) == null) {
+      search(job, _ -> found.run());
+    } else {
+      found.run();
+    }
+    return fetch;
   }
 
   /** From the member list alone. */
@@ -74,6 +88,9 @@ public final class KeeperSearch implements InputFetcher {
     if (reply.hasFound()) {
       Chain chain = Chain.verify(reply.getFound().getRecord(), keeperContext.signatures());
       found.put(job, chain.committee().seatedPeers());
+      if (chain.hasEnded()) {
+        ended.put(job, chain);
+      }
     }
     List<PeerId> sources = inOrder(job, 0, KeeperContext.REACH);
     requireNonNull(searches.remove(job)).forEach(waiter -> waiter.accept(sources));

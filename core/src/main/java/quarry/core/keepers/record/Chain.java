@@ -18,6 +18,7 @@ import quarry.model.Malformed;
 import quarry.model.Named;
 import quarry.model.Rope;
 import quarry.wire.Decision;
+import quarry.wire.Failure;
 import quarry.wire.JobCard;
 import quarry.wire.JobListing;
 import quarry.wire.JobRecord;
@@ -291,6 +292,15 @@ public final class Chain {
     }
     Outcome outcome = end.getOutcome().getOutcome();
     return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);
+  }
+
+  /** What a job that reads this one's result gets, once this has ended. A failure has one word. */
+  public Outcome asInput() {
+    if (state() == JobListing.State.DONE) {
+      return requireNonNull(outcome());
+    }
+    String end = state() == JobListing.State.FAILED ? "failed" : "cancelled";
+    return Outcome.newBuilder().setFailure(Failure.newBuilder().setKind(end)).build();
   }
 
   /** Keepers alone give a job any other end, and nothing about that is certified. */
