@@ -6,7 +6,8 @@ final class Pace {
 
   void main() {
     int cores = Runtime.getRuntime().availableProcessors();
-    double[] paces = IntStream.range(0, 10 * cores).parallel().mapToDouble(Pace::time).sorted().toArray();
+    double[] paces =
+        IntStream.range(0, 10 * cores).parallel().mapToDouble(Pace::time).sorted().toArray();
     IO.println(Math.round(paces[paces.length / 2]));
   }
 

@@ -5,7 +5,8 @@ import quarry.api.Step;
 import quarry.api.Task;
 
 /** Seven shapes of job, whose cells each take about so many turns. jobs.py has their answers. */
-public record Shapes(String shape, int width, int rows, long turns, long seed) implements Task<Long> {
+public record Shapes(String shape, int width, int rows, long turns, long seed)
+    implements Task<Long> {
   /** Each shape has another here, so that no two have the same code. */
   static long salt() {
     return 0L;
@@ -67,7 +68,8 @@ public record Shapes(String shape, int width, int rows, long turns, long seed) i
   }
 
   static long mix(long a, long b) {
-    long x = (((a ^ (a >> 29)) * 6364136223846793005L + b + 1) * 1442695040888963407L) & Long.MAX_VALUE;
+    long x =
+        (((a ^ (a >> 29)) * 6364136223846793005L + b + 1) * 1442695040888963407L) & Long.MAX_VALUE;
     return (x ^ (x >> 32)) >> 23;
   }
 
