@@ -59,7 +59,7 @@ final class PipedInputs implements ChunkSource {
   public Outcome resultOf(Hash job) {
     try {
       ByteString end = await(InputRange.newBuilder().setResultOf(job.bytes()).build());
-      return Named.readInto(Outcome.parseFrom(end), this::read);
+      return Named.readInto(Outcome.parseFrom(end), this);
     } catch (StepStopped stop) {
       throw JobInputs.uncatchable(stop);
     } catch (InvalidProtocolBufferException e) {
