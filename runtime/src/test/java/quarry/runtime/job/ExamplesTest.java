@@ -55,6 +55,15 @@ class ExamplesTest {
   }
 
   @Test
+  void aLoneStarKeepsItsEnergy() throws Exception {
+    Random random = new Random(0);
+    var _ = random.doubles(3).toArray();
+    double energy = random.doubles(3, -0.3, 0.3).map(speed -> speed * speed / 2).sum();
+    List<?> energies = (List<?>) answerOf(example("Orbits", "1 1 1000"));
+    assertThat((Double) energies.getFirst()).isCloseTo(energy, within(1e-12));
+  }
+
+  @Test
   void factorFindsThePrimesThatItsNumbersWereMadeFrom() throws Exception {
     long sum = 0;
     for (int i = 0; i < 40; i++) {
