@@ -44,3 +44,8 @@ So the page goes to a temporary file, which also frees the peer's turn, and is d
 
 Only `Step.done` counted, so a chain of forwards stayed at 0% until its end. A task that forwards now counts the difference between its `work()` and the next task's.
 Counting its own `work()` would have suited the trial's first draft, which measured one segment. But a root that forwards would then be at 100% at once, and the documented meaning is all that a task spawns.
+
+## Results in Python
+
+A Python job could not read a result at all. It now finds one as a file of JSON, and `input_result` restores the types as the client does. The worker writes that JSON with its own 60 lines,
+since a library's update could change a byte or the fuel. C, C++ and Rust read inputs by ranges, which would make the text again for each, so they are still refused.

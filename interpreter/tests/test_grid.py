@@ -18,6 +18,7 @@ import numpy as np
 from jobs import PATIENCE_S, ROOT, JobCase, quarry
 
 from quarry import Client, JobFailed, Refused
+from quarry.tasks import input_result
 
 # A notebook's cells. What they define belongs to __main__, and so travels as source.
 NOTEBOOK = """
@@ -124,6 +125,25 @@ class GridTest(JobCase):
         self.assertIn(f"# {printed}", script)
         self.assertIn(f"on one thread: {self.result(folder / 'fib.py', 32)}\n", manual)
         self.assertAlmostEqual(self.result(folder / "newton.py", 9), 2**0.5)
+
+    def test_a_stage_reads_the_results_of_a_function_and_of_a_job_in_java(self):
+        def first():
+            return {1: (np.arange(3.0), float("inf")), 'é"😀': {2**70}, None: []}
+
+        def second():
+            return input_result("first"), input_result("java")
+
+        java = Path(self.enterContext(tempfile.TemporaryDirectory())) / "J.java"
+        java.write_text(
+            "import quarry.api.*; import java.util.*; public record J() implements Task<Object> {"
+            " public Step<Object> run() { return Step.done(Arrays.asList(new double[] {1e-9, -0.0},"
+            ' new java.math.BigDecimal("1.50"), Map.of(), "a,", null)); } }'
+        )
+        inputs = {"first": self.client.submit(first), "java": self.client.submit(java)}
+        for _ in "early", "late":
+            ours, theirs = self.result(second, inputs=inputs)
+            self.assertEqual(repr(ours), repr(first()))
+            self.assertEqual(repr(theirs), repr([[1e-9, -0.0], Decimal("1.50"), {}, "a,", None]))
 
     def test_values_keep_their_types_both_ways(self):
         arrays = [

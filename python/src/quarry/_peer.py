@@ -8,11 +8,11 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote, urlsplit
 
+from . import _values
 from ._connection import connect
 from .errors import Busy, NoAnswer, NotFound, QuarryError, Refused
 
@@ -40,12 +40,7 @@ def _integer(digits: str) -> int:
     return (_integer(digits[:-low]) * fives << low) + _integer(digits[-low:])
 
 
-def _real(text: str) -> float | Decimal:
-    # With numbers=typed, only a BigDecimal is written with a small "e".
-    return Decimal(text) if "e" in text else float(text)
-
-
-DECODER = json.JSONDecoder(parse_int=_integer, parse_float=_real)
+DECODER = json.JSONDecoder(parse_int=_integer, parse_float=_values.real)
 
 
 def _whole(response: http.client.HTTPResponse) -> dict[str, Any]:

@@ -35,6 +35,11 @@ _MAKERS: dict[str, Callable[[Any], Any]] = {
 }
 
 
+def real(text: str) -> float | Decimal:
+    """With numbers=typed, and in an input, only a BigDecimal is written with a small "e"."""
+    return Decimal(text) if "e" in text else float(text)
+
+
 def restored(value: Any) -> Any:
     """Any other job's value stays as it is."""
     return _made(value) if isinstance(value, dict) and value.get(_TYPE) == "result" else value

@@ -11,7 +11,17 @@ from typing import Any, Generic, ParamSpec, TypeVar, overload
 
 from . import _engine
 
-__all__ = ["Call", "Join", "Task", "any_of", "first_of", "gather", "per_task", "task"]
+__all__ = [
+    "Call",
+    "Join",
+    "Task",
+    "any_of",
+    "first_of",
+    "gather",
+    "input_result",
+    "per_task",
+    "task",
+]
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -136,3 +146,13 @@ def per_task(scratch: T) -> T:
     """Lets tasks change a global, such as a cache. Each task finds it as the import left it."""
     _engine.let_change(scratch)
     return scratch
+
+
+def input_result(name: str) -> Any:
+    """The value of the job that is this job's input of that name, as the client would give it."""
+    import json  # Most jobs never need these, and each run copies what has been imported.
+
+    from . import _values
+
+    with open(name, "rb") as file:
+        return _values.restored(json.load(file, parse_float=_values.real))

@@ -1,5 +1,6 @@
 package quarry.python;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -12,10 +13,12 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import quarry.api.Inputs;
 import quarry.model.inputs.InputNames;
+import quarry.runtime.inputs.JobInputs;
 
 /**
  * The files that Python sees, none of which it can change: the library in {@code lib}, the job's
- * code in {@code job}, and its inputs in {@code inputs}. Paths have no leading slash.
+ * code in {@code job}, and its inputs in {@code inputs}. Paths have no leading slash. Another job's
+ * result is a file of JSON.
  */
 record Folders(Image image, NavigableMap<String, byte[]> code) {
   private static final String LIBRARY = "lib/";
@@ -82,7 +85,8 @@ record Folders(Image image, NavigableMap<String, byte[]> code) {
   Content open(String path) {
     String name = path.substring(path.indexOf('/') + 1);
     if (path.startsWith(INPUTS)) {
-      return new Input(name, Inputs.size(name));
+      ByteString result = ((JobInputs) Inputs.SOURCE.get()).encodedResult(name);
+      return result == null ? new Input(name, Inputs.size(name)) : new Held(ResultText.of(result));
     }
     return new Held(
         path.startsWith(CODE) ? Objects.requireNonNull(code.get(name)) : image.libraryFile(name));

@@ -1,5 +1,7 @@
 package quarry.runtime.inputs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
@@ -311,15 +313,26 @@ public final class JobInputs implements Inputs.Source {
     InputFile file = find(name);
     if (!file.getIsResult()) {
       throw mistake(file, "is a file, and not the result of a job");
-    } else if (codec == null) {
-      throw mistake(file, "is a result, which only a task can read, and no static initialiser");
     }
-    ByteString value = file.getResultOf().isEmpty() ? storedValue(file) : awaitedValue(file);
+    ByteString value = encodedValue(file);
     try {
-      return codec.decodeResult(value);
+      return requireNonNull(codec).decodeResult(value);
     } catch (Malformed e) {
       throw mistake(file, "cannot be read with this job's classes: " + e.getMessage());
     }
+  }
+
+  /** The encoded value of an input that is another job's result; null if it is a file. */
+  public @Nullable ByteString encodedResult(String name) {
+    InputFile file = find(name);
+    return file.getIsResult() ? encodedValue(file) : null;
+  }
+
+  private ByteString encodedValue(InputFile file) {
+    if (codec == null) {
+      throw mistake(file, "is a result, which only a task can read, and no static initialiser");
+    }
+    return file.getResultOf().isEmpty() ? storedValue(file) : awaitedValue(file);
   }
 
   private ByteString storedValue(InputFile file) {
