@@ -48,19 +48,25 @@ public final class ProfileCommand implements Callable<Integer> {
         .row("Longest step", time(profile.longestStepS()))
         .row("Data moved", String.format(Locale.ROOT, "%,.1f MB", profile.bytesMoved() / 1e6))
         .row("")
-        .row("Checks", time(profile.checksS()), ofWork(profile.checksS(), profile))
+        .row("All CPU time", time(profile.totalCpuS()), "its work, and:")
+        .row("  checks", time(profile.checksS()), ofWork(profile.checksS(), profile))
         .row(
-            "Cancelled speculation",
+            "  cancelled speculation",
             time(profile.cancelledS()),
             ofWork(profile.cancelledS(), profile))
-        .row("Rework", time(profile.reworkS()), ofWork(profile.reworkS(), profile))
+        .row("  rework", time(profile.reworkS()), ofWork(profile.reworkS(), profile))
+        .row("  unfinished", time(profile.unfinishedS()), "runs with no result so far")
         .row("")
         .row("Its critical path waited")
         .row("  for a core", time(waits.coreS()))
         .row("  in travel", time(waits.travelS()))
         .row("  for data", time(waits.dataS()))
         .row("  for checks", time(waits.checkS()))
-        .row("  for recovery", time(waits.recoveryS()));
+        .row("  for recovery", time(waits.recoveryS()))
+        .row(
+            "  for the rest",
+            time(waits.otherS()),
+            "saving, ending, busy machines, and unfinished runs");
   }
 
   private static String time(double seconds) {

@@ -12,9 +12,6 @@ import quarry.wire.Progress;
 
 /** A running job's progress in words. */
 final class ProgressText {
-  /** Before any real task has ended, a percentage compares a few splits. */
-  private static final long LEAST_COMPARED_MICROS = 100_000;
-
   private ProgressText() {}
 
   /** The most telling parts come first, as a narrow terminal cuts the line. */
@@ -35,12 +32,12 @@ final class ProgressText {
     }
     parts.add(Units.count(progress.getTasksDone(), "task") + " done");
     parts.add(progress.getRunning() + " running on " + peers(progress));
-    parts.add("CPU " + Units.time(progress.getCpuMicros() / 1000));
-    if (progress.getCheckCpuMicros() >= LEAST_COMPARED_MICROS) {
-      parts.add("checks +" + ofCpu(progress.getCheckCpuMicros(), progress));
-    }
+    parts.add("CPU " + time(JobProfile.of(status).totalCpuS()));
     if (progress.getRecoveries() > 0) {
       parts.add(Units.count(progress.getRecoveries(), "loan") + " recovered");
+    }
+    if (!progress.getSlowReason().isEmpty()) {
+      parts.add("slow, as " + progress.getSlowReason());
     }
     return String.join(", ", parts);
   }
@@ -62,6 +59,9 @@ final class ProgressText {
     if (!progress.getWaitReason().isEmpty()) {
       table.row("Waiting", progress.getWaitReason());
     }
+    if (!progress.getSlowReason().isEmpty()) {
+      table.row("Slow, as", progress.getSlowReason());
+    }
     if (!share(status).isEmpty()) {
       table.row("Work done", share(status));
     }
@@ -69,6 +69,7 @@ final class ProgressText {
     if (!noEstimateBecause.isEmpty()) {
       table.row("Time left", "unknown, as " + noEstimateBecause);
     }
+    JobProfile cost = JobProfile.of(status);
     table
         .row(
             "Tasks",
@@ -79,14 +80,16 @@ final class ProgressText {
                     progress.getReady(),
                     progress.getWaiting()))
         .row("At work", peers(progress))
-        .row("CPU time", Units.time(progress.getCpuMicros() / 1000))
-        .row("Checking", extra(progress.getCheckCpuMicros(), progress))
+        .row("CPU time", time(cost.totalCpuS()))
+        .row("  Finished tasks", time(cost.workS() + cost.cancelledS()))
+        .row("  Checking", time(cost.checksS()))
         .row(
-            "Rework",
-            extra(progress.getReworkCpuMicros(), progress)
+            "  Rework",
+            time(cost.reworkS())
                 + ", "
                 + Units.count(progress.getRecoveries(), "loan")
                 + " recovered")
+        .row("  Unfinished", time(cost.unfinishedS()))
         .row("Last progress", Units.time(progress.getMsSinceProgress()) + " ago")
         .row("Keepers", keepers(status));
   }
@@ -104,13 +107,8 @@ final class ProgressText {
             .formatted(status.keepersAnswering(), shape.size(), shape.quorum());
   }
 
-  private static String extra(long micros, Progress progress) {
-    return Units.time(micros / 1000)
-        + (micros < LEAST_COMPARED_MICROS ? "" : " (+" + ofCpu(micros, progress) + ")");
-  }
-
-  private static String ofCpu(long micros, Progress progress) {
-    return Units.percent((double) micros, (double) progress.getCpuMicros());
+  private static String time(double seconds) {
+    return Units.time(Math.round(1000 * seconds));
   }
 
   private static String peers(Progress progress) {

@@ -159,7 +159,7 @@ public final class JobJson {
       object.put("keepers", status.chain().committee().shape().size());
       object.put("keepers_answering", status.keepersAnswering());
       object.put("keepers_catching_up", status.keepersCatchingUp());
-      object.put("progress", progress(status.progress(), times));
+      object.put("progress", progress(status, times));
     }
     return object;
   }
@@ -172,6 +172,7 @@ public final class JobJson {
     waits.put("data", profile.waits().dataS());
     waits.put("check", profile.waits().checkS());
     waits.put("recovery", profile.waits().recoveryS());
+    waits.put("other", profile.waits().otherS());
     Map<String, Object> object = new LinkedHashMap<>();
     object.put("id", status.chain().id().hex());
     object.put("state", state(status.chain().state()));
@@ -185,6 +186,8 @@ public final class JobJson {
     object.put("checks_s", profile.checksS());
     object.put("cancelled_s", profile.cancelledS());
     object.put("rework_s", profile.reworkS());
+    object.put("unfinished_s", profile.unfinishedS());
+    object.put("total_cpu_s", profile.totalCpuS());
     object.put("bytes_moved", profile.bytesMoved());
     object.put("longest_step_s", profile.longestStepS());
     return object;
@@ -234,7 +237,8 @@ public final class JobJson {
     return object;
   }
 
-  private static Map<String, @Nullable Object> progress(Progress progress, JobTimes times) {
+  private static Map<String, @Nullable Object> progress(JobStatus status, JobTimes times) {
+    Progress progress = status.progress();
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
     object.put("tasks_done", progress.getTasksDone());
     object.put("running", progress.getRunning());
@@ -242,12 +246,14 @@ public final class JobJson {
     object.put("waiting", progress.getWaiting());
     object.put("peers_at_work", progress.getPeersAtWork());
     object.put("cpu_s", progress.getCpuMicros() / 1e6);
+    object.put("total_cpu_s", JobProfile.of(status).totalCpuS());
     double cpuMicros = Math.max(1, progress.getCpuMicros());
     object.put("check_cost", progress.getCheckCpuMicros() / cpuMicros);
     object.put("rework", progress.getReworkCpuMicros() / cpuMicros);
     object.put("recoveries", progress.getRecoveries());
     object.put("since_progress_s", progress.getMsSinceProgress() / 1e3);
     object.put("wait_reason", progress.getWaitReason());
+    object.put("slow_reason", progress.getSlowReason());
     if (times.fractionDone() != null) {
       object.put("fraction_done", times.fractionDone());
     }

@@ -44,7 +44,9 @@ public record JobTimes(
     double fraction = done > 0 ? Math.min(MOST_FRACTION, done / total) : 0;
     double pace = status.progress().getWorkPerSecond();
     String obstacle = "";
-    if (status.progress().getMsSinceProgress() >= STALLED_MS || status.isStranded()) {
+    // A job of long tasks gets on in leaps.
+    long leapMs = 2 * (status.progress().getLongestStepMicros() / 1000);
+    if (status.progress().getMsSinceProgress() >= STALLED_MS + leapMs || status.isStranded()) {
       obstacle = "the job is held up";
     } else if (done >= total) {
       obstacle = "its measured work is done, and joins or checks remain";

@@ -146,6 +146,12 @@ public final class Checker {
     }
   }
 
+  /** Whether that host has a batch here of the job whose ID begins so. */
+  public boolean checksFor(PeerId host, long job) {
+    return batches.values().stream()
+        .anyMatch(it -> it.job.id().a() == job && it.from.peer().equals(host));
+  }
+
   /** Gives up the checks of these requesters in jobs of these researchers. */
   public void abandon(BiPredicate<OwnerId, Person> requesters) {
     for (Batch batch : List.copyOf(batches.values())) {

@@ -115,7 +115,10 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     JobStatus latest =
         new JobStatus(
             chain,
-            progress.toBuilder().setWaitReason(plain(progress.getWaitReason())).build(),
+            progress.toBuilder()
+                .setWaitReason(plain(progress.getWaitReason()))
+                .setSlowReason(plain(progress.getSlowReason()))
+                .build(),
             found.getKeepersAnswering(),
             found.getKeepersCatchingUp(),
             found.getKeepersDelayed(),

@@ -121,6 +121,12 @@ public final class Scheduler {
     }
   }
 
+  /** Whether another job of the same researcher is run, checked or kept here. */
+  public boolean hasSibling(Job job) {
+    return accounts.values().stream()
+        .anyMatch(it -> it.job.owner().equals(job.owner()) && !it.job.id().equals(job.id()));
+  }
+
   /** The free slots that no turn is fetching payloads for. */
   public int idleSlots() {
     return Math.max(0, slots.free() - fetching);

@@ -270,6 +270,9 @@ public final class Timings {
   /** Status names the cause of any wait that is longer than this. */
   public static final long EXPLAIN_MS = 3_000;
 
+  /** A new holder splits its task again, which is no progress. */
+  public static final long LEAST_PROGRESS_MICROS = 10_000;
+
   /** A job's totals dip when it changes hands. For this long, regaining them is not progress. */
   public static final long REGAIN_MS = 30_000;
 

@@ -118,6 +118,11 @@ public interface Workers {
     /** Call it in the event that starts the step, if its job has inputs. */
     default void supplyFrom(InputSupply supply) {}
 
+    /** Its CPU time so far, as far as that can be seen before it reports. */
+    default long cpuMicros() {
+      return 0;
+    }
+
     /** Frees its core for good. */
     void cancel();
   }

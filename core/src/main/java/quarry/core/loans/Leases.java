@@ -253,7 +253,8 @@ public final class Leases {
             < MAX_CLAIMS_PER_OWNER;
   }
 
-  private boolean isSilent() {
+  /** Whether no lender still renews it. */
+  public boolean isSilent() {
     return claims.values().stream().allMatch(Claim::isSilent);
   }
 }

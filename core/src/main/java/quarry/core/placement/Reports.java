@@ -116,7 +116,7 @@ public final class Reports {
 
   private static Progress trimmed(Progress progress, int levels) {
     Progress.Builder trimmed =
-        progress.toBuilder().clearParts().clearWaits().clearBest().clearStall();
+        progress.toBuilder().clearParts().clearWaits().clearBest().clearStall().clearRivals();
     for (int i = 0; levels > 0 && i < Math.min(MAX_PARTS, progress.getPartsCount()); i++) {
       Progress.Part part = progress.getParts(i);
       trimmed.addParts(part.toBuilder().setProgress(trimmed(part.getProgress(), levels - 1)));

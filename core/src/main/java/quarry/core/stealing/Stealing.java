@@ -14,6 +14,7 @@ import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.Progress;
 import quarry.wire.StealingMessage;
 import quarry.wire.StealingMessage.Ask;
 import quarry.wire.StealingMessage.Call;
@@ -241,6 +242,14 @@ public final class Stealing implements WorkMatcher {
   @Override
   public boolean isOwed(OwnerId researcher) {
     return shares.isOwed(researcher);
+  }
+
+  @Override
+  public Progress.Rivals.Builder rivalsOf(OwnerId researcher) {
+    return Progress.Rivals.newBuilder()
+        .setGridCores(shares.isCounted(researcher) ? (int) Math.round(shares.total()) : 0)
+        .setResearcherCores(
+            (int) Math.round(shares.allCores(researcher) * shares.sharesOf(researcher)));
   }
 
   @Override

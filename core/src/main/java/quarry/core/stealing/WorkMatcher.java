@@ -5,6 +5,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.wire.Progress;
 
 /** Brings idle cores and ready tasks together, and decides whose turn it is. */
 public interface WorkMatcher {
@@ -102,6 +103,11 @@ public interface WorkMatcher {
    * This peer has taken a check from that one, which so has tasks of a job whose files are here.
    */
   default void checksFor(PeerId host, Job job) {}
+
+  /** The cores at work in the grid and for the researcher, or none if the census has not told. */
+  default Progress.Rivals.Builder rivalsOf(OwnerId researcher) {
+    return Progress.Rivals.newBuilder();
+  }
 
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);

@@ -438,6 +438,10 @@ final class Holding {
 
   private Progress.Builder progress() {
     Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(depositor.ageMs());
+    if (isJobRoot() && progress.getReady() > 0) {
+      boolean hasSibling = share.site.services().scheduler().hasSibling(share.job);
+      progress.setRivals(holdings.census.apply(share.job.owner()).setHasSibling(hasSibling));
+    }
     return progress.getMsSinceProgress() < Timings.TICK_MS
         ? progress.clearStall()
         : progress.setStall(share.stall(progress.getStall()));

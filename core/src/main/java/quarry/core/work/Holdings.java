@@ -15,6 +15,7 @@ import quarry.core.checks.FoldedItems;
 import quarry.core.cores.LoadedJobs;
 import quarry.core.graph.Node;
 import quarry.core.identity.Identity;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.ByteQuota;
@@ -28,6 +29,7 @@ import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
+import quarry.wire.Progress;
 import quarry.wire.Task;
 
 /** This peer as a holder: it takes loans, and passes their lenders' messages on. */
@@ -61,6 +63,9 @@ final class Holdings {
   /** Each may cost a dial to a peer of the lender's choice. A lender that is ignored asks again. */
   private final ByteQuota takeOvers;
 
+  /** The cores at work in the grid, and those of a researcher. */
+  Function<OwnerId, Progress.Rivals.Builder> census = _ -> Progress.Rivals.newBuilder();
+
   private int count;
 
   Holdings(JobContext.Services services, LoadedJobs loadedJobs, Function<Job, JobShare> newShare) {
@@ -83,6 +88,11 @@ final class Holdings {
 
   @Nullable JobShare shareOf(Job job) {
     return shareOf(job.id());
+  }
+
+  /** By the first eight bytes of the job's ID. */
+  @Nullable JobShare shareOf(long job) {
+    return shares.get(job);
   }
 
   @Nullable JobShare shareOf(Hash job) {

@@ -41,6 +41,7 @@ import quarry.wire.LoanMessage;
 import quarry.wire.Origin;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
+import quarry.wire.WorkMessage;
 
 /**
  * A keeper's side of one job's root. The first keeper that is there lends it, and the others adopt
@@ -81,6 +82,8 @@ final class KeptRoot implements LendableTask, Offering {
   private final Retries retries = new Retries();
   private final NondeterminismTally discords;
   private final RootStatus status;
+  private final RootCosts costs;
+  private final SlowReasons slowReasons;
   private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
   private List<PeerId> committee = List.of();
@@ -129,6 +132,8 @@ final class KeptRoot implements LendableTask, Offering {
         new Quarantine(env, job, selfTest, provenance, disputes, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
+    costs = new RootCosts(env.clock().nowMs());
+    slowReasons = new SlowReasons(env.clock().nowMs());
     lending = services.lender().lending(this);
     holders = new RootHolders(env.clock(), services.standing(), lending, job.collusion());
     turn = new LendingTurn(env.clock(), job.collusion(), () -> tellOthers(ByteString.EMPTY));
@@ -187,6 +192,13 @@ final class KeptRoot implements LendableTask, Offering {
       }
       status.explain(
           sum, renewalTicks() > 1, () -> shortOfRuntime().orElseGet(() -> RootStatus.held(loan)));
+      sum.setSlowReason(
+          slowReasons.of(
+              sum,
+              loan.progress().getRivals(),
+              sum.getReady() > 0 && services.scheduler().hasSibling(job()),
+              services.standing().members().size(),
+              env.clock().nowMs()));
     }
     if (voided != null) {
       long againMicros = sum.getCpuMicros();
@@ -194,6 +206,7 @@ final class KeptRoot implements LendableTask, Offering {
           sum.clearTasksDone().clearWorkDone().clearWorkRegained().setReworkCpuMicros(againMicros),
           voided);
     }
+    costs.addTo(sum, state instanceof Lending && lending.loans().isEmpty(), env.clock().nowMs());
     sum.setWorkPerSecond(recentPace.perSecond(sum, env.clock().nowMs()));
     if (state instanceof Lending) {
       status.keepSpentTime(sum);
@@ -241,6 +254,17 @@ final class KeptRoot implements LendableTask, Offering {
     }
     holders.named(holder);
     due(due);
+  }
+
+  void hear(PeerId from, WorkMessage.Total total) {
+    if (committee.contains(from) || lending.isHeldBy(from)) {
+      costs.hear(total);
+    }
+  }
+
+  /** For the other keepers, who may not have followed every holder. */
+  List<WorkMessage.Total> totals() {
+    return costs.totals(job().id().bytes());
   }
 
   void hear(Discord discord) {

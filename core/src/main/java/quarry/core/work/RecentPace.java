@@ -27,7 +27,12 @@ final class RecentPace {
   private double done;
   private double regained;
 
-  /** Notes the job's progress, and gives its work a second, or 0 if that is not known. */
+  /**
+   * The last that was known stands until there is a new one, or the time left would come and go.
+   */
+  private double pace;
+
+  /** Notes the job's progress, and gives its work a second, or 0 until that is known. */
   double perSecond(Progress.Builder progress, long nowMs) {
     long waitMs = WAIT_MS + 2 * Math.max(0, progress.getLongestStepMicros() / 1000);
     if (progress.getWorkDone() < done || nowMs - latest.atMs > waitMs) {
@@ -43,9 +48,10 @@ final class RecentPace {
       add(Math.max(Math.max(WINDOW_MS, 2 * waitMs), (nowMs - sinceMs) / 4));
     }
     Sample first = samples.peekFirst();
-    return first == null || latest.atMs - first.atMs < LEAST_MS
-        ? 0
-        : 1000 * (latest.done - first.done) / (latest.atMs - first.atMs);
+    if (first != null && latest.atMs - first.atMs >= LEAST_MS) {
+      pace = 1000 * (latest.done - first.done) / (latest.atMs - first.atMs);
+    }
+    return pace;
   }
 
   private void add(long windowMs) {

@@ -11,9 +11,6 @@ import quarry.wire.Progress;
 
 /** A keeper's word on why its job stands still. It always has one. */
 final class RootStatus {
-  /** A new holder splits its task again, which is no progress. */
-  private static final long LEAST_PROGRESS_MICROS = 10_000;
-
   private static final String UNKNOWN =
       "its tasks are changing hands, or their holders are doing nothing";
 
@@ -44,7 +41,7 @@ final class RootStatus {
       totalMicros = Math.min(totalMicros, micros);
       wholeMs = clock.nowMs();
     }
-    if (micros - totalMicros >= LEAST_PROGRESS_MICROS) {
+    if (micros - totalMicros >= Timings.LEAST_PROGRESS_MICROS) {
       lastTrouble = "";
       // A keeper that has just started may hear of work that has long stood still.
       long oldestMs = totalMicros == 0 ? Timings.REGAIN_MS : clock.nowMs() - changedMs;
@@ -58,7 +55,7 @@ final class RootStatus {
     } else if (!lastTrouble.isEmpty()) {
       sum.setWaitReason("nothing has finished since this: " + lastTrouble);
     } else if (!hearsSeldom && sum.getMsSinceProgress() >= Timings.EXPLAIN_MS) {
-      if (totalMicros - micros < LEAST_PROGRESS_MICROS) {
+      if (totalMicros - micros < Timings.LEAST_PROGRESS_MICROS) {
         sum.setWaitReason(steady(cause.get()));
       } else {
         sum.setWaitReason(

@@ -61,6 +61,7 @@ public final class Work {
   private static final int ENDS_ASKED_AT_ONCE = 32;
 
   private final Env env;
+  private final CpuMeter meter;
   private final Scheduler scheduler;
   private final LieProofs lies;
   private final Provenance provenance;
@@ -95,12 +96,14 @@ public final class Work {
       Blobs blobs,
       Payloads payloads,
       Defences defences) {
+    meter = new CpuMeter(plain, new MeterRoutes());
+    Env metered = meter.metered();
     env =
-        plain
+        metered
             .withClock(new FollowedClock(plain.clock(), this::settle))
             .withWorkers(
                 new TilingWorkers(
-                    new LastTries(new LongSteps(plain.workers(), plain.clock()), plain.clock()),
+                    new LastTries(new LongSteps(metered.workers(), plain.clock()), plain.clock()),
                     plain.clock()));
     Eligibility standing = new Eligibility(env, members);
     lies = new LieProofs(plain, bulletins);
@@ -181,6 +184,7 @@ public final class Work {
     this.keepers = keepers;
     this.finder = finder;
     scheduler.rankBy(finder::rank);
+    holdings.census = finder::rivalsOf;
     certifier.drawFrom(finder);
     scheduler.slots().weighBy(finder::isRich, finder::isOwed);
     scheduler.throttleBy(certifier::isFarAhead);
@@ -205,6 +209,7 @@ public final class Work {
 
   public void receive(Identity from, WorkMessage message) {
     try {
+      meter.hear(from.peer(), message);
       switch (message.getKindCase()) {
         case LOAN -> receive(from, message.getLoan());
         case HOME -> receive(from, message.getHome());
@@ -446,5 +451,22 @@ public final class Work {
 
   private WorkMatcher finder() {
     return Objects.requireNonNull(finder, "the work core has not been started");
+  }
+
+  private final class MeterRoutes implements CpuMeter.Routes {
+    @Override
+    public @Nullable JobShare shareOf(long job) {
+      return holdings.shareOf(job);
+    }
+
+    @Override
+    public boolean checksFor(PeerId host, long job) {
+      return checker.checksFor(host, job);
+    }
+
+    @Override
+    public @Nullable KeptRoot keptRoot(Hash job) {
+      return roots.of(job);
+    }
   }
 }

@@ -97,6 +97,11 @@ public final class Ledger {
           }
 
           @Override
+          public long cpuMicros() {
+            return entry.cpuMicros();
+          }
+
+          @Override
           public void cancel() {
             credit(entry.researcher, StepReport.newBuilder().setCpuMicros(entry.end()).build());
             step.cancel();
@@ -177,11 +182,19 @@ public final class Ledger {
   /** One step, which may be cancelled after it has finished. */
   private final class Entry {
     private final String researcher;
+    private final long startedNanos = System.nanoTime();
     private long observedMicros;
     private boolean ended;
 
     Entry(String researcher) {
       this.researcher = researcher;
+    }
+
+    /** A step that is seen at one tick is charged for all the time since the last. */
+    long cpuMicros() {
+      synchronized (Ledger.this) {
+        return Math.min(observedMicros, (System.nanoTime() - startedNanos) / 1000);
+      }
     }
 
     /** Returns the CPU time that was observed, the first time, and then none. */

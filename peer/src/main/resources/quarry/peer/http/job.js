@@ -153,6 +153,7 @@ function drawProgress(status) {
     isMeasured && bar(progress.fraction_done),
     progress.no_estimate_because && note(`The time left is unknown, as ${progress.no_estimate_because}.`),
     progress.wait_reason && warning(`Waiting: ${progress.wait_reason}`),
+    progress.slow_reason && warning(`It is slow, as ${progress.slow_reason}.`),
     html("div", { id: "job-tree" }, drawTree(status)),
   ];
 }

@@ -8,6 +8,7 @@ const WAITS = {
   data: "Waited for data",
   check: "Waited for checks",
   recovery: "Waited for recovery",
+  other: "Other",
 };
 
 const cores = (ratio) => `${ratio < 100 ? ratio.toFixed(1) : whole(ratio)}×`;
@@ -46,10 +47,12 @@ export function drawProfile(profile) {
         ...waits,
       ]),
       drawChart("CPU time, on all peers", [
+        ["In all", profile.total_cpu_s, "whole"],
         ["Work", profile.work_s, ""],
         ["Checks", profile.checks_s, "whole"],
         ["Cancelled speculation", profile.cancelled_s, "waited"],
         ["Rework", profile.rework_s, "failed"],
+        ["Unfinished", profile.unfinished_s, "waited"],
       ]),
     ),
     note("Parallelism is work / span: the cores that the job could use. Speed-up is work / elapsed: those that it did."),

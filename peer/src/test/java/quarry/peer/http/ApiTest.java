@@ -606,6 +606,9 @@ class ApiTest {
       Progress quarter =
           Progress.newBuilder().setWorkDone(25_000).setWorkPerSecond(25_000 / 60.0).build();
       assertThat(JobTimes.of(new JobStatus(chain, quarter, 3)).left()).hasMinutes(3);
+      Progress leaping =
+          quarter.toBuilder().setMsSinceProgress(40_000).setLongestStepMicros(45_000_000).build();
+      assertThat(JobTimes.of(new JobStatus(chain, leaping, 3)).left()).hasMinutes(3);
       Progress all = quarter.toBuilder().setWorkDone(100_000).build();
       assertThat(JobTimes.of(new JobStatus(chain, all, 3)).fractionDone()).isEqualTo(0.99);
       assertThat(

@@ -60,8 +60,17 @@ public final class Liar {
         .withWorkers(Misconduct.workers(env.workers(), new FalseSteps(liar)));
   }
 
-  /** Results that go together get a message each, so that each can be a lie. */
-  private static List<Message> apart(Message truth) {
+  /**
+   * Results that go together get a message each, so that each can be a lie. The counts of CPU time
+   * are left behind, or each message that is built anew without them would pass for a lie.
+   */
+  private static List<Message> apart(Message whole) {
+    Message truth =
+        whole.hasWork()
+            ? whole.toBuilder()
+                .setWork(whole.getWork().toBuilder().clearSpent().clearTotals())
+                .build()
+            : whole;
     LoanMessage loan = truth.getWork().getLoan();
     return loan.hasResults()
         ? loan.getResults().getResultsList().stream()

@@ -203,6 +203,14 @@ final class SimWorkers implements Workers {
     }
 
     @Override
+    public long cpuMicros() {
+      long ranUs = end == null ? 0 : Math.max(0, machine.clocks.awakeUs() - resumedUs);
+      return (long)
+          Math.min(
+              (double) step.fuel() / fuelPerUs, (double) burntFuel / fuelPerUs + (double) ranUs);
+    }
+
+    @Override
     public void cancel() {
       if (runs.remove(this)) {
         tenants.stepEnded(job);

@@ -21,6 +21,14 @@ class RecentPaceTest {
   }
 
   @Test
+  void aPaceThatIsKnownOutlastsAWaitAndACrash() {
+    work(20, 100);
+    assertThat(work(10, 0)).isEqualTo(100);
+    progress.setWorkDone(progress.getWorkDone() - 500);
+    assertThat(work(2, 100)).isEqualTo(100);
+  }
+
+  @Test
   void workThatAResumedJobReadsBackIsNoPace() {
     work(2, 100);
     progress.setWorkDone(progress.getWorkDone() + 15_000).setWorkRegained(15_000);

@@ -216,7 +216,9 @@ public abstract class CommitteeQuery {
     long limitMs =
         Timings.EXPLAIN_MS + (freshest.getIsLagging() ? -Timings.TICK_MS : Timings.TICK_MS);
     if (reports.stream()
-        .anyMatch(it -> workOf(it) == workOf(shown) && it.getMsSinceProgress() >= limitMs)) {
+        .anyMatch(it ->
+            Math.abs(workOf(it) - workOf(shown)) < Timings.LEAST_PROGRESS_MICROS
+                && it.getMsSinceProgress() >= limitMs)) {
       return "some of its keepers have had no news of it lately, so these figures may lag";
     }
     // One keeper may take regained work for progress, where another knows of the wait.
