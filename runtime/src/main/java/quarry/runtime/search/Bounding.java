@@ -94,24 +94,24 @@ final class Bounding {
     Best before = incumbent.get();
     hear(order.getLeadsList());
     boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
-    Scout scout = follows ? null : engine.incumbents().takeScout(search);
-    if (scout != null) {
+    Scout scout = engine.incumbents().takeScout(search);
+    if (scout != null && !follows) {
       scout.takeTurn(descent, engine::nanos);
     }
     // Leads and the scout are no part of the step, whose check has only the host's fuel.
     calls.fuel = 0;
     Timer timer = new Timer(step, order);
     ExploreCut cut = follows ? confirmed(order.getCut(), timer) : null;
-    if (cut == null && order.hasMaxFuel()) {
-      return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
-    }
-    cut = cut == null ? search(timer, before) : cut;
-    if (!follows && !goal.getPart() && cut.getRestCount() > 0) {
-      scout = new Scout(search, timer.isEager());
+    cut = cut == null && !order.hasMaxFuel() ? search(timer, before) : cut;
+    if (!follows && !goal.getPart() && cut != null && cut.getRestCount() > 0) {
+      scout = new Scout(search);
     }
     if (scout != null) {
-      scout.earn(Math.max(0, timer.ageNanos));
+      scout.earn(Math.max(0, timer.ageNanos), follows || timer.isEager());
       engine.incumbents().keep(scout);
+    }
+    if (cut == null) {
+      return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);
     }
     StepReport.Builder report = resultOf(cut).setCut(cut.toByteString());
     Best best = incumbent.get();

@@ -27,7 +27,7 @@ final class Scout {
   private static final double SHARE_ALONE = 1 / 8.0;
 
   /** A turn holds a part of the search up. */
-  private static final long LONGEST_TURN_NANOS = Cuts.STEP_MS * Timer.MS;
+  private static final long LONGEST_TURN_NANOS = 2 * Cuts.STEP_MS * Timer.MS;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Branch(double bound, long order, int[] parent, int choice) {
@@ -42,8 +42,6 @@ final class Scout {
 
   final Hash search;
 
-  private final double share;
-
   /** The best of the next level so far, with the worst of them first. */
   private final PriorityQueue<Branch> kept =
       new PriorityQueue<>(
@@ -55,16 +53,16 @@ final class Scout {
   private int width = FIRST_WIDTH;
   private long spentNanos;
   private long walkedNanos;
+  private double share = SHARE_ALONE;
 
-  /** It has company if other workers are likely to gain from its leaves. */
-  Scout(Hash search, boolean hasCompany) {
+  Scout(Hash search) {
     this.search = search;
-    share = hasCompany ? SHARE_IN_COMPANY : SHARE_ALONE;
   }
 
-  /** Its worker has walked for so long. */
-  void earn(long nanos) {
+  /** Its worker has walked for so long. It has company once others are seen to share the search. */
+  void earn(long nanos, boolean hasCompany) {
     walkedNanos += nanos;
+    share = hasCompany ? SHARE_IN_COMPANY : share;
   }
 
   /** The descent's incumbent gets the leaves that it finds. */

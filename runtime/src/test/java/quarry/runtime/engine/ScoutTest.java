@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.search.Memory;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -44,10 +45,27 @@ class ScoutTest {
     assertThat(step(first, part).getLead().getRank()).isZero();
   }
 
+  /** Whether a first step is eager hangs on what its peer has heard within 100 ms. */
+  @Test
+  void itTakesItsFullShareOnceItsWorkerChecksAnothersPart() throws Exception {
+    JobPackage job = TestJobs.source(ONES, "30");
+    Program first = TestJobs.load(job);
+    Task search = firstTaskOf(step(first, job.root()));
+    Task part = firstTaskOf(run(first, TestHost.order(search), 100_000_000));
+    StepReport others = run(first.with(new Memory()), TestHost.order(part), 100_000_000);
+    run(first, TestHost.order(part).setCut(others.getCut()).setMaxFuel(others.getFuel()), 0);
+
+    // The scout needs some 120 ticks, and an eighth of the first step's time gives it 50.
+    assertThat(run(first, TestHost.order(part), 500_000).getLead().getRank()).isZero();
+  }
+
+  private static StepReport run(Program worker, StepOrder.Builder order, long tickNanos)
+      throws Exception {
+    return TestJobs.with(worker, _ -> TestHost.run(worker, order, () -> tickNanos).getFirst());
+  }
+
   private static StepReport step(Program worker, Task task) throws Exception {
-    return TestJobs.with(
-        worker,
-        _ -> TestHost.run(worker, TestHost.order(task).setEager(true), () -> 10_000).getFirst());
+    return run(worker, TestHost.order(task).setEager(true), 10_000);
   }
 
   private static Task firstTaskOf(StepReport report) {
