@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,6 +57,9 @@ final class Squad {
 
   /** The tasks that kill every worker, and so fail as their last try does. */
   Predicate<SearchTask> lacksMemory = _ -> false;
+
+  /** Whether a worker crawls for now, so that a search cannot end before another's part in it. */
+  Predicate<Worker> crawls = _ -> false;
 
   /** Whether every game is left to a team, however small it is. */
   boolean skipsTrials;
@@ -176,6 +180,7 @@ final class Squad {
       if (isKilled || end.isDone() || Objects.requireNonNull(running).isDropped) {
         throw new StepStopped(StepStopped.Reason.CANCELLED, "the step is needless");
       }
+      LockSupport.parkNanos(crawls.test(this) ? 2_000_000 : 0);
       return System.nanoTime() * speed;
     }
 

@@ -9,9 +9,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +58,7 @@ class TeamTest {
     AtomicInteger heard = new AtomicInteger();
     squad.workers.getLast().ear =
         note -> heard.addAndGet(note.hasBrief() ? note.getKeysCount() : 0);
+    leaveToLastUntil(squad, () -> heard.get() > 50);
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(heard).hasValueGreaterThan(50);
     assertThat(proofs(squad)).isOne();
@@ -67,11 +68,12 @@ class TeamTest {
   @Test
   void anAuditFindsAHandThatTurnsItsClaimsRound() throws Exception {
     Squad squad = squad();
-    List<Integer> terms = new CopyOnWriteArrayList<>();
-    squad.workers.get(1).ear = note -> terms.add(note.hasBrief() ? note.getTerm() : 0);
+    Set<Integer> terms = termsToldTo(squad.workers.get(1));
+    Set<Integer> liarsTerms = termsToldTo(squad.workers.getLast());
     squad.workers.getLast().mouth = TeamTest::turnedRound;
+    leaveToLastUntil(squad, () -> !liarsTerms.isEmpty() && terms.size() > liarsTerms.size());
     assertThat(squad.solve(game.root())).isEqualTo(expected);
-    assertThat(terms.stream().filter(term -> term != 0).distinct()).hasSizeGreaterThan(1);
+    assertThat(terms).hasSizeGreaterThan(1);
     assertThat(proofs(squad)).isOne();
     assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
   }
@@ -95,6 +97,7 @@ class TeamTest {
             }
           }
         };
+    earlier.crawls = worker -> worker == earlier.workers.getFirst();
     earlier.solve(game.root());
     TeamNote lies = turnedRound(known.build());
 
@@ -150,6 +153,7 @@ class TeamTest {
           lies.addAndGet(note.getKeysCount());
           return turnedRound(note);
         };
+    leaveToLastUntil(squad, () -> lies.get() > 0);
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(lies).hasPositiveValue();
   }
@@ -165,12 +169,13 @@ class TeamTest {
                 ? note
                 : spoilt.incrementAndGet() % 4 == 0 ? null : garbled(note, random);
     squad.workers.forEach(worker -> worker.mouth = garble);
+    leaveToLastUntil(squad, () -> spoilt.get() > 4);
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(spoilt).hasValueGreaterThan(4);
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "2, 0"})
+  @CsvSource({"0, 1", "3, 0"})
   void aTeamOutlivesAnyWorker(int victim, int setbacks) throws Exception {
     Squad squad = squad();
     AtomicInteger notes = new AtomicInteger();
@@ -181,6 +186,7 @@ class TeamTest {
           }
           return note;
         };
+    leaveToLastUntil(squad, () -> notes.get() > 1);
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(notes).hasValueGreaterThan(1);
     assertThat(proofs(squad)).isOne();
@@ -192,13 +198,6 @@ class TeamTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aNewCaptainKeepsTheTermOnlyIfItGetsTheClaims(boolean isAnswered) throws Exception {
-    for (int tries = 1; !changesCaptains(isAnswered); tries++) {
-      assertThat(tries).as("searches with no hand-over").isLessThan(10);
-    }
-  }
-
-  /** The threads race, so a search may end within its first captain's step. */
-  private boolean changesCaptains(boolean isAnswered) throws Exception {
     Squad squad = new Squad(program, 4, 20);
     squad.skipsTrials = true;
     Squad.Worker first = squad.workers.getFirst();
@@ -207,27 +206,27 @@ class TeamTest {
     AtomicInteger inherited = new AtomicInteger();
     first.mouth =
         note -> {
+          terms.add(note.hasBrief() ? note.getTerm() : 0);
           if (note.hasBrief() && note.getKeysCount() > 0) {
-            terms.add(note.getTerm());
             squad.handOver(first, heir);
           }
           return note.hasBequest() && !isAnswered ? null : note;
         };
     heir.ear = note -> inherited.addAndGet(note.hasBequest() ? note.getKeysCount() : 0);
     AtomicBoolean keepsTerm = new AtomicBoolean();
+    AtomicInteger briefs = new AtomicInteger();
     heir.mouth =
         note -> {
           keepsTerm.compareAndSet(false, note.hasBrief() && terms.contains(note.getTerm()));
+          briefs.addAndGet(note.hasBrief() ? 1 : 0);
           return note;
         };
+    squad.crawls = _ -> isAnswered ? !keepsTerm.get() : briefs.get() == 0;
     assertThat(squad.solve(game.root())).isEqualTo(expected);
-    if (squad.stepped.stream().noneMatch(task -> task.getConfer().getTeams() == 2)) {
-      return false;
-    }
+    assertThat(squad.stepped).anyMatch(task -> task.getConfer().getTeams() == 2);
     assertThat(inherited.get() > 0).isEqualTo(isAnswered);
     assertThat(keepsTerm.get()).isEqualTo(isAnswered);
     assertThat(proofs(squad)).isOne();
-    return true;
   }
 
   @Test
@@ -349,6 +348,17 @@ class TeamTest {
     Squad squad = new Squad(program, 4, 4);
     squad.skipsTrials = true;
     return squad;
+  }
+
+  /** The threads race, so the others could otherwise finish before that has happened. */
+  private static void leaveToLastUntil(Squad squad, BooleanSupplier hasHappened) {
+    squad.crawls = worker -> worker != squad.workers.getLast() && !hasHappened.getAsBoolean();
+  }
+
+  private static Set<Integer> termsToldTo(Squad.Worker hand) {
+    Set<Integer> terms = ConcurrentHashMap.newKeySet();
+    hand.ear = note -> terms.add(note.getTerm());
+    return terms;
   }
 
   private static int proofs(Squad squad) {
