@@ -92,7 +92,7 @@ class SignedBodiesTest {
             Submission.Roll: 1 2
             Succession: 1 2
             Task: 1 2 3 4 5
-            Vertex: 1 2 3 4 5 6 7 8 12 14 15 16 30
+            Vertex: 1 2 3 4 5 6 7 8 12 14 15 16 17 30
             Vote: 1 2 3
             """);
   }
