@@ -94,7 +94,7 @@ final class Bounding {
     Best before = incumbent.get();
     hear(order.getLeadsList());
     boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
-    Scout scout = engine.incumbents().takeScout(search);
+    Scout scout = engine.incumbents().scoutOf(search);
     if (scout != null && !follows) {
       scout.takeTurn(descent, engine::nanos);
     }
@@ -105,10 +105,10 @@ final class Bounding {
     cut = cut == null && !order.hasMaxFuel() ? search(timer, before) : cut;
     if (!follows && !goal.getPart() && cut != null && cut.getRestCount() > 0) {
       scout = new Scout(search);
+      engine.incumbents().keep(scout);
     }
     if (scout != null) {
       scout.earn(Math.max(0, timer.ageNanos), follows || timer.isEager());
-      engine.incumbents().keep(scout);
     }
     if (cut == null) {
       return StepReport.newBuilder().setOutOfFuel(true).setFuel(calls.fuel);

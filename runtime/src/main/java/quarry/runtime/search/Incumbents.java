@@ -26,11 +26,8 @@ public final class Incumbents {
     this.scout = scout;
   }
 
-  /** The search's scout, if it is here and no other step has it. */
-  synchronized @Nullable Scout takeScout(Hash search) {
-    Scout taken = scout != null && scout.search.equals(search) ? scout : null;
-    scout = taken == null ? scout : null;
-    return taken;
+  synchronized @Nullable Scout scoutOf(Hash search) {
+    return scout != null && scout.search.equals(search) ? scout : null;
   }
 
   synchronized void forget(Hash search) {

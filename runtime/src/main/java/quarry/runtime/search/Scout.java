@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import quarry.model.Cuts;
 import quarry.model.Hash;
@@ -52,8 +54,11 @@ final class Scout {
   private long branches;
   private int width = FIRST_WIDTH;
   private long spentNanos;
-  private long walkedNanos;
-  private double share = SHARE_ALONE;
+  private final AtomicLong walkedNanos = new AtomicLong();
+  private volatile double share = SHARE_ALONE;
+
+  /** Held by the step that has a turn. No step waits for it. */
+  private final ReentrantLock lock = new ReentrantLock();
 
   Scout(Hash search) {
     this.search = search;
@@ -61,22 +66,37 @@ final class Scout {
 
   /** Its worker has walked for so long. It has company once others are seen to share the search. */
   void earn(long nanos, boolean hasCompany) {
-    walkedNanos += nanos;
-    share = hasCompany ? SHARE_IN_COMPANY : share;
+    walkedNanos.addAndGet(nanos);
+    if (hasCompany) {
+      share = SHARE_IN_COMPANY;
+    }
   }
 
-  /** The descent's incumbent gets the leaves that it finds. */
+  /**
+   * The descent's incumbent gets the leaves that it finds. A cancelled step may end it at any
+   * visit.
+   */
   void takeTurn(Descent descent, LongSupplier nanos) {
-    long turnNanos = Math.min(LONGEST_TURN_NANOS, (long) (share * walkedNanos) - spentNanos);
+    if (lock.tryLock()) {
+      try {
+        goOn(descent, nanos);
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
+  private void goOn(Descent descent, LongSupplier nanos) {
+    long turnNanos = Math.min(LONGEST_TURN_NANOS, (long) (share * walkedNanos.get()) - spentNanos);
     long startNanos = nanos.getAsLong();
     long usedNanos = 0;
     descent.enter(new int[0]);
     while (usedNanos < turnNanos && width <= MAX_WIDTH) {
-      int[] node = level.get(next++);
+      int[] node = level.get(next);
       int room = Math.min(width, MAX_CHOICES / (node.length + 1));
       descent.survey(
           node, (choice, bound) -> keep(new Branch(bound, branches++, node, choice), room));
-      if (next == level.size()) {
+      if (++next == level.size()) {
         goDown();
       }
       usedNanos = nanos.getAsLong() - startNanos;

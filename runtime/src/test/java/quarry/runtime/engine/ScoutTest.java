@@ -1,10 +1,13 @@
 package quarry.runtime.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.TestJobs;
+import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Memory;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -42,6 +45,26 @@ class ScoutTest {
 
     assertThat(begun.getLead().getRank()).isPositive();
     assertThat(step(first.with(new Memory()), part).getLead().getRank()).isPositive();
+    assertThat(step(first, part).getLead().getRank()).isZero();
+  }
+
+  /** Any hand-over of its worker's loan may cancel a step. */
+  @Test
+  void itOutlivesAStepThatIsCancelled() throws Exception {
+    JobPackage job = TestJobs.source(ONES, "30");
+    Program first = TestJobs.load(job);
+    Task part = firstTaskOf(step(first, firstTaskOf(step(first, job.root()))));
+    int[] readings = {0};
+    LongSupplier cancelling =
+        () -> {
+          if (++readings[0] == 20) {
+            throw new StepStopped(StepStopped.Reason.CANCELLED, "the step was cancelled");
+          }
+          return 10_000;
+        };
+    assertThatThrownBy(
+            () -> TestJobs.with(first, _ -> TestHost.run(first, TestHost.order(part), cancelling)))
+        .hasStackTraceContaining("the step was cancelled");
     assertThat(step(first, part).getLead().getRank()).isZero();
   }
 

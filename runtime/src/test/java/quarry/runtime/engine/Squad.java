@@ -287,14 +287,16 @@ final class Squad {
       this.host = host;
     }
 
-    /** As on a peer, tails and waiting tasks stay with their host. */
+    /** As on a peer, tails and waiting tasks stay with their host. Here a whole game does too. */
     Join.Listener listener(StepReport report) {
       List<Vertex> vertices = report.getGraph().getVerticesList();
       return new Join.Listener() {
         @Override
         public void ready(int place, Task next) {
           boolean stays =
-              place == vertices.size() - 1 || vertices.get(place).getKind() != Vertex.Kind.SPAWN;
+              place == vertices.size() - 1
+                  || vertices.get(place).getKind() != Vertex.Kind.SPAWN
+                  || searchIn(next).hasNarrow();
           children.put(place, new Node(next, Node.this, place, stays ? heirOf(host, next) : null));
           children.get(place).isDropped = isDropped;
           ready.add(children.get(place));
