@@ -7,6 +7,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import sys
 import threading
@@ -23,12 +24,16 @@ from audit.promises.answers import (
     FILES,
     FLOWS,
     INPUTS,
+    JOBS,
     JOINS,
     PARTED,
+    PROGRAMS,
+    PY_KINDS,
     SEARCHES,
     SIZES,
     SOURCES,
     TRICKY,
+    USUAL,
     answer,
     brief,
     end_of,
@@ -46,8 +51,9 @@ HTTP_REPLIES |= {403: "refused", 404: "refused", 422: "refused", 0: "silence"}
 CLI_REPLIES = {0: "ok", 1: "ok", 2: "refused", 3: "running", 69: "unknown", 75: "busy"}
 CLI_REPLIES |= {-1: "silence"}
 BUGS = "peer_bugs|peer_stop_failed|keepers_unfit_outcomes|checks_unrepeatable"
-MIXES = dict(all=list(SIZES), joins=list(JOINS), data=list(DATA), searches=list(SEARCHES))
+MIXES = dict(all=list(USUAL), joins=list(JOINS), data=list(DATA), searches=list(SEARCHES))
 MIXES |= dict(tricky=list(TRICKY), flows=list(FLOWS), c=list(C_KINDS), parts=list(PARTED))
+MIXES |= dict(python=list(PY_KINDS), programs=list(PROGRAMS))
 LARGE_GRID = 24
 
 
@@ -107,8 +113,9 @@ class Run:
         self.spawn(self.sample_load)
         for name, source in SOURCES.items():
             (self.folder / name).write_text(source)
-        probe = Path(__file__).parent / "jobs/probe.c"
-        sh(QUARRY, "build", str(probe), f"--output={self.folder}/probe.wasm")
+        shutil.copy(JOBS / "probe.py", self.folder)
+        for name in ("probe", "program"):
+            sh(QUARRY, "build", JOBS / f"{name}.c", f"--output={self.folder / name}.wasm")
         self.form_grid()
 
     def form_grid(self) -> None:
@@ -412,7 +419,8 @@ class Run:
         name = FILES[job.kind]
         if name in SOURCES:
             return dict(sources={name: SOURCES[name]})
-        return dict(module={name: base64.b64encode((self.folder / name).read_bytes()).decode()})
+        field = "python" if name.endswith(".py") else "module"
+        return {field: {name: base64.b64encode((self.folder / name).read_bytes()).decode()}}
 
     def by_upload(self, job: Job, request: Event) -> str:
         """Sends all files ahead as one upload, whose ranges the job then names."""
@@ -437,7 +445,8 @@ class Run:
 
     def attempt(self, job: Job) -> str:
         request = self.request(job)
-        has_input = job.kind in ("input", "c-input", "upload", *INPUTS) and not job.resumes
+        has_input = job.kind.endswith("input") or job.kind in ("upload", *INPUTS)
+        has_input &= not job.resumes
         if has_input and job.kind in INPUTS and job.client == "http":
             return self.by_upload(job, request)
         folder = self.folder / "inputs" / job.name
@@ -598,7 +607,7 @@ class Run:
             if self.loading and self.live() and sum(job.pending for job in self.jobs) < 30:
                 invalid = self.random.random() < 0.04
                 kind = self.random.choice(MIXES[self.options.mix])
-                invalid &= kind not in C_KINDS  # Only a Java job has a constructor to refuse it.
+                invalid &= FILES[kind] in SOURCES  # Only a Java job has a constructor to refuse it.
                 invalid &= kind != "sweep"
                 if (kind, client) != ("sweep", "cli"):
                     self.submit(self.job(kind, 0 if invalid else None, client=client))
