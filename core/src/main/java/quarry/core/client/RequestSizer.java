@@ -17,7 +17,7 @@ final class RequestSizer {
   /** A gateway that takes less is not waited for. */
   static final long SLOWEST_BYTES_PER_MS = 8;
 
-  private static final int MIN_PORTION_BYTES = 16 << 10;
+  static final int MIN_PORTION_BYTES = 16 << 10;
 
   /** A gateway that freezes is waited for as long as this takes at the usual speed. */
   private static final int MAX_PORTION_BYTES = Chunks.CHUNK_BYTES;

@@ -64,16 +64,21 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   /** When it ends unless some gateway answers. It runs from the first unanswered request. */
   private long silenceEndsMs = Long.MAX_VALUE;
 
-  /** When it ends unless some gateway reaches the keepers again. */
-  private long cutEndsMs = Long.MAX_VALUE;
+  /** The part of the overtime in which nothing was seen to move, since the limit was renewed. */
+  private long trustedMs;
+
+  /** No quorum of keepers is in reach. Until bytes move again, no time is on trust. */
+  private boolean lacksKeepers;
 
   /** What the keepers last said, which tells the user more than a dead gateway does. */
   private @Nullable String shortfall;
 
-  /** Each segment that is placed renews the limit, so a long upload outlives several gateways. */
+  /** Each segment but the last renews the limit, so a long upload outlives several gateways. */
   private long renewedAtBytes;
 
-  /** How much longer than at the usual speed the requests that were answered took. */
+  private long mostPlacedBytes;
+
+  /** How much longer than at the usual speed all requests that were answered took together. */
   private long slownessMs;
 
   private boolean held;
@@ -190,15 +195,16 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     if (!isFinished()) {
       // Lost uploads, stalls and copying each have an allowance, but they do not add up.
       long mostMs =
-          Math.max(0, bytes - Chunks.CHUNK_BYTES) / RequestSizer.USUAL_BYTES_PER_MS + slownessMs;
-      long extraMs = Math.clamp(overtimeMs + pendingMs + stalls.leftMs(), 0, mostMs);
-      allow(
-          Math.max(
-              0,
-              Math.min(
-                      deadlineMs + extraMs,
-                      Math.max(deadlineMs, Math.min(silenceEndsMs, cutEndsMs)))
-                  - clock.nowMs()));
+          Math.max(0, bytes - Chunks.CHUNK_BYTES) / RequestSizer.USUAL_BYTES_PER_MS
+              + Math.max(0, slownessMs);
+      if (lacksKeepers) {
+        overtimeMs -= trustedMs;
+        trustedMs = 0;
+      }
+      long expectedMs = lacksKeepers ? 0 : pendingMs + stalls.leftMs();
+      long extraMs = Math.clamp(overtimeMs + expectedMs, 0, mostMs);
+      long endMs = Math.min(deadlineMs + extraMs, Math.max(deadlineMs, silenceEndsMs));
+      allow(Math.max(0, endMs - clock.nowMs()));
     }
   }
 
@@ -206,8 +212,14 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   private void endUpload(long otherMs) {
     long tookMs = Math.max(0, clock.nowMs() - uploadedSinceMs - otherMs);
     long carryingMs = Math.min(tookMs, uploadMs);
-    overtimeMs += carryingMs + stalls.excuse(tookMs - carryingMs);
+    overtimeMs += carryingMs;
+    excuseOnTrust(stalls.excuse(tookMs - carryingMs));
     uploadMs = 0;
+  }
+
+  private void excuseOnTrust(long waitedMs) {
+    overtimeMs += waitedMs;
+    trustedMs += waitedMs;
   }
 
   /** The talk with one gateway. */
@@ -244,6 +256,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
               + save.getInputChunksList().stream().mapToLong(it -> it.getData().size()).sum()
               + save.getPiece().getData().size();
       isUploading = carried > 0;
+      lacksKeepers &= carried < RequestSizer.MIN_PORTION_BYTES;
       long uncounted = Math.min(carried, uploadBytesLeft);
       uploadBytesLeft -= uncounted;
       uploadMs = uplink.allowanceMs(uncounted);
@@ -275,7 +288,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
         isUploading = false;
         long carryingMs =
             Math.min(clock.nowMs() - askedMs, carried / RequestSizer.SLOWEST_BYTES_PER_MS);
-        slownessMs += Math.max(0, carryingMs - carried / RequestSizer.USUAL_BYTES_PER_MS);
+        slownessMs += carryingMs - carried / RequestSizer.USUAL_BYTES_PER_MS;
         if (carried == 0) {
           stalls.end();
         }
@@ -299,12 +312,6 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       boolean isHeldUp = missing.getChunkHashesCount() == 0;
       if (missing.hasPlacedInputBytes() && isCurrent()) {
         isCutOff = missing.getCutOff();
-        cutEndsMs =
-            isCutOff
-                ? Math.min(
-                    cutEndsMs,
-                    clock.nowMs() + LONGEST_SILENCE_MS - Keepers.CUT_OFF_MS - PATIENCE_MS / 2)
-                : Long.MAX_VALUE;
         nameSourceOf(missing);
         notePlaced(missing.getPlacedInputBytes());
         if (leavesIfStalled()) {
@@ -374,13 +381,18 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       }
       long excusedMs = Math.min(copyingMsLeft, waitedMs);
       copyingMsLeft -= excusedMs;
-      overtimeMs += excusedMs;
+      excuseOnTrust(excusedMs);
       wasPlacing = copyingMsLeft > 0;
+      lacksKeepers = isCutOff || (lacksKeepers && claimedBytes <= mostPlacedBytes);
+      mostPlacedBytes = Math.max(mostPlacedBytes, claimedBytes);
       resetDeadline(0);
       placing.heard(claimedBytes, waitedMs);
       chunks.placed(placing.placedBytes());
-      if (placing.placedBytes() >= renewedAtBytes + InputIndex.SEGMENT_BYTES) {
+      long nextBytes = placing.placedBytes() + InputIndex.SEGMENT_BYTES;
+      if (placing.placedBytes() >= renewedAtBytes + InputIndex.SEGMENT_BYTES
+          && nextBytes <= bytes) {
         renewedAtBytes = placing.placedBytes();
+        trustedMs = 0;
         overtimeMs = Math.max(overtimeMs, clock.nowMs() + LIMIT_MS - deadlineMs);
       }
     }
@@ -458,6 +470,10 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       shortfall =
           "%d of the %d keepers that are needed have confirmed%s"
               .formatted(reply.getReceiptsCount(), shape.receipts(), why);
+      if (isCurrent()) {
+        lacksKeepers = !reply.getCopying() && reply.getReceiptsCount() < shape.quorum();
+        resetDeadline(0);
+      }
       Malformed.unless(isCurrent() && reply.getCopying() && copyingMsLeft > 0, shortfall);
       // Another gateway would need the upload again.
       long copiedMs =
@@ -466,7 +482,6 @@ final class SaveRequest extends GatewayRetry<Submitted> {
       overtimeMs += copiedMs;
       wasCopying = true;
       isCutOff = false;
-      cutEndsMs = Long.MAX_VALUE;
       resetDeadline(0);
       placing.copying(copiedMs);
       if (!leavesIfStalled()) {

@@ -16,7 +16,6 @@ import quarry.core.keepers.consensus.CommitteeSeat;
 import quarry.core.keepers.gateway.CommitteeQuery;
 import quarry.core.keepers.gateway.EndProbes;
 import quarry.core.keepers.gateway.Gateway;
-import quarry.core.keepers.gateway.InputUpload;
 import quarry.core.keepers.gateway.RevocationReport;
 import quarry.core.keepers.gateway.ValueDelivery;
 import quarry.core.keepers.record.Chain;
@@ -57,9 +56,6 @@ import quarry.wire.Stand;
 public final class Keepers implements KeeperRecords {
   /** How long a gateway waits for receipts before it answers with those that it has. */
   public static final long SAVE_ANSWER_MS = CommitteeQuery.LIMIT_MS;
-
-  /** After so long with no word from the keepers, a gateway tells an uploading client so. */
-  public static final long CUT_OFF_MS = InputUpload.CUT_OFF_MS;
 
   /** The event of a {@link #leave} that stopped waiting for heirs. */
   public static final String NOT_HANDED_OVER = Departure.NOT_HANDED_OVER;

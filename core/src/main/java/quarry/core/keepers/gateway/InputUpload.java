@@ -33,8 +33,9 @@ import quarry.wire.SegmentMessage;
  * keepers through a window, so it never holds more of a job than that. It keeps nothing that a
  * retry needs, since the keepers say what they have.
  */
-public final class InputUpload {
-  public static final long CUT_OFF_MS = 3_000;
+final class InputUpload {
+  /** After so long with no word from a quorum of the keepers, it tells the client so. */
+  private static final long CUT_OFF_MS = 3_000;
 
   private static final int WINDOW_SEGMENTS = 12;
   private static final int MAX_WANTED = 64;
@@ -77,6 +78,10 @@ public final class InputUpload {
   private final Runnable changed;
   private final Set<PeerId> refusers = new HashSet<>();
   private final Map<PeerId, Integer> ranks = new HashMap<>();
+
+  /** The keepers that have spoken since {@link #heardMs}, when a quorum last had. */
+  private final Set<PeerId> heard = new HashSet<>();
+
   private final List<Payloads.Hold> holds = new ArrayList<>();
   private final SortedMap<Integer, SegmentUpload> window = new TreeMap<>();
   private State state;
@@ -118,6 +123,17 @@ public final class InputUpload {
 
   boolean isCutOff() {
     return context.nowMs() - heardMs >= CUT_OFF_MS;
+  }
+
+  private void hear(PeerId keeper) {
+    heard.add(keeper);
+    if (chain.committee().seatOf(context.self()) >= 0) {
+      heard.add(context.self());
+    }
+    if (heard.size() >= chain.committee().shape().quorum()) {
+      heard.clear();
+      heardMs = context.nowMs();
+    }
   }
 
   /**
@@ -185,8 +201,8 @@ public final class InputUpload {
     if (message.hasHave() ? !neighbours.contains(from) : !isKeeper) {
       return;
     }
-    if (isKeeper && !from.equals(context.self())) {
-      heardMs = context.nowMs();
+    if (isKeeper) {
+      hear(from);
     }
     if (message.hasHave()) {
       silent.remove(from);

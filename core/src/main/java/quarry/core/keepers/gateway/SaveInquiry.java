@@ -148,7 +148,11 @@ final class SaveInquiry extends CommitteeQuery {
         known.committee().peers().stream()
             .filter(keeper -> ranks.getOrDefault(keeper, 0) > 0 && !refusers.contains(keeper))
             .count();
-    return copying > serving.size() && copying >= known.committee().shape().quorum();
+    // Too few to save the job are waited for only while their bytes are seen to move.
+    boolean moves =
+        known.committee().peers().stream().anyMatch(context.env().network()::isMidTransfer);
+    FaultTolerance shape = known.committee().shape();
+    return copying > serving.size() && copying >= (moves ? shape.quorum() : shape.receipts());
   }
 
   private void answer() {
