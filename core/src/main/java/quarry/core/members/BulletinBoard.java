@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,6 +41,10 @@ final class BulletinBoard implements Bulletins {
   private static final int MAX_BATCH = 32;
   private static final long MIN_PULL_GAP_MS = 250;
   private static final long MAX_PULL_GAP_MS = 30_000;
+
+  /** A pull names every bulletin that is held, so pulls are this far apart for each. */
+  private static final long PULL_GAP_MS_EACH = 16;
+
   private static final byte ANSWER_BURST = 127;
   private static final long ANSWER_REFILL_MS = 250;
 
@@ -48,6 +54,8 @@ final class BulletinBoard implements Bulletins {
   private static final int OFFER_BURST = 8;
 
   private record Held(Bulletin bulletin, long rank, long expiresMs, long fingerprint) {}
+
+  private record Arrival(long fingerprint, long atMs) {}
 
   private final Env env;
   private final Supplier<List<PeerId>> neighbours;
@@ -64,6 +72,9 @@ final class BulletinBoard implements Bulletins {
   /** The fingerprints that wait to be offered, and who each came from. */
   private final Map<Long, PeerId> unoffered = new LinkedHashMap<>();
 
+  /** The latest, for the peers that are registered here. */
+  private final Deque<Arrival> arrivals = new ArrayDeque<>(0);
+
   private final BooleanSupplier passesOn;
 
   private final MemberRateLimit answers;
@@ -72,6 +83,7 @@ final class BulletinBoard implements Bulletins {
   private long heldBytes;
   private long nextExpiryMs = Long.MAX_VALUE;
   private long nextPullMs = Long.MIN_VALUE;
+  private long pulledMs = Long.MIN_VALUE;
   private long pullGapMs = MIN_PULL_GAP_MS;
 
   /** Unless it {@code passesOn}, this peer offers only what it has published itself. */
@@ -163,7 +175,8 @@ final class BulletinBoard implements Bulletins {
   /** A neighbour has said what its bulletins are like. */
   void consider(PeerId peer, long theirDigest) {
     long nowMs = env.clock().nowMs();
-    if (theirDigest != digest && nowMs >= nextPullMs) {
+    long namingMs = Math.min(MAX_PULL_GAP_MS, PULL_GAP_MS_EACH * held.size());
+    if (theirDigest != digest && nowMs >= Math.max(nextPullMs, pulledMs + namingMs)) {
       // Clocks that disagree on an expiry keep two digests apart, so asking slows down.
       boolean wasQuiet = nowMs - MAX_PULL_GAP_MS > nextPullMs;
       pullGapMs = wasQuiet ? MIN_PULL_GAP_MS : Math.min(MAX_PULL_GAP_MS, 2 * pullGapMs);
@@ -173,6 +186,7 @@ final class BulletinBoard implements Bulletins {
   }
 
   private void pull(PeerId peer) {
+    pulledMs = env.clock().nowMs();
     BulletinsHeld.Builder have = BulletinsHeld.newBuilder();
     held.values().forEach(one -> have.addFingerprints(one.fingerprint));
     MembershipMessages.send(env, peer, MembersMessage.newBuilder().setBulletinsHeld(have));
@@ -230,7 +244,12 @@ final class BulletinBoard implements Bulletins {
     Hash subject = hold(bulletin);
     if (subject != null) {
       // If this fails, neighbours supply the bulletin again after the next start.
-      write(Map.of(subject, requireNonNull(held.get(subject))), _ -> {});
+      Held one = requireNonNull(held.get(subject));
+      write(Map.of(subject, one), _ -> {});
+      arrivals.add(new Arrival(one.fingerprint, env.clock().nowMs()));
+      if (arrivals.size() > MAX_BATCH) {
+        arrivals.remove();
+      }
     }
     return held.get(subject);
   }
@@ -344,8 +363,21 @@ final class BulletinBoard implements Bulletins {
     unoffered.clear();
   }
 
-  /** Asks the first to offer each. If that one fails, the digests on the beats still differ. */
-  void offered(PeerId from, BulletinsHeld offer) {
+  /** An offer of those that have come in the last so many milliseconds. */
+  BulletinsHeld fresh(long withinMs) {
+    while (!arrivals.isEmpty() && arrivals.element().atMs < env.clock().nowMs() - withinMs) {
+      arrivals.remove();
+    }
+    BulletinsHeld.Builder offer = BulletinsHeld.newBuilder();
+    arrivals.forEach(it -> offer.addFingerprints(it.fingerprint));
+    return offer.build();
+  }
+
+  /**
+   * Asks the first to offer each, and says whether it asked for any. If that one fails, the digests
+   * on the beats still differ.
+   */
+  boolean offered(PeerId from, BulletinsHeld offer) {
     Malformed.unless(offer.getFingerprintsCount() <= MAX_BATCH, "too many bulletins offered");
     BulletinsHeld.Builder want = BulletinsHeld.newBuilder();
     for (long fingerprint : offer.getFingerprintsList()) {
@@ -356,6 +388,7 @@ final class BulletinBoard implements Bulletins {
     if (want.getFingerprintsCount() > 0) {
       MembershipMessages.send(env, from, MembersMessage.newBuilder().setBulletinWant(want));
     }
+    return want.getFingerprintsCount() > 0;
   }
 
   void serve(Identity to, BulletinsHeld want) {

@@ -419,6 +419,10 @@ public final class Membership {
       return;
     }
     Beat.Builder answer = beat.getOpens() ? links.introduction() : newBeat();
+    MembersMessage.BulletinsHeld fresh = board.fresh((long) Registrars.PER_PEER * list.beatMs());
+    if (fresh.getFingerprintsCount() > 0) {
+      answer.setFreshBulletins(fresh);
+    }
     MembershipMessages.send(env, peer, MembersMessage.newBuilder().setBeat(answer.setNews(news)));
   }
 
@@ -445,7 +449,9 @@ public final class Membership {
       if (!agreesSoon && !saved.isLoading()) {
         listSync.consider(neighbour, beat);
       }
-      board.consider(peer, beat.getBulletinsDigest());
+      if (!board.offered(peer, beat.getFreshBulletins())) {
+        board.consider(peer, beat.getBulletinsDigest());
+      }
     }
   }
 

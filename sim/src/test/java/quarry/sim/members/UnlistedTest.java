@@ -2,15 +2,20 @@ package quarry.sim.members;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quarry.core.identity.PeerId;
+import quarry.core.members.Bulletins;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.model.Hasher;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
 import quarry.wire.MembersMessage;
@@ -73,6 +78,39 @@ class UnlistedTest {
       assertThat(reaches(awake.getLast(), awake.get(i))).isTrue();
     }
     assertThat(grid.count("malformed")).isZero();
+  }
+
+  /** As when a grid of 30,000 convicts its liars. Each pull names all that its sender holds. */
+  @Test
+  void aStreamOfBulletinsReachesThemSoonWithFewPulls() {
+    int count = 240;
+    Map<Machine, Set<ByteString>> read = new HashMap<>();
+    form(STEADY);
+    for (Machine machine : grid.awake()) {
+      Set<ByteString> seen = read.computeIfAbsent(machine, _ -> new HashSet<>());
+      Bulletins.Reader reader =
+          news -> {
+            seen.add(news);
+            return new Bulletins.Verdict(Hasher.of("news").add(news).hash(), 0, Long.MAX_VALUE);
+          };
+      grid.membership(machine).bulletins().subscribe("test", reader);
+    }
+    long[] named = {0};
+    grid.world
+        .network()
+        .filter((_, _, message) -> {
+          named[0] += message.getMembers().getBulletinsHeld().getFingerprintsCount();
+          return true;
+        });
+    for (int i = 0; i < count; i++) {
+      Machine finder = grid.machine(7 * i % PEERS);
+      grid.membership(finder).bulletins().publish("test", ByteString.copyFromUtf8("lie " + i));
+      grid.world.runFor(500);
+    }
+    grid.world.runFor(5000);
+
+    assertThat(read.values()).allMatch(seen -> seen.size() == count);
+    assertThat(named[0] / PEERS / count).isLessThan(10);
   }
 
   @Test
