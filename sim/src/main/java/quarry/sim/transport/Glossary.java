@@ -3,13 +3,11 @@ package quarry.sim.transport;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import quarry.core.identity.Identity;
 import quarry.core.transport.Echoes;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.Repeats;
+import quarry.sim.world.Cooperative;
 import quarry.wire.Message;
 
 /** What one end of a link saves by naming what it has sent, and by {@link Echoes}. */
@@ -17,9 +15,15 @@ final class Glossary {
   /** A name, and the head of the piece after it. */
   private static final int NAME_BYTES = 4;
 
-  /** Each entry's length, by a hash of its last bytes, which hold a signature, the oldest first. */
-  private final Map<Integer, Integer> entries = new LinkedHashMap<>();
+  private static final int[] NONE = {};
 
+  /**
+   * For each entry a hash of its last bytes, which hold a signature, and then its length. The
+   * oldest is first. A large grid has millions of links, and a map would take eight times the heap.
+   */
+  private int[] entries = NONE;
+
+  private int end;
   private int bytes;
 
   /** The message must then be sent. */
@@ -61,6 +65,7 @@ final class Glossary {
   private static int savedByEchoes(byte[] bytes) {
     int bodyBytes = LinkRules.PACKET_BYTES - LinkRules.PACKET_HEADER_BYTES;
     int saved = 0;
+    Cooperative.fillSignatures(bytes);
     for (int at = 0; at < bytes.length; at += bodyBytes) {
       byte[] body = Arrays.copyOfRange(bytes, at, Math.min(bytes.length, at + bodyBytes));
       ByteBuffer shorter = Echoes.shorten(body);
@@ -82,15 +87,22 @@ final class Glossary {
   }
 
   private boolean isKnown(int key, int length) {
-    if (entries.putIfAbsent(key, length) != null) {
-      return true;
+    for (int at = 0; at < end; at += 2) {
+      if (entries[at] == key) {
+        return true;
+      }
     }
-    bytes += length;
-    for (Iterator<Integer> oldest = entries.values().iterator();
-        bytes > LinkRules.GLOSSARY_BYTES;
-        oldest.remove()) {
-      bytes -= oldest.next();
+    if (end == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * end + 4);
     }
+    entries[end++] = key;
+    entries[end++] = length;
+    int dropped = 0;
+    for (bytes += length; bytes > LinkRules.GLOSSARY_BYTES; dropped += 2) {
+      bytes -= entries[dropped + 1];
+    }
+    end -= dropped;
+    System.arraycopy(entries, dropped, entries, 0, end);
     return false;
   }
 }

@@ -153,6 +153,24 @@ public final class Cooperative {
     };
   }
 
+  /**
+   * Makes the signatures in an encoded message as hard to shorten as real ones: their padding of
+   * zeros becomes noise that follows from their first bytes.
+   */
+  public static void fillSignatures(byte[] encoded) {
+    int padding = SIGNATURE_BYTES - Long.BYTES;
+    ByteBuffer bytes = ByteBuffer.wrap(encoded);
+    for (int at = Long.BYTES, zeros = 0; at < encoded.length; at++) {
+      zeros = encoded[at] == 0 ? zeros + 1 : 0;
+      if (zeros == padding) {
+        for (int word = at + 1 - padding; word < at; word += Long.BYTES) {
+          bytes.putLong(word, Mix.of(1, bytes.getLong(word - Long.BYTES)));
+        }
+        zeros = 0;
+      }
+    }
+  }
+
   private ByteString signature(Hash key, Hash digest) {
     long mac = Mix.of(Mix.of(secret, key), digest);
     return UnsafeByteOperations.unsafeWrap(

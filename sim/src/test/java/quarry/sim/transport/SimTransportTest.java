@@ -11,8 +11,10 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.identity.SigningKey;
 import quarry.core.members.Member;
 import quarry.core.transport.LinkRules;
+import quarry.model.Hash;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Daemon.Terms;
 import quarry.sim.grid.Grid;
@@ -24,6 +26,7 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.world.Costs;
 import quarry.sim.world.Machine;
 import quarry.sim.world.World;
+import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
 import quarry.wire.MembersMessage;
 import quarry.wire.Message;
@@ -130,6 +133,18 @@ class SimTransportTest {
     assertThat(glossary.savedByNames(lend, new ByteArrayOutputStream()))
         .isEqualTo(job.getSerializedSize() - 4);
     assertThat(TrafficKinds.of(lend)).isEqualTo("work.loan.lend");
+  }
+
+  @Test
+  void signaturesAreNoEasierToShortenThanRealOnes() {
+    SigningKey key = new World(1).cooperative().rootKey();
+    Message.Builder message = Message.newBuilder();
+    Fact.Builder fact =
+        message.getWorkBuilder().getHomeBuilder().getEndingBuilder().getFactBuilder();
+    for (int i = 0; i < 20; i++) {
+      fact.addVotesBuilder().getSignatureBuilder().setBytes(key.sign(new Hash(i, 0, 0, 0)));
+    }
+    assertThat(new Glossary().savedBytes(message.build())).isZero();
   }
 
   @Test
