@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -20,6 +21,7 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.core.transfer.Deflation;
 import quarry.model.Hash;
 import quarry.model.Incoming;
 import quarry.model.Malformed;
@@ -48,17 +50,29 @@ public final class FoldedItems {
 
   private static final int SWEEPS_IN_A_RETENTION = 10;
 
-  private record Kept(ByteString item, long sinceMs) {}
+  /** Half of an item is its voters' credentials, over and over, so it is kept deflated. */
+  private record Kept(ByteString bytes, int wholeBytes, long sinceMs) {
+    static Kept of(CheckItem item, Env env) {
+      ByteString whole = item.toByteString();
+      ByteString bytes = Objects.requireNonNullElse(Deflation.shorten(whole), whole);
+      return new Kept(env.heap().shared(bytes), whole.size(), env.clock().nowMs());
+    }
+
+    ByteString item() {
+      return bytes.size() == wholeBytes ? bytes : Deflation.inflate(bytes, wholeBytes);
+    }
+  }
 
   /** Encoded items by their bases. The oldest give way. */
   private static final class Shelf {
     final LinkedHashMap<Hash, Kept> items = new LinkedHashMap<>(0);
     long bytes;
 
-    void put(Hash basis, CheckItem item, long nowMs) {
+    void put(Hash basis, CheckItem item, Env env) {
       if (item.getSerializedSize() <= MAX_ITEM_BYTES && !items.containsKey(basis)) {
-        items.put(basis, new Kept(item.toByteString(), nowMs));
-        bytes += item.getSerializedSize();
+        Kept kept = Kept.of(item, env);
+        items.put(basis, kept);
+        bytes += kept.bytes.size();
         dropBefore(Long.MIN_VALUE);
       }
     }
@@ -66,7 +80,7 @@ public final class FoldedItems {
     void dropBefore(long oldestMs) {
       while (bytes > MAX_BYTES
           || (!items.isEmpty() && items.firstEntry().getValue().sinceMs < oldestMs)) {
-        bytes -= items.pollFirstEntry().getValue().item.size();
+        bytes -= items.pollFirstEntry().getValue().bytes.size();
       }
     }
   }
@@ -151,7 +165,7 @@ public final class FoldedItems {
   }
 
   private void shelve(Shelf shelf, Hash basis, CheckItem item) {
-    shelf.put(basis, item, env.clock().nowMs());
+    shelf.put(basis, item, env);
     sweepLater();
   }
 
@@ -179,7 +193,8 @@ public final class FoldedItems {
 
   private void serve(Identity asker, Hash basis) {
     Kept kept = own.items.getOrDefault(basis, copies.items.get(basis));
-    ByteString item = kept == null || served.isSpent(asker.owner()) ? ByteString.EMPTY : kept.item;
+    ByteString item =
+        kept == null || served.isSpent(asker.owner()) ? ByteString.EMPTY : kept.item();
     served.charge(asker.owner(), item.size());
     WorkMessages.send(env, asker.peer(), about(basis).setItem(item));
   }

@@ -383,13 +383,18 @@ public final class SelfTest implements Certifier.Screening {
     if (news.isRecalled()) {
       onRecall.run();
     }
-    review();
+    // Each peer hears of every job's specimens, so the others wait for the next look.
+    review(specimens.of(news.job()));
   }
 
   /** A job's data may come later, so the fresh specimens are looked at now and then. */
   private void review() {
+    review(specimens.archive.loaded());
+  }
+
+  private void review(List<Case> cases) {
     List<Case> untried =
-        specimens.archive.loaded().stream()
+        cases.stream()
             .filter(it -> it.staleMs() > env.clock().wallMs() && !tried.containsKey(it.name()))
             .filter(specimens::isInForce)
             .toList();

@@ -95,7 +95,9 @@ final class Specimens {
     }
 
     Case with(Specimen changed) {
-      return new Case(job, changed, conviction, name, basis, foundMs, recall);
+      return changed.equals(specimen)
+          ? this
+          : new Case(job, changed, conviction, name, basis, foundMs, recall);
     }
 
     Case withRecallOf(Case other) {
@@ -305,7 +307,7 @@ final class Specimens {
             ? null
             : Recall.of(job, name, specimen.getAlarmsList(), env.trust().signatures());
     long foundMs = Math.min(conviction.foundMs(), env.clock().wallMs());
-    return new Case(job, specimen, conviction, name, basis, foundMs, recall);
+    return env.heap().shared(new Case(job, specimen, conviction, name, basis, foundMs, recall));
   }
 
   private static Specimen parse(ByteString news) {

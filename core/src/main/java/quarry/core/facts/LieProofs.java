@@ -17,6 +17,7 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.wire.Basis;
+import quarry.wire.Charter;
 import quarry.wire.LieProof;
 import quarry.wire.Vote;
 
@@ -53,6 +54,11 @@ public final class LieProofs {
   private Runnable onShun = () -> {};
   private long latestMs;
   private final Repeater reviews;
+
+  /** No proof lapses before then, while that charter is in force. A large grid has thousands. */
+  private long firstLapseMs = Long.MAX_VALUE;
+
+  private Charter.@Nullable Body reviewedUnder;
 
   public LieProofs(Env env, Bulletins bulletins) {
     this.env = env;
@@ -123,7 +129,7 @@ public final class LieProofs {
   }
 
   private Bulletins.Verdict read(ByteString news) {
-    Conviction conviction = Conviction.verify(news, env.trust());
+    Conviction conviction = env.heap().shared(Conviction.verify(news, env.trust()));
     Malformed.unless(
         conviction.foundMs() <= env.clock().wallMs() + MAX_CLOCK_ERROR_MS,
         "a lie proof is dated in the future");
@@ -135,6 +141,7 @@ public final class LieProofs {
       dropLapsed();
       return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), 0);
     }
+    firstLapseMs = Math.min(firstLapseMs, conviction.untilMs());
     Conviction known = convictions.get(charge);
     if (known == null) {
       if (countByResearcher.getOrDefault(charge.researcher(), 0) >= MAX_PER_RESEARCHER) {
@@ -176,8 +183,15 @@ public final class LieProofs {
   }
 
   private void dropLapsed() {
+    if (env.clock().wallMs() < firstLapseMs && env.trust().inForce().equals(reviewedUnder)) {
+      return;
+    }
+    reviewedUnder = env.trust().inForce();
+    firstLapseMs = Long.MAX_VALUE;
     for (Conviction conviction : convictions()) {
-      if (!isInForce(conviction)) {
+      if (isInForce(conviction)) {
+        firstLapseMs = Math.min(firstLapseMs, conviction.untilMs());
+      } else {
         Charge charge = Charge.of(conviction);
         convictions.remove(charge);
         countByResearcher.computeIfPresent(

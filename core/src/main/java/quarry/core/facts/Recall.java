@@ -118,6 +118,18 @@ public final class Recall {
     return Math.min(passes.length, MAX_PASSES) << 16 | (Arrays.hashCode(passes) & 0xffff);
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Recall that
+        && specimen.equals(that.specimen)
+        && Arrays.equals(passes, that.passes);
+  }
+
+  @Override
+  public int hashCode() {
+    return specimen.hashCode();
+  }
+
   /** Of a verified fact. */
   public boolean spares(Job job, Fact fact) {
     return FactSources.isClear(

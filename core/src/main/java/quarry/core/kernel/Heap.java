@@ -34,4 +34,12 @@ public interface Heap {
 
   /** Whether so much more may be allocated and kept. */
   boolean hasRoom(Use use, long bytes);
+
+  /**
+   * A value equal to this immutable one, which many peers keep for long. Simulated peers have one
+   * heap, and get the same copy.
+   */
+  default <T> T shared(T value) {
+    return value;
+  }
 }

@@ -76,9 +76,11 @@ final class WarmPeers {
   }
 
   void announce() {
+    if (!Lifelines.isSmallGrid(members)) {
+      return;
+    }
     List<Long> tenants = tenantsHere(env);
-    if ((tenants.size() != announced.size() || !announced.containsAll(tenants))
-        && Lifelines.isSmallGrid(members)) {
+    if (tenants.size() != announced.size() || !announced.containsAll(tenants)) {
       announced = Set.copyOf(tenants);
       var news = StealingMessage.newBuilder().setMoved(true);
       members

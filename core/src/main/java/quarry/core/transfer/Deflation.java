@@ -8,7 +8,7 @@ import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /** Shortens parts on their way. A part is hashed as it was, so builds of zlib may differ. */
-final class Deflation {
+public final class Deflation {
   /** So much of a part shows whether it is packed already. A smaller one is not worth the time. */
   private static final int SAMPLE_BYTES = 4 << 10;
 
@@ -22,7 +22,7 @@ final class Deflation {
   }
 
   /** At most so many bytes. Those of a false stream are left to fail the part's hash. */
-  static ByteString inflate(ByteString deflated, int mostBytes) {
+  public static ByteString inflate(ByteString deflated, int mostBytes) {
     byte[] out = new byte[mostBytes];
     try (Inflater inflater = new Inflater(true)) {
       inflater.setInput(deflated.asReadOnlyByteBuffer());
@@ -32,7 +32,8 @@ final class Deflation {
     }
   }
 
-  private static @Nullable ByteString shorten(ByteString bytes) {
+  /** As {@link #deflate}, for bytes that are known to repeat. */
+  public static @Nullable ByteString shorten(ByteString bytes) {
     byte[] out = new byte[bytes.size() - bytes.size() / 8];
     try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true)) {
       deflater.setInput(bytes.asReadOnlyByteBuffer());

@@ -254,6 +254,11 @@ public final class Grid {
     return meter;
   }
 
+  /** The longest wait for work that has been measured so far. */
+  public double longestWaitS() {
+    return waits == null ? 0 : waits.longestS();
+  }
+
   /**
    * Ends a run: asks once more about every job, through other peers, then checks the history and
    * adds the figures that apply to every scenario.

@@ -84,6 +84,11 @@ public final class Waits {
     }
   }
 
+  /** Of those that have ended. */
+  public double longestS() {
+    return longestUs / 1e6;
+  }
+
   /** In seconds. The worst includes a wait that is still going on. */
   public Spread spread(long atUs) {
     nowUs = atUs;

@@ -12,7 +12,6 @@ import quarry.core.identity.PeerId;
 import quarry.core.identity.Signer;
 import quarry.core.identity.SigningKey;
 import quarry.core.kernel.Env;
-import quarry.core.kernel.Heap;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.members.Rosters;
@@ -336,7 +335,7 @@ public final class Machine {
         disk,
         disk.payloads(),
         process.workers,
-        Heap.ENDLESS,
+        world.heap,
         random.split(),
         monitor);
   }

@@ -28,12 +28,12 @@ public final class SimDisk implements Disk {
   public static final class Snapshot {
     public static final Snapshot EMPTY = new Snapshot(Map.of(), Map.of(), 0);
 
-    private final Map<String, SortedMap<ByteString, ByteString>> tables;
+    private final Map<String, SortedMap<ByteString, Row>> tables;
     private final Map<Payload, SimPayloads.File> files;
     private final long lineage;
 
     private Snapshot(
-        Map<String, SortedMap<ByteString, ByteString>> tables,
+        Map<String, SortedMap<ByteString, Row>> tables,
         Map<Payload, SimPayloads.File> files,
         long lineage) {
       this.files = files;
@@ -47,7 +47,7 @@ public final class SimDisk implements Disk {
   private final Machine machine;
   private final RandomGenerator random;
   private final ArrayDeque<Write> unsynced = new ArrayDeque<>(1);
-  private Map<String, SortedMap<ByteString, ByteString>> tables = new TreeMap<>();
+  private Map<String, SortedMap<ByteString, Row>> tables = new TreeMap<>();
   private final SimPayloads payloads;
   private boolean full;
   private boolean stampless;
@@ -71,13 +71,18 @@ public final class SimDisk implements Disk {
 
   @Override
   public @Nullable ByteString get(String table, ByteString key) {
-    Map<ByteString, ByteString> rows = tables.get(table);
+    Row row = row(table, key);
+    return row == null ? null : row.value();
+  }
+
+  private @Nullable Row row(String table, ByteString key) {
+    Map<ByteString, Row> rows = tables.get(table);
     return rows == null ? null : rows.get(key);
   }
 
   @Override
   public List<ByteString> keys(String table) {
-    Map<ByteString, ByteString> rows = tables.get(table);
+    Map<ByteString, Row> rows = tables.get(table);
     return rows == null ? List.of() : List.copyOf(rows.keySet());
   }
 
@@ -206,7 +211,7 @@ public final class SimDisk implements Disk {
     usedBytes =
         tables.values().stream()
             .flatMap(rows -> rows.values().stream())
-            .mapToLong(SimDisk::size)
+            .mapToLong(row -> row.size)
             .sum();
     lineage = snapshot.lineage;
     payloads.restore(snapshot.files);
@@ -254,32 +259,33 @@ public final class SimDisk implements Disk {
     if (readOnly || (full && changes.stream().anyMatch(change -> change.value() != null))) {
       return false;
     }
-    long growth =
-        changes.stream().mapToLong(it -> size(it.value()) - size(get(it.table(), it.key()))).sum();
+    long growth = changes.stream().mapToLong(this::growthBy).sum();
     if (growth > 0 && growth > growthBytes()) {
       return false;
     }
     for (Change change : changes) {
-      usedBytes += size(change.value()) - size(get(change.table(), change.key()));
-      Map<ByteString, ByteString> rows =
+      usedBytes += growthBy(change);
+      Map<ByteString, Row> rows =
           tables.computeIfAbsent(
               change.table(), _ -> new TreeMap<>(ByteString.unsignedLexicographicalComparator()));
       if (change.value() == null) {
         rows.remove(change.key());
       } else {
-        rows.put(change.key(), machine.world().sharedRows.of(change.value()));
+        rows.put(change.key(), new Row(change.value(), machine.world().heap));
       }
     }
     return true;
   }
 
-  private static long size(@Nullable ByteString value) {
-    return value == null ? 0 : value.size();
+  private long growthBy(Change change) {
+    ByteString value = change.value();
+    Row old = row(change.table(), change.key());
+    return (value == null ? 0L : value.size()) - (old == null ? 0 : old.size);
   }
 
-  private static Map<String, SortedMap<ByteString, ByteString>> copy(
-      Map<String, SortedMap<ByteString, ByteString>> tables) {
-    Map<String, SortedMap<ByteString, ByteString>> copy = new TreeMap<>();
+  private static Map<String, SortedMap<ByteString, Row>> copy(
+      Map<String, SortedMap<ByteString, Row>> tables) {
+    Map<String, SortedMap<ByteString, Row>> copy = new TreeMap<>();
     tables.forEach((name, rows) -> copy.put(name, new TreeMap<>(rows)));
     return copy;
   }

@@ -1,7 +1,6 @@
 package quarry.sim.world;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import quarry.core.job.Job;
@@ -41,13 +40,13 @@ public final class SimHeap {
 
   /** 0 for a job that needs so little that it is not counted. */
   int needMib(Job job) {
-    int needMib = killers.contains(job.id()) ? mib : job.body().getMemoryMib();
+    int needMib =
+        !killers.isEmpty() && killers.contains(job.id()) ? mib : job.body().getMemoryMib();
     return needMib > smallMib() ? needMib : 0;
   }
 
-  /** The most that a job may need, to start beside steps of these. */
-  int freeMib(List<Job> running) {
-    int usedMib = running.stream().mapToInt(this::needMib).sum();
+  /** The most that a job may need, to start beside steps that need so much. */
+  int freeMib(int usedMib) {
     return usedMib == 0 ? Integer.MAX_VALUE : Math.max(smallMib(), usableMib() - usedMib);
   }
 

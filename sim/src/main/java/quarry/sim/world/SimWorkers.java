@@ -82,7 +82,11 @@ final class SimWorkers implements Workers {
 
   @Override
   public int freeMib() {
-    return machine.heap().freeMib(runs.stream().map(run -> run.job).toList());
+    int usedMib = 0;
+    for (Run run : runs) {
+      usedMib += machine.heap().needMib(run.job);
+    }
+    return machine.heap().freeMib(usedMib);
   }
 
   @Override

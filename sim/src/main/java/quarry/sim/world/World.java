@@ -32,7 +32,7 @@ public final class World {
   int parity;
 
   final ChunkHashes chunkHashes = new ChunkHashes();
-  final SharedRows sharedRows = new SharedRows();
+  final SharedHeap heap = new SharedHeap();
 
   /** A check walks a peer's whole state. A prime falls on every event of a repeating pattern. */
   int eventsPerInvariantCheck = Integer.getInteger("quarry.sim.invariants", 13);

@@ -51,9 +51,18 @@ final class FleetFigures {
     jobsUnsaved = grid.orders().stream().filter(order -> !order.isSaved()).count();
   }
 
+  /** The figures so far. It leaves the run as it is, and counts no open job as lost. */
+  Report ofLoad() {
+    return addTo(
+        new Report(script.research().demand().scenario(), grid.fleet().peers(), script.seed()));
+  }
+
   /** Ends the run. */
   Report report() {
-    Report report = grid.report(script.research().demand().scenario());
+    return addTo(grid.report(script.research().demand().scenario()));
+  }
+
+  private Report addTo(Report report) {
     Books.Totals books = grid.engine().totals();
     double neededUs = Math.max(1, books.firstUs() + books.checkUs());
     report

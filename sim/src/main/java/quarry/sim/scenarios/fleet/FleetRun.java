@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
 import quarry.core.transport.LinkRules;
@@ -61,12 +62,12 @@ public final class FleetRun {
 
   public static Report play(FleetScript script, Consumer<String> progress) {
     FleetRun run = new FleetRun(script);
-    Progress told = new Progress(run.grid, run.zeroMs, progress);
+    Progress told = new Progress(run.grid, run.zeroMs, script.collusion(), progress);
     told.tellLater();
-    return run.play().put("wall_s", told.wallS());
+    return run.play(told).put("wall_s", told.wallS());
   }
 
-  private Report play() {
+  private Report play(Progress progress) {
     grid.start();
     script.absences().forEach(absence -> at(absence.atMs(), () -> begin(absence)));
     options.cutAtMs().ifPresent(atMs -> at(atMs, this::cutOffCampus));
@@ -84,6 +85,12 @@ public final class FleetRun {
     TrafficMeter busy = meterTraffic(options.lengthMs() - options.paceFromMs(), cores::tick);
     FleetFigures figures = new FleetFigures(script, grid, cores, smallJobs);
     Map<Hash, Long> afterFullUs = grid.engine().finishedUsByJob();
+    ToDoubleFunction<Hash> gotCoreMs =
+        job -> (afterFullUs.getOrDefault(job, 0L) - beforeFullUs.getOrDefault(job, 0L)) / 1e3;
+    Report interim = figures.ofLoad();
+    new JobFates(options, grid.history(), zeroMs).addShares(interim, grid.offered(), gotCoreMs);
+    busy.addTo(interim, "");
+    progress.tellOfLoad(interim);
 
     if (options.has(Ingredient.DRAIN)) {
       drain();
@@ -91,11 +98,7 @@ public final class FleetRun {
       cancelAll();
     }
     Report report = figures.report();
-    new JobFates(options, grid.history(), zeroMs)
-        .addTo(
-            report,
-            grid.offered(),
-            job -> (afterFullUs.getOrDefault(job, 0L) - beforeFullUs.getOrDefault(job, 0L)) / 1e3);
+    new JobFates(options, grid.history(), zeroMs).addTo(report, grid.offered(), gotCoreMs);
     busy.addTo(report, "");
     idle.addTo(report, "_idle");
     return report;

@@ -83,6 +83,10 @@ public final class JobFates {
           unfinished > 0 ? "never" : (Object) (Math.max(0, lastMs - options.lengthMs()) / 1000.0);
       report.put("unfinished", unfinished).put("drain_s", drainS);
     }
+    addShares(report, offered, gotCoreMs);
+  }
+
+  void addShares(Report report, Report.Capacity offered, ToDoubleFunction<Hash> gotCoreMs) {
     long leastMs = Math.min(JUDGED_FROM_MS, (options.lengthMs() - options.fullFromMs()) / 2);
     Map<Life, Double> overShare = new HashMap<>();
     dues(offered)
