@@ -40,7 +40,7 @@ public final class Echoes {
     int written = 0;
     for (int at = 1; at + MIN_COPY_BYTES <= body.length; at++) {
       long next = in.getLong(at);
-      int slot = (int) (next * SPREAD >>> (Long.SIZE - bits));
+      int slot = (int) ((next * SPREAD) >>> (Long.SIZE - bits));
       int from = seenAt[slot];
       seenAt[slot] = (char) at;
       int length = at >= written && in.getLong(from) == next ? matching(body, from, at) : 0;
