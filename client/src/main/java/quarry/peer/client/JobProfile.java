@@ -50,7 +50,9 @@ public record JobProfile(
               + waits.getCheckMs()
               + waits.getRecoveryMs();
       double coreMs =
-          Math.max(waits.getCoreMs(), Math.min(progress.getCorelessMs(), idleMs - restMs));
+          Math.max(
+              (double) waits.getCoreMs(),
+              Math.min((double) progress.getCorelessMs(), idleMs - restMs));
       double scale = (coreMs + restMs > idleMs ? idleMs / (coreMs + restMs) : 1) / 1e3;
       return new Waits(
           scale * coreMs,
