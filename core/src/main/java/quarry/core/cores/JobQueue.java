@@ -5,6 +5,7 @@ import java.util.function.LongSupplier;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.JobPace;
+import quarry.core.kernel.Timings;
 
 /** One job's place in this peer's run queue. */
 public final class JobQueue {
@@ -29,6 +30,9 @@ public final class JobQueue {
   int fetching;
   long longestStepMs;
 
+  /** The fuel that its latest steps and checks burnt here in a millisecond, or 0. */
+  long speed;
+
   /** How many more loans must end in one step here, before the next is expected to be brief. */
   int briefLoansOwed;
 
@@ -46,6 +50,13 @@ public final class JobQueue {
     this.serial = serial;
     this.job = job;
     this.clock = clock;
+  }
+
+  /** A short step's time is mostly the trip to its worker. */
+  void burnt(long fuel, long tookMs) {
+    if (1000 * tookMs > Timings.EXPRESS_MICROS) {
+      speed = speed == 0 ? fuel / tookMs : (speed + fuel / tookMs) / 2;
+    }
   }
 
   public JobPace pace() {

@@ -132,6 +132,12 @@ public final class Scheduler {
     return Math.max(0, slots.free() - fetching);
   }
 
+  /** See {@link JobQueue#speed}. */
+  public long speedOn(Hash job) {
+    JobQueue jobQueue = accounts.get(job);
+    return jobQueue == null ? 0 : jobQueue.speed;
+  }
+
   /** The busy slots that a loan of the job would get at once. None if another job's step waits. */
   public int slotsYieldingTo(Hash job) {
     for (JobQueue other : accounts.values()) {
@@ -454,6 +460,9 @@ public final class Scheduler {
 
   private void stepped(QueuedStep queuedStep, StepOrder order, StepReport report) {
     queuedStep.account.leads().stepped(order, report);
+    queuedStep.account.burnt(
+        report.getFuel(),
+        Math.max(report.getCpuMicros() / 1000, queuedStep.ranMs(env.clock().nowMs())));
     if (queuedStep.kind != QueuedStep.Kind.CHECK) {
       if (report.hasGraph() && !order.getTask().getTile()) {
         queuedStep.account.briefLoansOwed = BRIEF_LOANS;

@@ -1,6 +1,7 @@
 package quarry.core.placement;
 
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import quarry.core.checks.FoldedItems;
 import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.JobQueue;
@@ -32,7 +33,8 @@ public record JobContext(
       FoldedItems foldedItems,
       VoteThreshold scrutiny,
       IntSupplier thievesWaiting,
-      IntSupplier pledgingPeers) {}
+      IntSupplier pledgingPeers,
+      Predicate<Job> isOutrun) {}
 
   public Job job() {
     return account.job();

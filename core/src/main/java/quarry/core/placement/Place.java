@@ -99,6 +99,9 @@ final class Place implements QueuedStep.Errand {
   /** Once it has failed here, it is only on offer until then. */
   private long othersFirstUntilMs = NEVER;
 
+  /** Whether faster peers' pledged cores have had their chance to take it, before this one's. */
+  private boolean wasOutrun;
+
   /** It stays with its inputs until then. Set when it is first ready. */
   private long keptUntilMs = NEVER;
 
@@ -197,6 +200,9 @@ final class Place implements QueuedStep.Errand {
       placement.recovery.readSoon(this);
     } else if (movable && site.nowMs() < othersFirstUntilMs) {
       timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
+    } else if (movable && !wasOutrun && site.services().isOutrun().test(site.job())) {
+      wasOutrun = true;
+      timer = site.env().clock().after(1, this::makeReady);
     } else if (!movable || !node.isSpeculative() || placement.trials.has(this)) {
       if (keptMs() > 0) {
         timer = site.env().clock().after(keptMs(), this::makeReady);

@@ -1,5 +1,6 @@
 package quarry.core.stealing;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Set;
@@ -17,6 +18,9 @@ final class PledgedCores {
 
   /** A busy peer's pledge to a small job is not kept up to date. */
   static final long YIELD_MS = 500;
+
+  /** Speeds that differ by no more than this part count as alike. */
+  static final double LIKE_SPEEDS = 0.15;
 
   private static final int MAX_HANDS = 256;
 
@@ -40,15 +44,15 @@ final class PledgedCores {
       this.near = near;
     }
 
+    long speedUpTo(long enough) {
+      return last.getSpeed() > 0 ? Math.min(enough, last.getSpeed()) : enough;
+    }
+
     /**
-     * Idle cores before busy ones. Then half of each peer, as checks go to all alike; this campus;
-     * and where a task has most room.
+     * Half of each peer, as checks go to all alike; this campus; and where a task has most room.
      */
     int merit() {
-      return (job == null ? 4096 : 0)
-          + (2 * cores > mostCores ? 2048 : 0)
-          + (near ? 1024 : 0)
-          + cores;
+      return (2 * cores > mostCores ? 2048 : 0) + (near ? 1024 : 0) + cores;
     }
   }
 
@@ -109,14 +113,27 @@ final class PledgedCores {
     return cores;
   }
 
-  /** Lends up to so many tasks, and says how many it did. */
+  /** Lends up to so many tasks, to idle cores before busy ones, and says how many it did. */
   int push(int tasks, Lending lending) {
     if (tasks == 0 || cores() == 0) {
       return 0;
     }
     Set<Hand> refused = new HashSet<>();
+    long enough = enoughSpeed();
+    Comparator<Hand> order =
+        Comparator.<Hand, Boolean>comparing(it -> it.job == null)
+            .thenComparingLong(it -> it.speedUpTo(enough))
+            .thenComparingInt(Hand::merit);
     int lent = 0;
-    for (Hand hand = best(refused); hand != null && lent < tasks; hand = best(refused)) {
+    while (lent < tasks) {
+      Hand hand =
+          hands.values().stream()
+              .filter(it -> it.cores > 0 && !refused.contains(it))
+              .max(order)
+              .orElse(null);
+      if (hand == null) {
+        break;
+      }
       Demand taken = lending.lend(hand.thief, hand.room, hand.job);
       if (taken != null) {
         hand.room = hand.room.after(taken);
@@ -130,15 +147,30 @@ final class PledgedCores {
     return lent;
   }
 
-  private @Nullable Hand best(Set<Hand> refused) {
-    Hand best = null;
-    for (Hand hand : hands.values()) {
-      if (hand.cores > 0
-          && (best == null || hand.merit() > best.merit())
-          && !refused.contains(hand)) {
-        best = hand;
-      }
+  /** Whether a peer of this speed is slow, and has a pledged core that is not. */
+  boolean outrun(long speed) {
+    if (speed == 0 || cores() == 0) {
+      return false;
     }
-    return best;
+    long enough = enoughSpeed();
+    return speed < enough
+        && hands.values().stream()
+            .anyMatch(it -> it.job == null && it.cores > 0 && it.speedUpTo(enough) == enough);
+  }
+
+  /**
+   * A round waits for its slowest task. So a peer that is clearly slower than the fastest quarter
+   * gets tasks only when the others are full, and is left with checks.
+   */
+  private long enoughSpeed() {
+    long[] speeds =
+        hands.values().stream()
+            .mapToLong(it -> it.last.getSpeed())
+            .filter(it -> it > 0)
+            .sorted()
+            .toArray();
+    return speeds.length == 0
+        ? 0
+        : (long) ((1 - LIKE_SPEEDS) * (double) speeds[speeds.length * 3 / 4]);
   }
 }

@@ -54,6 +54,7 @@ final class Pledges {
   private boolean isFed;
 
   private Room pledgedRoom = Room.of(0);
+  private long pledgedSpeed;
 
   Pledges(Env env, Workload workload, Thief thief) {
     this.env = env;
@@ -106,11 +107,15 @@ final class Pledges {
     int cores = cores();
     if (cores > pledged && !isFed && nowMs < risenMs + RISE_GAP_MS) {
       earliestTimer.ringBy(risenMs + RISE_GAP_MS);
-    } else if (cores != pledged || (cores > 0 && !thief.room().equals(pledgedRoom))) {
+    } else if (cores != pledged || (cores > 0 && hasNews())) {
       risenMs = cores > pledged ? nowMs : risenMs;
       isFed &= cores <= pledged;
       pledgedRoom = thief.room();
-      send(patron, pledgedRoom, Pledge.newBuilder().setCores(cores - pledged));
+      pledgedSpeed = speed();
+      send(
+          patron,
+          pledgedRoom,
+          Pledge.newBuilder().setCores(cores - pledged).setSpeed(pledgedSpeed));
       setPledged(cores);
     }
   }
@@ -124,12 +129,22 @@ final class Pledges {
       risenMs = Long.MIN_VALUE;
     }
     boolean isRemembered = env.clock().nowMs() < risenMs + PledgedCores.PLEDGE_MS / 2;
-    int more = isRemembered && thief.room().equals(pledgedRoom) ? cores() - pledged : 0;
+    int more = isRemembered && !hasNews() ? cores() - pledged : 0;
     if (more > 0) {
       risenMs = env.clock().nowMs();
       setPledged(pledged + more);
     }
     return Math.max(0, more);
+  }
+
+  /** Whether the patron has yet to hear of this peer's room or speed. */
+  private boolean hasNews() {
+    return !thief.room().equals(pledgedRoom)
+        || Math.abs(speed() - pledgedSpeed) > PledgedCores.LIKE_SPEEDS * (double) pledgedSpeed;
+  }
+
+  private long speed() {
+    return patronsJob == null ? 0 : workload.speedOn(patronsJob);
   }
 
   private int cores() {

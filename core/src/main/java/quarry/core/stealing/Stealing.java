@@ -156,6 +156,11 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
+  public boolean isOutrun(Job job) {
+    return pledged.outrun(workload.speedOn(job.id()));
+  }
+
+  @Override
   public int pledgeTo(PeerId lender, Job job) {
     return pledges.raiseWithResult(lender, job.id());
   }

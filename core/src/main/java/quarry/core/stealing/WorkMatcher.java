@@ -47,6 +47,11 @@ public interface WorkMatcher {
     return 0;
   }
 
+  /** Whether a peer that runs the job clearly faster has an idle core pledged to this one. */
+  default boolean isOutrun(Job job) {
+    return false;
+  }
+
   /** A result of the job is about to go to the lender. Says how many more cores it pledges. */
   default int pledgeTo(PeerId lender, Job job) {
     return 0;

@@ -43,6 +43,11 @@ public interface Workload {
     return 0;
   }
 
+  /** The fuel that the job's steps have lately burnt here in a millisecond, or 0. */
+  default long speedOn(Hash job) {
+    return 0;
+  }
+
   /**
    * Whether a loan of the job has all the cores that it can get, and is about to give its result.
    */

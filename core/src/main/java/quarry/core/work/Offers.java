@@ -75,6 +75,11 @@ final class Offers implements Workload {
   }
 
   @Override
+  public long speedOn(Hash job) {
+    return services.scheduler().speedOn(job);
+  }
+
+  @Override
   public boolean isFilledBriefly(Hash job) {
     JobShare jobShare = holdings.shareOf(job);
     return jobShare != null && jobShare.placement.runsWholeTile();

@@ -141,7 +141,8 @@ public final class Work {
             certifier.foldedItems(),
             scrutiny,
             () -> finder().thievesWaiting(),
-            () -> finder().pledgingPeers());
+            () -> finder().pledgingPeers(),
+            job -> finder().isOutrun(job));
     holdings =
         new Holdings(
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));

@@ -61,6 +61,22 @@ final class GraphsTest {
     assertThat(grid.world().log().count("stealing_tasks_pushed")).isGreaterThan(loans * 3L / 4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowMachinesDoNotSetThePaceOfRounds(boolean ofTheirLender) {
+    grid = new Grid(1, new Fleet(16, 1, 4, 4, 1)).start();
+    Order order = submit(Graphs.rows(Shape.WIDE_ROUNDS, 28, 12, 500), 1);
+    grid.world().runUntil(() -> loans > 20, 10_000);
+    Comparator<Host> byLoans =
+        Comparator.comparingLong(it -> it.machine().monitor().value("loans_made"));
+    grid.hosts().stream()
+        .sorted(ofTheirLender ? byLoans.reversed() : byLoans)
+        .limit(2)
+        .forEach(it -> it.machine().setSpeed(0.4));
+    // At their pace it takes 15 s.
+    assertThat(finish(order).tookMs()).isLessThan(12_000);
+  }
+
   @Test
   void aLenderOfManyBriefLoansRenewsFewOfThem() {
     grid = new Grid(1, new Fleet(16, 1, 16, 16, 1)).start();
