@@ -66,7 +66,9 @@ public final class SelfTest implements Certifier.Screening {
 
   /** What has come of an item here. */
   private enum Result {
-    /** The ration had no room for it, or a run that no fact waited for reached no answer. */
+    /** The ration had no room for it. */
+    RATIONED,
+    /** A run that no fact waited for reached no answer. */
     SKIPPED,
     /** Its item is large, and nobody served it. */
     UNFETCHED,
@@ -419,7 +421,7 @@ public final class SelfTest implements Certifier.Screening {
     if (!mayRun(given)) {
       return;
     } else if (isRationed(given)) {
-      tried.put(given.name(), new Tried(Result.SKIPPED, env.clock().nowMs(), 0));
+      tried.put(given.name(), new Tried(Result.RATIONED, env.clock().nowMs(), 0));
     } else {
       start(given, false);
     }
@@ -458,6 +460,7 @@ public final class SelfTest implements Certifier.Screening {
     long maxMs = maxMs(job);
     // Paid for in advance, or a liar could start a trial in each of many jobs at once.
     long claimedMs = lengthMs(given, maxMs);
+    long startedMs = env.clock().nowMs();
     charge(claimedMs + (certifier.library.has(job) ? 0 : job.blobBytes() / BYTES_PER_MS));
     Vote rival = given.proof().getPanel(env.random().nextInt(given.proof().getPanelCount()));
     long dueMs = isAwaited ? maxMs : 2 * certifier.itemTimes.longestMs(job);
@@ -467,7 +470,7 @@ public final class SelfTest implements Certifier.Screening {
               (fact, ran) -> {
                 long micros = ran.cpuMicros;
                 running.remove(given.name());
-                charge(Math.max(0, micros / 1000 - claimedMs));
+                settle(claimedMs, micros / 1000, startedMs);
                 if (fact == null) {
                   record(given, isAwaited ? Result.EXCUSED : Result.SKIPPED, 0);
                 } else {
@@ -484,6 +487,17 @@ public final class SelfTest implements Certifier.Screening {
           given, run, () -> record(given, isAwaited ? Result.EXCUSED : Result.UNFETCHED, 0));
     } else {
       run.accept(given.item());
+    }
+  }
+
+  /**
+   * A trial costs what it took, whatever its item claimed. Or a few lies would have most peers skip
+   * the next hours' specimens, and nearly all of each of those jobs be done again.
+   */
+  private void settle(long claimedMs, long tookMs, long startedMs) {
+    charge(tookMs - claimedMs);
+    if (2 * tookMs < claimedMs) {
+      tried.values().removeIf(it -> it.result() == Result.RATIONED && it.atMs() >= startedMs);
     }
   }
 

@@ -17,6 +17,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hash;
 import quarry.sim.faults.Faults;
+import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -79,6 +80,27 @@ class RecallTest extends Outbreaks {
     Order order = withALiarAndLeavers(JobSpec.of(shape, leaves, 2000), 2);
 
     assertRight();
+    assertThat(redone(order)).isLessThan(0.1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void liesThatClaimToBeLongDoNotKeepPeersFromTheNextSpecimen(long seed) {
+    makeGrid(seed);
+    isDecoyDue = true;
+    for (Host liar : others) {
+      liar.markDishonest();
+      Misconduct.changeReports(
+          liar,
+          truth ->
+              truth.hasOutcome()
+                  ? withDecoy(truth).toBuilder().setCpuMicros(1_000_000_000).build()
+                  : truth);
+    }
+    Order order = withALiarAndLeavers(JobSpec.of(Shape.BINARY, 600, 2000), 2);
+
+    assertRight();
+    assertThat(count("lies_proven")).isGreaterThan(4L * (PEERS - 2));
     assertThat(redone(order)).isLessThan(0.1);
   }
 
