@@ -61,20 +61,29 @@ final class GraphsTest {
     assertThat(grid.world().log().count("stealing_tasks_pushed")).isGreaterThan(loans * 3L / 4);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void slowMachinesDoNotSetThePaceOfRounds(boolean ofTheirLender) {
+  /** At their pace it would take 15 s. */
+  @Test
+  void slowMachinesDoNotSetThePaceOfRounds() {
     grid = new Grid(1, new Fleet(16, 1, 4, 4, 1)).start();
-    Order order = submit(Graphs.rows(Shape.WIDE_ROUNDS, 28, 12, 500), 1);
-    grid.world().runUntil(() -> loans > 20, 10_000);
-    Comparator<Host> byLoans =
-        Comparator.comparingLong(it -> it.machine().monitor().value("loans_made"));
-    grid.hosts().stream()
-        .sorted(ofTheirLender ? byLoans.reversed() : byLoans)
-        .limit(2)
-        .forEach(it -> it.machine().setSpeed(0.4));
-    // At their pace it takes 15 s.
+    grid.hosts().subList(0, 3).forEach(it -> it.machine().setSpeed(0.4));
+    Order order = submit(Graphs.rows(Shape.WIDE_ROUNDS, 24, 12, 500), 1);
     assertThat(finish(order).tookMs()).isLessThan(12_000);
+  }
+
+  /** At its pace they would take 25 s. */
+  @Test
+  void norDoesASlowLender() {
+    grid = new Grid(1, new Fleet(24, 1, 4, 4, 1)).start();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          if (message.getWork().getLoan().hasLend()) {
+            from.setSpeed(0.4);
+          }
+          return true;
+        });
+    Order order = submit(Graphs.rows(Shape.WIDE_ROUNDS, 24, 20, 500), 1);
+    assertThat(finish(order).tookMs()).isLessThan(20_000);
   }
 
   @Test
