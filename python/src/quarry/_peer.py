@@ -48,6 +48,11 @@ def _whole(response: http.client.HTTPResponse) -> dict[str, Any]:
     return reply
 
 
+def _broke_off(cause: BaseException | None) -> bool:
+    """Whether a request may have reached a peer that then gave no reply."""
+    return cause is not None and not isinstance(cause, ConnectionRefusedError | FileNotFoundError)
+
+
 class UploadLost(NoAnswer):
     """The peer lacks bytes that it was sent, as when its folder was restored."""
 
@@ -71,10 +76,19 @@ class Peer:
     ) -> dict[str, Any]:
         """Every request is safe to repeat, so silence is met with another try."""
         deadline = time.monotonic() + self._patience_s
+        may_be_saved = False
         while True:
             try:
                 return self.call_once(method, path, body, key, deadline, work_s)
+            except Busy as busy:
+                if not may_be_saved:
+                    raise
+                # The peer may have lost its folder since, and the key with it.
+                unknown = NoAnswer(f"{busy}; an earlier try may have saved the job")
+                unknown.key = key
+                raise unknown from None
             except NoAnswer as silence:
+                may_be_saved |= key is not None and _broke_off(silence.__cause__)
                 if time.monotonic() >= deadline or isinstance(silence, UploadLost):
                     silence.key = key
                     raise

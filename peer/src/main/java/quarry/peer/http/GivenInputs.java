@@ -145,7 +145,7 @@ final class GivenInputs {
       if (input.getValue() instanceof Staged staged) {
         long held = requireNonNull(ofUploads.get(staged.upload()));
         long size = Objects.requireNonNullElse(staged.size(), held - staged.offset());
-        if (held == 0 || size < 0 || size > held - staged.offset()) {
+        if ((held == 0 && staged.size() == null) || size < 0 || size > held - staged.offset()) {
           throw new Problem(
               Problem.Kind.UPLOAD_LOST,
               "the upload %s has %d bytes, too few for %s; send it again"
@@ -171,6 +171,8 @@ final class GivenInputs {
           resolved.put(result.job(), id);
           client.addResult(packer, name, id, awaited);
         }
+        case Staged _ when requireNonNull(sizes.get(name)) == 0 ->
+            packer.add(name, ByteString.EMPTY);
         case Staged staged ->
             packer.add(
                 name,

@@ -145,6 +145,16 @@ class ApiTest {
   }
 
   @Test
+  void anEmptyRangeNeedsNoBytesOfItsUpload() {
+    String source =
+        "import quarry.api.*; public record J() implements Task<String> { public Step<String> run() { return Step.done(Inputs.text(\"a\") + '.'); } }";
+    api.send("PUT", "/v1/uploads/empty", "");
+    Map<String, Object> inputs = Map.of("a", Map.of("upload", "empty", "size", 0));
+    String id = api.save(Map.of("sources", Map.of("J.java", source), "inputs", inputs));
+    assertThat(api.await(id).get("value").asString()).isEqualTo(".");
+  }
+
+  @Test
   void aRetryWithAKeyStillHasTheInputsThatItsFirstTryDidNotSend() throws Exception {
     Path file = Files.writeString(folder.resolve("Fib.java"), SmallGrid.example("Fib"));
     Path input = Files.writeString(folder.resolve("unsent.txt"), "unsent".repeat(100_000));
