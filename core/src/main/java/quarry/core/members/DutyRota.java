@@ -63,7 +63,8 @@ final class DutyRota {
   /** Once a beat. */
   Duty next(Member member) {
     Member.Presence self = member.presence();
-    boolean isSpent = spareBytes < SPENT_BELOW_BYTES || (member.isAlwaysOn() && areFewAlwaysOn());
+    boolean keepsManyJobs = member.isAlwaysOn() && areFewAlwaysOn();
+    boolean isSpent = spareBytes < SPENT_BELOW_BYTES || keepsManyJobs;
     int size = list.roster().live + unlistedEstimate.unlisted();
     latelyLargestSize = Math.max(size, KEPT_PER_BEAT * latelyLargestSize);
     int wanted = size / PEERS_PER_DUTY;
@@ -84,7 +85,8 @@ final class DutyRota {
     } else if (isSpent) {
       double least = LEAST_SHARE * latelyLargestSize / PEERS_PER_DUTY;
       int among = serves ? serving : Registrars.count(list.roster());
-      return drawsLot(among - least, among) ? Duty.EXCUSED : self.duty();
+      int rivals = keepsManyJobs ? list.roster().owners(Group.ALWAYS_ON) : among;
+      return drawsLot(among - least, rivals) ? Duty.EXCUSED : self.duty();
     }
     boolean isFit = spareBytes >= FIT_FROM_BYTES && env.clock().nowMs() >= fitFromMs;
     return !self.isOnDuty() && isFit && drawsLot(wanted - serving, size)

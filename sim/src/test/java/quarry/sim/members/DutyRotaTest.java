@@ -83,6 +83,21 @@ class DutyRotaTest {
     assertThat(tasksByHome()).doesNotContainKey(server.id());
   }
 
+  /** Until then it has the keepers' load on top of a board's and a relay's. */
+  @Test
+  void andSoonThoughFewPlacesAreToSpare() {
+    grid = MemberGrid.converged(new World(1), 2000, 100);
+    grid.world.runFor(15_000);
+    for (int campus = 0; campus < 3; campus++) {
+      var owner = grid.world.cooperative().newOwner(campus, true);
+      grid.boot(grid.world.addMachine(campus, owner), grid.machine(0));
+    }
+    grid.world.runFor(20_000);
+    assertThat(view().all().stream().filter(Member::isAlwaysOn))
+        .hasSize(3)
+        .noneMatch(it -> it.presence().isOnDuty());
+  }
+
   @Test
   void whenEveryoneIsShortOfTrafficTheLoadFallsOnNoFew() {
     grid = MemberGrid.converged(new World(1), PEERS, PEERS / 20);
