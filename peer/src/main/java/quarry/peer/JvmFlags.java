@@ -59,7 +59,8 @@ public final class JvmFlags {
         "-XX:CICompilerCount=1",
         // Most of a peer's code runs a few times a second, and would stay interpreted for minutes.
         "-XX:CompileThresholdScaling=0.1",
-        "-XX:C1MaxInlineSize=10",
+        // In the usual 48 MB, each few MB of new code set off a full collection.
+        "-XX:ReservedCodeCacheSize=200m",
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
