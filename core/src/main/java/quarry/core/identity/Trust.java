@@ -143,13 +143,14 @@ public final class Trust {
 
   /** Notes that a proof from a job of this researcher has come into force, or has lapsed. */
   public void setCaught(OwnerId owner, Person researcher, boolean inForce) {
-    Set<Person> researchers = caught.computeIfAbsent(owner, _ -> new HashSet<>(2));
+    Set<Person> researchers = new HashSet<>(caughtBy(owner));
     if (inForce) {
       researchers.add(researcher);
     } else {
       researchers.remove(researcher);
-      caught.remove(owner, Set.of());
     }
+    // A copy takes an eighth of the room, and every peer has one for each of the grid's liars.
+    caught.compute(owner, (_, _) -> researchers.isEmpty() ? null : Set.copyOf(researchers));
   }
 
   private Set<Person> caughtBy(OwnerId owner) {

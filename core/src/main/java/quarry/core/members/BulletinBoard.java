@@ -267,7 +267,8 @@ final class BulletinBoard implements Bulletins {
     }
     Verdict verdict = reader.read(bulletin.getNews());
     byte[] topic = bulletin.getTopic().getBytes(StandardCharsets.UTF_8);
-    Hash subject = Hasher.of("bulletin 1").add(topic).add(verdict.subject()).hash();
+    Hash subject =
+        env.heap().shared(Hasher.of("bulletin 1").add(topic).add(verdict.subject()).hash());
     Held old = held.get(subject);
     if (verdict.expiresMs() <= env.clock().wallMs()
         || (old != null && old.rank >= verdict.rank())) {
@@ -281,7 +282,8 @@ final class BulletinBoard implements Bulletins {
     }
     long fingerprint = Hasher.of("bulletin name 1").add(topic).add(verdict.name()).hash().a();
     forget(subject);
-    Held one = new Held(bulletin, verdict.rank(), verdict.expiresMs(), fingerprint);
+    Held one =
+        env.heap().shared(new Held(bulletin, verdict.rank(), verdict.expiresMs(), fingerprint));
     held.put(subject, one);
     byFingerprint.put(fingerprint, one);
     bulletins.add(bulletin);

@@ -5,7 +5,9 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Hash;
 import quarry.model.PayloadHash;
@@ -35,6 +37,10 @@ public final class BlockTree {
       this.hashes = hashes;
     }
 
+    boolean isSame(Row other) {
+      return first == other.first && Arrays.equals(hashes, other.hashes);
+    }
+
     void copyTo(ByteArrayOutputStream proof, int node) {
       int at = (node - first) * Hash.BYTES;
       if (at < hashes.length) {
@@ -55,6 +61,19 @@ public final class BlockTree {
   }
 
   private BlockTree() {}
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof BlockTree that
+        && levels.size() == that.levels.size()
+        && IntStream.range(0, levels.size())
+            .allMatch(i -> levels.get(i).isSame(that.levels.get(i)));
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Arrays.hashCode(levels.getLast().hashes) + levels.getFirst().first;
+  }
 
   public ByteString root() {
     return ByteString.copyFrom(levels.getLast().hashes);

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.BlobStore;
 import quarry.core.kernel.Disk;
+import quarry.core.kernel.Heap;
 import quarry.core.transport.DefaultCaps;
 import quarry.wire.Payload;
 import quarry.wire.Pinned;
@@ -271,7 +272,8 @@ public final class SimDisk implements Disk {
       if (change.value() == null) {
         rows.remove(change.key());
       } else {
-        rows.put(change.key(), new Row(change.value(), machine.world().heap));
+        Heap heap = machine.world().heap;
+        rows.put(heap.shared(change.key()), new Row(change.value(), heap));
       }
     }
     return true;

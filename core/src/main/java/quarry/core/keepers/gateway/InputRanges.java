@@ -160,7 +160,8 @@ public final class InputRanges {
         : new RangeCache.Piece(
             InputRange.newBuilder().setChunk(chunk).setSize(bytes.size()).build(),
             bytes,
-            trees.computeIfAbsent(chunk, _ -> new BlockTree(bytes)));
+            trees.computeIfAbsent(
+                chunk, _ -> keeperContext.env().heap().shared(new BlockTree(bytes))));
   }
 
   private static InputRange withSize(InputRange range, int size) {
@@ -273,7 +274,7 @@ public final class InputRanges {
         if (!readers.contains(source)) {
           lastSource.put(job, source);
         }
-        cache.add(new RangeCache.Piece(given, data, tree));
+        cache.add(new RangeCache.Piece(given, data, keeperContext.env().heap().shared(tree)));
         keeperContext.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
         end(data.substring(0, range.getSize()));
       } else {
