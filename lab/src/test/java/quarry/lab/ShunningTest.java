@@ -34,6 +34,11 @@ class ShunningTest {
         liars.add(new LabLiar().start(profile, listen));
         return liars.getLast();
       });
+      String first = grid.peers().getFirst().address();
+      assertThat(quarry(grid, Exit.OK, "peers", "--json", "--via", first))
+          .as("a liar of another protocol would find nobody to lie to")
+          .contains("\"liar\"")
+          .doesNotContain("\"protocol\":0");
       String tree = Examples.extract("Tree", dir).toString();
       while (quarry(grid, Exit.OK, "lies").contains("Nobody")) {
         quarry(grid, Exit.OK, "submit", tree, "--", "binary", "64", "20");

@@ -44,4 +44,40 @@ public interface Network {
   default boolean isCrowded(PeerId peer) {
     return false;
   }
+
+  /** This network in all else, whose messages go to {@code sender} in its place. */
+  default Network sendingBy(Network sender) {
+    Network real = this;
+    return new Network() {
+      @Override
+      public void send(PeerId to, Message message) {
+        sender.send(to, message);
+      }
+
+      @Override
+      public int newestProtocol() {
+        return real.newestProtocol();
+      }
+
+      @Override
+      public String release() {
+        return real.release();
+      }
+
+      @Override
+      public Set<PeerId> slowSenders() {
+        return real.slowSenders();
+      }
+
+      @Override
+      public boolean isMidTransfer(PeerId peer) {
+        return real.isMidTransfer(peer);
+      }
+
+      @Override
+      public boolean isCrowded(PeerId peer) {
+        return real.isCrowded(peer);
+      }
+    };
+  }
 }

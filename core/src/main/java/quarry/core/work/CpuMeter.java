@@ -5,14 +5,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.ForwardingWorkers;
-import quarry.core.kernel.Network;
 import quarry.core.kernel.Workers;
 import quarry.model.Hash;
 import quarry.wire.Message;
@@ -71,7 +69,7 @@ final class CpuMeter {
 
   /** The same world, in which steps are counted and messages carry the counts. */
   Env metered() {
-    return env.withWorkers(new CountedWorkers()).withNetwork(new Carrier());
+    return env.withWorkers(new CountedWorkers()).withNetwork(env.network().sendingBy(this::send));
   }
 
   void hear(PeerId from, WorkMessage message) {
@@ -232,40 +230,12 @@ final class CpuMeter {
     }
   }
 
-  private final class Carrier implements Network {
-    @Override
-    public void send(PeerId to, Message message) {
-      env.network()
-          .send(
-              to,
-              message.hasWork()
-                  ? Message.newBuilder().setWork(stamp(to, message.getWork())).build()
-                  : message);
-    }
-
-    @Override
-    public int newestProtocol() {
-      return env.network().newestProtocol();
-    }
-
-    @Override
-    public String release() {
-      return env.network().release();
-    }
-
-    @Override
-    public Set<PeerId> slowSenders() {
-      return env.network().slowSenders();
-    }
-
-    @Override
-    public boolean isMidTransfer(PeerId peer) {
-      return env.network().isMidTransfer(peer);
-    }
-
-    @Override
-    public boolean isCrowded(PeerId peer) {
-      return env.network().isCrowded(peer);
-    }
+  private void send(PeerId to, Message message) {
+    env.network()
+        .send(
+            to,
+            message.hasWork()
+                ? Message.newBuilder().setWork(stamp(to, message.getWork())).build()
+                : message);
   }
 }

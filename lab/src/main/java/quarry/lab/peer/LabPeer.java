@@ -238,7 +238,8 @@ public final class LabPeer implements Hooks {
     keys.add(env.signer());
     Plot plot = new Plot(options.quirk(), keys);
     falseGateway = new FalseGateway(env, plot);
-    return Liar.wrap(slowed, plot, lie -> conduct.lie() == lie);
+    Env lying = Liar.wrap(slowed, plot, lie -> conduct.lie() == lie);
+    return lying.withNetwork(env.network().sendingBy(lying.network()));
   }
 
   @Override
