@@ -191,7 +191,7 @@ final class Searches implements Engine {
     return incumbents;
   }
 
-  private static Body body(SearchTask task, Rope problem) {
+  static Body body(SearchTask task, Rope problem) {
     Rope.Builder rope = new Rope.Builder().add(Range.varints(task.getSerializedSize()));
     return new Body(Body.SEARCH, Parcel.of(rope.add(task.toByteString()).add(problem).build()));
   }

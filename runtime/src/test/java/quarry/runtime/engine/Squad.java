@@ -115,7 +115,7 @@ final class Squad {
 
     private final int number;
     private final MemoryDepot depot = new MemoryDepot();
-    private volatile Program program = code.with(Memory.withOwnTables());
+    volatile Program program = code.with(Memory.withOwnTables());
     private volatile boolean isKilled;
     private @Nullable Node running;
 

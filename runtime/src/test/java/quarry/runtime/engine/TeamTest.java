@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -21,8 +22,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.model.Join;
+import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.MemoryDepot;
 import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.search.Memory;
@@ -84,22 +87,7 @@ class TeamTest {
    */
   @Test
   void aLieThatNoAuditSeesIsFoundByTheProof() throws Exception {
-    TeamNote.Builder known = TeamNote.newBuilder();
-    Squad earlier = squad();
-    earlier.workers.getFirst().ear =
-        note -> {
-          synchronized (known) {
-            for (int i = 0; i < note.getKeysCount(); i++) {
-              List<Integer> claim = note.getClaimsList().subList(3 * i, 3 * i + 3);
-              if (claim.getLast() / 2 % 64 == LEAST_EFFORT) {
-                known.addKeys(note.getKeys(i)).addAllClaims(claim);
-              }
-            }
-          }
-        };
-    earlier.crawls = worker -> worker == earlier.workers.getFirst();
-    earlier.solve(game.root());
-    TeamNote lies = turnedRound(known.build());
+    TeamNote lies = liesAboutSmallPositions();
 
     Squad squad = new Squad(program, 2, 1);
     squad.skipsTrials = true;
@@ -156,6 +144,50 @@ class TeamTest {
     leaveToLastUntil(squad, () -> lies.get() > 0);
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(lies).hasPositiveValue();
+  }
+
+  /** A hand keeps what it has proved in the table from which it signs. */
+  @Test
+  void whatRestsOnALieStaysOutOfAHandsOwnTable() throws Exception {
+    TeamNote lies = liesAboutSmallPositions();
+    Squad squad = new Squad(program, 2, 1);
+    squad.skipsTrials = true;
+    Squad.Worker hand = squad.workers.getLast();
+    List<TeamNote.Errand> errands = new CopyOnWriteArrayList<>();
+    Task seatsTask = first(program, game, SearchTask::hasSeat);
+    Searches.Parts seat = Searches.Parts.of(Body.parse(Rope.parse(seatsTask.getBody())));
+    // In place of its first errand it gets the lies, and the hard questions about the whole game.
+    squad.workers.getFirst().mouth =
+        note -> {
+          TeamNote.Builder told = note.toBuilder();
+          if (note.getBrief().getErrandsCount() > 0 && errands.isEmpty()) {
+            TeamNote.Errand.Builder errand =
+                TeamNote.Errand.newBuilder().addPositions(seat.task().getStart());
+            for (int above = -3; above < 3; above++) {
+              errands.add(errand.setId(above - 4).setAbove(above).setMillis(400).build());
+            }
+            told.mergeFrom(lies).getBriefBuilder().clearErrands().addAllErrands(errands);
+          }
+          return told.build();
+        };
+    AtomicInteger reports = new AtomicInteger();
+    hand.mouth =
+        note -> {
+          reports.addAndGet(note.getReport().getErrand() < 0 ? 1 : 0);
+          return errands.isEmpty() ? note : null;
+        };
+    leaveToLastUntil(squad, () -> reports.get() == 6);
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+
+    WireTasks wire = new WireTasks(program.codec(), new MemoryDepot());
+    Program untold = program.with(new Memory());
+    assertThat(errands).isNotEmpty();
+    for (TeamNote.Errand errand : errands) {
+      SearchTask.Builder probe = SearchTask.newBuilder().setStart(errand.getPositions(0));
+      probe.getProbeBuilder().setAbove(errand.getAbove());
+      Task task = wire.task(Searches.body(probe.build(), seat.problem()).rope(), 0);
+      assertThat(SearchTest.alone(hand.program, task)).isEqualTo(SearchTest.alone(untold, task));
+    }
   }
 
   @Test
@@ -342,6 +374,26 @@ class TeamTest {
     assertThat(squad.solve(game.root())).isEqualTo(expected);
     assertThat(proofs(squad)).isEqualTo(2);
     assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  /** A game has the same keys in every run. */
+  private static TeamNote liesAboutSmallPositions() throws Exception {
+    TeamNote.Builder known = TeamNote.newBuilder();
+    Squad earlier = squad();
+    earlier.workers.getFirst().ear =
+        note -> {
+          synchronized (known) {
+            for (int i = 0; i < note.getKeysCount(); i++) {
+              List<Integer> claim = note.getClaimsList().subList(3 * i, 3 * i + 3);
+              if (claim.getLast() / 2 % 64 == LEAST_EFFORT) {
+                known.addKeys(note.getKeys(i)).addAllClaims(claim);
+              }
+            }
+          }
+        };
+    earlier.crawls = worker -> worker == earlier.workers.getFirst();
+    earlier.solve(game.root());
+    return turnedRound(known.build());
   }
 
   private static Squad squad() {
