@@ -22,6 +22,8 @@ The private search stays. `quarry run` needs it, and so do games that fail, repe
 
 ## Speed
 
+These are the first figures. [A later entry](budget-of-searches.md) has each job's budget, and what has changed since.
+
 Each run had 16 one-slot peers on 16 cores of an AMD EPYC, at f = 1, after one small job. A second such grid was busy on the other 16 cores. Times include the checks and the command's own second.
 They are the median and range of three runs. `quarry run` ran once, on the same kind of machine with up to 23 other cores busy. Every score agreed with it.
 The only number that was fitted to any of these games is the size of a plan, on smaller and larger boards of Domineering.
