@@ -200,15 +200,14 @@ final class VoteCollector {
   void receive(Identity from, CheckMessage message) {
     voterRounds.replied(from.peer());
     checkerDraw.heard(from.peer(), message);
+    Optional.ofNullable(engaged.get(from.peer()))
+        .ifPresent(it ->
+            it.heardByMs = env.clock().nowMs() + pace().stillWantedMs() + Timings.CHECK_SLACK_MS);
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
       case TOO_OLD -> tooOld(from, message.getTooOld());
-      case STILL_WANTED ->
-          Optional.ofNullable(engaged.get(from.peer()))
-              .ifPresent(it ->
-                  it.heardByMs =
-                      env.clock().nowMs() + pace().stillWantedMs() + Timings.CHECK_SLACK_MS);
+      case STILL_WANTED -> {}
       case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
@@ -561,9 +560,13 @@ final class VoteCollector {
     return next != null;
   }
 
-  /** Whether bids would cost more traffic than the check, and a stranger more than a wait. */
+  /**
+   * Whether bids would cost more traffic than the check, and a stranger more than a wait. An old
+   * job can spare the wait for a short check, even if thieves here have nothing to do.
+   */
   private boolean isUnhurried() {
-    return purpose == Purpose.ROUTINE && certifier.decks.matcher().isGridDivided();
+    boolean isSpared = pace().stretch() > 1 && micros < Timings.LONG_CHECK_MICROS;
+    return (purpose == Purpose.ROUTINE || isSpared) && certifier.decks.matcher().isGridDivided();
   }
 
   private boolean startCanvass(int missing) {
