@@ -45,6 +45,9 @@ final class BoardEntry implements BoardReporter.Source {
     /** Whether it has tasks of a researcher of whom that tree has told nothing yet. */
     boolean hasNewResearcher(int tree);
 
+    /** Of the researcher whose key begins so. */
+    boolean hasSpareTasks(long researcher);
+
     boolean hasNewAddress();
 
     Usage usage();
@@ -110,7 +113,7 @@ final class BoardEntry implements BoardReporter.Source {
       if (notice.hasUsage()) {
         busyPeriodMs =
             subject.isBusy()
-                ? CoreUsagePace.periodMs(notice.getUsage(), env.trust()::sharesOf)
+                ? CoreUsagePace.periodMs(notice.getUsage(), env.trust()::sharesOf, subject::hasSpareTasks)
                 : CoreUsagePace.USUAL_MS;
       }
     }

@@ -2,6 +2,7 @@ package quarry.core.stealing;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import quarry.wire.StealingMessage.Usage;
 
@@ -13,16 +14,21 @@ import quarry.wire.StealingMessage.Usage;
 final class CoreUsagePace {
   static final int USUAL_MS = 1_000;
   private static final int SETTLED_MS = 4_000;
-  private static final int LARGE_GRID_CENTICORES = 100_000;
+  private static final int LARGE_GRID_CENTICORES = 20_000;
 
   /** A researcher within this ratio of the level has about their share. */
   private static final double SETTLED_WITHIN = 1.6;
 
   private CoreUsagePace() {}
 
-  /** For a peer that was told these totals of its own researchers. */
-  static int periodMs(Usage totals, LongToIntFunction sharesOf) {
-    return unsettled(totals, sharesOf).isEmpty() ? longestMs(totals) : USUAL_MS;
+  /**
+   * For a peer that was told these totals of its own researchers. Only one with spare tasks of an
+   * unsettled researcher can move cores for them or from them. Most such jobs are in their tails.
+   */
+  static int periodMs(Usage totals, LongToIntFunction sharesOf, LongPredicate hasSpareTasks) {
+    return unsettled(totals, sharesOf).stream().anyMatch(hasSpareTasks::test)
+        ? USUAL_MS
+        : longestMs(totals);
   }
 
   /** The researchers who are far from their shares. */

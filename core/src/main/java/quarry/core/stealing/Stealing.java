@@ -532,6 +532,12 @@ public final class Stealing implements WorkMatcher {
     }
 
     @Override
+    public boolean hasSpareTasks(long researcher) {
+      return workload.surplus().stream()
+          .anyMatch(it -> it.tasks() > 0 && it.demand().researcher().key().a() == researcher);
+    }
+
+    @Override
     public boolean hasNewAddress() {
       return env.clock().nowMs() < movedMs + NEW_ADDRESS_MS;
     }
