@@ -699,7 +699,12 @@ public final class Checker {
           checkQuotas.forfeit(owner);
         }
         longCheckSteps.forgetEnded();
-        loadedJobs.close(job);
+        // Many call a panel on one liar at once, and the first proof ends all the others.
+        if (matcher().isGridLarge() && !matcher().isHosting(job.owner())) {
+          loadedJobs.abandon(job);
+        } else {
+          loadedJobs.close(job);
+        }
         scheduler.close(account);
         if (!hasCalledPanel) {
           key.over(false);

@@ -75,6 +75,15 @@ public final class LoadedJobs {
     }
   }
 
+  /** As {@link #close}, but a fetch that nothing else waits for stops now. */
+  public void abandon(Job job) {
+    close(job);
+    Entry entry = Objects.requireNonNull(entries.get(job.id()));
+    if (entry.users == 0 && !entry.stored) {
+      blobs.release(job, Blobs.Use.WORKING);
+    }
+  }
+
   private void linger(Job job, Entry entry) {
     entry.lingering = true;
     long usedMs = entry.usedMs;

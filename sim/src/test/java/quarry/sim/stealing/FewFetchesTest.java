@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.core.blobs.Chunks;
 import quarry.core.facts.Facts;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -181,6 +183,55 @@ class FewFetchesTest {
     grid.world().runFor(3_000);
 
     assertThat(fetches.size()).isBetween(PEERS / 2, 2 * PEERS);
+  }
+
+  @Test
+  void anOutsiderStopsFetchingWhenItsCheckIsWithdrawn() {
+    fill(i -> i == 0 ? new JobFiles(20_000_000, 0) : SMALL_CODE);
+    assertThat(grid.world().runUntil(large.getFirst()::isSaved, 120_000)).isTrue();
+    Job job = large.getFirst().chain().job();
+    Host outsider =
+        grid.hosts().stream()
+            .filter(it -> it.peer().payloads().missingBytes(Chunks.payloads(job.blobs())) > 19e6)
+            .findFirst()
+            .orElseThrow();
+    LongSupplier missingBytes =
+        () -> outsider.peer().payloads().missingBytes(Chunks.payloads(job.blobs()));
+    Env host =
+        grid.hosts().stream()
+            .filter(it -> it.peer().payloads().missingBytes(Chunks.payloads(job.blobs())) == 0)
+            .findFirst()
+            .orElseThrow()
+            .machine()
+            .env();
+    CheckMessage.Builder check = checkOfWhole(host, job);
+
+    WorkMessages.send(host, outsider.machine().id(), check);
+    assertThat(grid.world().runUntil(() -> missingBytes.getAsLong() < 18e6, 10_000)).isTrue();
+    WorkMessages.send(host, outsider.machine().id(), check.setWithdraw(true));
+    grid.world().runFor(15_000);
+
+    assertThat(missingBytes.getAsLong()).isGreaterThan(5_000_000);
+  }
+
+  @Test
+  void anOldJobsShortChecksTakeNoBids() {
+    List<CheckMessage> sent = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((_, _, message) ->
+            !message.getWork().hasCheck() || sent.add(message.getWork().getCheck()));
+    grid.start();
+    for (int i = 0; i < 6; i++) {
+      submit(JobSpec.of(Shape.WIDE_ROUNDS, 10_000, 500).withDepth(100).withSalt(i));
+    }
+    grid.world().runFor(FILL_MS);
+    sent.clear();
+    grid.world().runFor(10_000);
+
+    long requests = sent.stream().filter(CheckMessage::hasRequest).count();
+    assertThat(requests).isGreaterThan(100);
+    assertThat(sent.stream().filter(CheckMessage::hasAsk).count()).isLessThan(requests / 10);
   }
 
   private static CheckMessage.Builder checkOfWhole(Env liar, Job job) {
