@@ -14,7 +14,7 @@ import quarry.wire.StealingMessage.Usage;
 final class CoreUsagePace {
   static final int USUAL_MS = 1_000;
   private static final int SETTLED_MS = 4_000;
-  private static final int LARGE_GRID_CENTICORES = 20_000;
+  private static final int LARGE_GRID_CENTICORES = 100_000;
 
   /** A researcher within this ratio of the level has about their share. */
   private static final double SETTLED_WITHIN = 1.6;

@@ -21,7 +21,7 @@ class CensusPaceTest {
   void onlySettledSharesOfALargeGridAreReportedSeldom() {
     assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1, _ -> true))
         .isGreaterThan(CoreUsagePace.USUAL_MS);
-    assertThat(CoreUsagePace.periodMs(table(150, 1, 0, 100), _ -> 1, _ -> true))
+    assertThat(CoreUsagePace.periodMs(table(500, 1, 0, 100), _ -> 1, _ -> true))
         .isEqualTo(CoreUsagePace.USUAL_MS);
     assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 100, 2, 0, 10), _ -> 1, _ -> true))
         .isEqualTo(CoreUsagePace.USUAL_MS);
@@ -31,7 +31,7 @@ class CensusPaceTest {
 
   @Test
   void aPeerWithNoSpareTasksOfAPoorResearcherReportsSeldom() {
-    Usage totals = table(400, 1, 0, 100, 2, 0, 10);
+    Usage totals = table(5000, 1, 0, 100, 2, 0, 10);
     assertThat(CoreUsagePace.periodMs(totals, _ -> 1, researcher -> researcher == 1))
         .isGreaterThan(CoreUsagePace.USUAL_MS);
     assertThat(CoreUsagePace.periodMs(totals, _ -> 1, researcher -> researcher == 2))
