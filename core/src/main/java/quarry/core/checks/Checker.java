@@ -278,8 +278,6 @@ public final class Checker {
     Batch batch = new Batch(key, from, job, request, bytes);
     if (waitMs > Timings.CHECK_SLACK_MS / 2) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
-      // That was its first sign of life.
-      batch.looks++;
     }
     if (!request.getDispute()) {
       matcher().checksFor(from.peer(), job);
@@ -439,34 +437,24 @@ public final class Checker {
 
     /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
     void askLater() {
-      lookAfter(env.clock().nowMs() + Timings.STILL_WANTED_MS - Timings.TICK_MS / 2);
-    }
-
-    private void lookAfter(long dueMs) {
       asking =
           env.clock()
-              .atTick(() -> {
-                if (env.clock().nowMs() < dueMs) {
-                  lookAfter(dueMs);
-                } else {
-                  look();
-                }
-              });
-    }
-
-    private void look() {
-      long quietMs = new JobPace(request.getSpareMs()).stillWantedMs();
-      if (looks++ % (quietMs / Timings.STILL_WANTED_MS) == 0) {
-        reply(key, CheckMessage.newBuilder().setStillWanted(true));
-      }
-      if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
-          && askedInVain++ % ASKS_PER_DOUBT == 0) {
-        forsaken.accept(job);
-      }
-      if (isOpen()) {
-        askLater();
-        review();
-      }
+              .after(
+                  Timings.STILL_WANTED_MS,
+                  () -> {
+                    long quietMs = new JobPace(request.getSpareMs()).stillWantedMs();
+                    if (looks++ % (quietMs / Timings.STILL_WANTED_MS) == 0) {
+                      reply(key, CheckMessage.newBuilder().setStillWanted(true));
+                    }
+                    if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
+                        && askedInVain++ % ASKS_PER_DOUBT == 0) {
+                      forsaken.accept(job);
+                    }
+                    if (isOpen()) {
+                      askLater();
+                      review();
+                    }
+                  });
     }
 
     /** A step may never end, so what is due at its end is also done now and then. */

@@ -200,14 +200,15 @@ final class VoteCollector {
   void receive(Identity from, CheckMessage message) {
     voterRounds.replied(from.peer());
     checkerDraw.heard(from.peer(), message);
-    Optional.ofNullable(engaged.get(from.peer()))
-        .ifPresent(it ->
-            it.heardByMs = env.clock().nowMs() + pace().stillWantedMs() + Timings.CHECK_SLACK_MS);
     switch (message.getKindCase()) {
       case WAIT_MS -> waits(from.peer(), Integer.toUnsignedLong(message.getWaitMs()));
       case OUTBID -> outbid(from);
       case TOO_OLD -> tooOld(from, message.getTooOld());
-      case STILL_WANTED -> {}
+      case STILL_WANTED ->
+          Optional.ofNullable(engaged.get(from.peer()))
+              .ifPresent(it ->
+                  it.heardByMs =
+                      env.clock().nowMs() + pace().stillWantedMs() + Timings.CHECK_SLACK_MS);
       case VERDICT -> record(from, message.getVerdict());
       default -> forget(from.peer());
     }
@@ -565,7 +566,8 @@ final class VoteCollector {
    * job can spare the wait for a short check, even if thieves here have nothing to do.
    */
   private boolean isUnhurried() {
-    boolean isSpared = pace().stretch() > 1 && micros < Timings.LONG_CHECK_MICROS;
+    boolean isSpared =
+        purpose == Purpose.AWAITED && pace().stretch() > 1 && micros < Timings.LONG_CHECK_MICROS;
     return (purpose == Purpose.ROUTINE || isSpared) && certifier.decks.matcher().isGridDivided();
   }
 
