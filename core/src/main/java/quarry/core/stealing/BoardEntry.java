@@ -113,7 +113,8 @@ final class BoardEntry implements BoardReporter.Source {
       if (notice.hasUsage()) {
         busyPeriodMs =
             subject.isBusy()
-                ? CoreUsagePace.periodMs(notice.getUsage(), env.trust()::sharesOf, subject::hasSpareTasks)
+                ? CoreUsagePace.periodMs(
+                    notice.getUsage(), env.trust()::sharesOf, subject::hasSpareTasks)
                 : CoreUsagePace.USUAL_MS;
       }
     }

@@ -19,7 +19,8 @@ class CensusPaceTest {
 
   @Test
   void onlySettledSharesOfALargeGridAreReportedSeldom() {
-    assertThat(CoreUsagePace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1, _ -> true))
+    assertThat(
+            CoreUsagePace.periodMs(table(5000, 1, 0, 50, 1, 1, 40, 2, 0, 130), _ -> 1, _ -> true))
         .isGreaterThan(CoreUsagePace.USUAL_MS);
     assertThat(CoreUsagePace.periodMs(table(500, 1, 0, 100), _ -> 1, _ -> true))
         .isEqualTo(CoreUsagePace.USUAL_MS);
