@@ -30,13 +30,14 @@ It saved a quarter of the deposits and nothing of the ledgers that were read, si
 
 | | Before | After |
 |---|---|---|
-| Deposits | 386 | 231 |
-| Requests for checks | 344 | 226 |
-| Ledgers that are read | 181 | 87 |
-| Verdicts | 82 | 68 |
-| All protocols, on each seed | 2,032; 1,891; 2,741 | 1,457; 1,740; 2,466 |
+| Deposits | 386 | 235 |
+| Requests for checks | 344 | 235 |
+| Ledgers that are read | 181 | 80 |
+| Verdicts | 82 | 73 |
 
-The runs differ in much else, so the ratio within one run says more. Of the bytes as encoded, the wire carried 79% of the deposits before and 49% after, 67% and 42% of the requests, and 97% and 55% of the ledgers.
-The simulator shortens with the same code as a peer. Its tasks are more alike than a real job's, which flatters the graphs.
+The runs differ in [much else](fleet-traffic.md#what-was-changed), so the ratio within a run says more. Of the bytes as encoded, the wire carried 79% of the deposits before and 50% after, 67% and 43% of the requests, and 97% and 55% of the ledgers.
+The simulator shortens with the same code as a peer. Its tasks are more alike than a real job's, which flatters the graphs. Its signatures were mostly zeros at first, which shortened too, and these figures count them in full.
+
+Eight real peers ran a tree of 600 tasks with it, and gave the right value. Its cost in CPU time was not measured.
 
 **What is left** is hashes and signatures that differ: about 400 bytes for each fact, sent to three homes. Only fewer facts would save more.

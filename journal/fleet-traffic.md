@@ -7,7 +7,7 @@ The guess was that one cause lay behind that and behind rough shares: loans spre
 
 ## The table
 
-Ten minutes of load on seed 11, of which the last five are measured. The median volunteer had 1,621 MiB a day, and a peer 59 events a second. The run already [names repeated stretches](bytes-of-a-fact.md), with the flaw that is noted there.
+Ten minutes of load on seed 11, of which the last five are measured. The median volunteer had 1,621 MiB a day, and a peer 59 events a second. The run already [names repeated stretches](bytes-of-a-fact.md), and saved a little too much by that, since a simulated signature was then mostly zeros.
 
 | At the mean laptop | MiB a day | Messages that a peer sends in a second | Floor, MiB a day | What makes them |
 |---|---|---|---|---|
@@ -15,7 +15,7 @@ Ten minutes of load on seed 11, of which the last five are measured. The median 
 | Ranges of inputs | 500 | 2.1 | 100, which is what is read | Two of eight jobs read a few hundred bytes for each leaf, far apart |
 | Checks | 351 | 2.8 | 15 | 3,100 items an hour in 1,900 batches. Bids and signs of life are 1.7 of those messages |
 | Ledgers: deposits, readings and endings | 327 | 1.2 | 15 | Each fact goes to three homes. 27 hand-overs an hour read and write whole ledgers |
-| Loans: renewals, reports, results and warrants | 185 | 3.2 | 10 | 480 loans an hour, and 3.5 that are open. The loans of roots and of their holders are 44% of the renewals |
+| Loans: renewals, reports, results and warrants | 185 | 3.2 | 10 | 480 loans an hour, and 3.5 that are open. The loans of roots and of their holders are two fifths of the renewals |
 | Members, and links' signals | 140 | 9 | 10 | Beats are 5.3 of those |
 | Items that are kept for recalls, or unfolded | 88 | 0.1 | | |
 | The census | 51 | 5.3 | | Three reports a second, and their answers |
@@ -36,20 +36,35 @@ The floor has steps of 8 s, 1 KB for each check, and one jar in 16 minutes. It h
 
 ## Peers do stay with their jobs
 
-A peer holds loans of 1.8 jobs on average. A job that is in mid-life keeps 25 to 40 holders for a share of about 22 peers, and its cores stay within a quarter of the others' for minutes.
+A peer holds loans of 1.8 jobs on average. Most jobs in mid-life keep 25 to 40 holders for a share of about 22 peers, and 35 to 60 cores for minutes on end.
 Fetches for loans come from new jobs, which must get their hosts: in a run of three minutes, three new jobs explain about 135 of 160.
 Honest holders engage a stranger for a check once or twice an hour.
 
-**Runs of three minutes mislead.** Nearly every job in them is young or in its tail. They have 700 to 900 loans an hour, and a window of 90 s in which one jar of 20 MB counts as 19,000 MiB a day.
+**Runs of three minutes mislead.** Most jobs in them are young or in its tail. They have 700 to 900 loans an hour, and a window of 90 s in which one jar of 20 MB counts as 19,000 MiB a day.
 
 **One liar decides the median of such a run.** If a member who floods checks holds the large job, each of its acquaintances fetches that, dissents, and calls a panel, whose members fetch it too.
-That took the median from about 2,500 to between 4,100 and 13,700 in six of 17 runs, with half of the peers on course for a cap. The cost is the same number of peers in a grid of any size.
+That took the median from about 2,500 to between 4,100 and 13,700 in six of 16 runs, with half of the peers on course for a cap. It follows the liar's acquaintances, so it should weigh less in a larger grid.
 
 ## What was changed
 
-Three minutes of load, on seeds 11, 12 and 13. Each row adds to the one before, except that the last lacks nothing but the full threshold of the row before it.
+Three minutes of load, on seeds 11, 12 and 13. The rows are of different builds, which other changes also reached, so small differences mean nothing.
 
-TABLE
+| | The mean laptop's protocols, MiB a day | Events a peer-second | Goodput while full | Median, MiB a day |
+|---|---|---|---|---|
+| Before | 2,032; 1,891; 2,741 | 70; 76; 91 | 0.456; 0.475; 0.461 | 3,098; 2,184; 13,687 |
+| Packets name repeated stretches | 1,457; 1,740; 2,466 | 69; 80; 100 | 0.453; 0.472; 0.462 | 3,522; 2,701; 2,374 |
+| And a first form of the changes to reports and checks | 1,502; 1,768; 2,293 | 68; 79; 91 | 0.450; 0.473; 0.461 | 2,507; 2,349; 4,148 |
+| And a slow census; taken out again | 1,513; 1,770; 2,293 | 64; 75; 89 | 0.454; 0.469; 0.455 | 4,930; 2,615; 5,594 |
+| **As it is now** | 1,397; 1,813; 2,303 | 67; 81; 95 | 0.459; 0.473; 0.465 | 2,899; 2,792; 2,633 |
+
+**The protocols fell by a sixth. The events did not fall, and no gain shows in the median.** The counts of each kind of message say more about the small changes:
+
+- **An old job's short checks take no bids.** That saves 0.8 to 1.7 messages a second. But bids had sent checks to idle cores, which now take about a seventh more loans.
+- **A report lists its loan's parts only where the status shows them.** The mean report hardly shrank, since those of roots outweigh all others.
+- **An outsider stops fetching when its check ends.** In one flood, on seed 11, a laptop's payloads fell from 12,220 to 10,562 MiB a day, though more peers began to fetch. The median rose.
+- **A peer hurries its census only while it has spare tasks of an unsettled researcher.** With the slow census forced on 200 peers, reports fell from 2.06 to 1.54 a second, on one seed. It applies from 1,000 busy cores on, and no fleet of that size was run for it.
+
+`fleet-heavy` on 80 peers, with two minutes of load, drained in 170 s and broke no promise. Its goodput was 0.463.
 
 ## What failed
 
@@ -62,6 +77,7 @@ On seed 2 with no liars, unless it says otherwise. Before, that run had 76 event
 | A parked thief makes a lender cut eagerly for only 0.3 s | Half as many hurried batches, and no fewer loans or events |
 | And an old job's new loan is not cut at once | No change beyond the noise |
 | Batches of up to 2 s, whose leaves fold into one item (80 peers, seed 11) | A tenth fewer items, and no fewer bytes. Checks go first, so the leaves that a cut leaves do not end together |
+| A checker looks at its batches at the peer's tick, and its first answer counts as a sign of life (seeds 11 to 13) | One event fewer. It moved the timing of every check in every grid, and three tests failed in the run that had it, which was not traced |
 | The census of every 4 s from 200 busy cores on, and not 1,000 | Three events fewer. But two tests of shares, on 80 and 200 peers, fell just under four fifths. It is the commit "Report to boards seldom from 200 busy cores on" |
 
 ## The poorest job
@@ -97,6 +113,6 @@ Keepers served 0.07 to 0.53 ranges a second for each peer. At 30,000 peers that 
 ## What stands in the way
 
 - **A fact for each leaf of a second or more,** at three homes within five seconds. That is about 500 MiB a day for checks and ledgers, and only a weaker promise would lower it much.
-- **Sparse reads** cost about 1,200 bytes each way for a few hundred that are read. Sending a batch's ranges with it would save about a quarter of that, and half of their messages.
+- **Sparse reads** cost about 1,200 bytes for a few hundred that are read, once from a keeper and once to the checker. Sending a batch's ranges with it should save about a quarter of that, and half of their messages.
 - **Two fifths of the messages pass a relay,** which adds 140 bytes and an event to each.
 - **The last seconds of each job and round** make most of the loans of under a second, as its hosts divide what is left.
