@@ -276,23 +276,30 @@ final class Guessing {
   /** The bound from a move that is known to be good enough, or else {@link #STOPPED}. */
   private int knownRefutation(Object[] moves, int above, int ply) {
     boolean isHuge = scores.isHuge(ply) || ply <= firstPly + 1;
-    int bound = STOPPED;
-    refutation = scores.findRefutation(moves, above, ply, isHuge, LEAST_CLAIMED_FUEL);
-    if (refutation != Ply.NONE) {
-      borrow(scores.fuel, scores.height);
-      bound = -scores.most;
-    }
-    for (int move = 0; bound == STOPPED && isHeavy(ply + 1) && move < moves.length; move++) {
-      long key = keyOf(moves[move]);
-      if (hearsay.find(key) && -hearsay.most > above && isBelieved(key)) {
-        borrow(Hearsay.fuelOf(hearsay.effort), TOLD);
-        bound = -hearsay.most;
+    boolean isHeavy = isHuge && isHeavy(ply + 1);
+    for (int move = 0; move < moves.length; move++) {
+      scores.name(moves[move], -above - 1);
+      int bound = STOPPED;
+      if (scores.find(ply + 1, isHuge)
+          && -scores.most > above
+          && scores.fuel < LEAST_CLAIMED_FUEL) {
+        borrow(scores.fuel, scores.height);
+        bound = -scores.most;
+      } else if (isHeavy) {
+        long key = keyOf(moves[move]);
+        if (hearsay.find(key) && -hearsay.most > above && isBelieved(key)) {
+          borrow(Hearsay.fuelOf(hearsay.effort), TOLD);
+          bound = -hearsay.most;
+        }
+      }
+      if (bound != STOPPED) {
+        // One who lacks that entry would search the earlier moves.
+        weight = Math.max(weight, move == 0 ? 0 : fuelAt[ply] / AVERAGED);
         refutation = move;
+        return bound;
       }
     }
-    // One who lacks that entry would search the earlier moves.
-    weight = Math.max(weight, refutation > 0 ? fuelAt[ply] / AVERAGED : 0);
-    return bound;
+    return STOPPED;
   }
 
   private int searchMoves(Object[] moves, int above, int ply, int advised) {

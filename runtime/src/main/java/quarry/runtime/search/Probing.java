@@ -360,13 +360,16 @@ final class Probing {
 
   /** Whether the table has one of the moves as good enough. It then holds that. */
   private boolean hasKnownRefutation(Ply frame, int ply) {
-    frame.refutation =
-        scores.findRefutation(frame.moves, frame.above, ply, scores.isHuge(ply), Long.MAX_VALUE);
-    if (frame.refutation != Ply.NONE) {
-      height = scores.height + 1;
-      borrowedFuel += scores.fuel / 2;
+    for (int move = 0; move < frame.end; move++) {
+      scores.name(frame.moves[move], -frame.above - 1);
+      if (scores.find(ply + 1, scores.isHuge(ply)) && -scores.most > frame.above) {
+        height = scores.height + 1;
+        borrowedFuel += scores.fuel / 2;
+        frame.refutation = move;
+        return true;
+      }
     }
-    return frame.refutation != Ply.NONE;
+    return false;
   }
 
   /** The order of moves bears on no result, so one that is said to refute the rest goes first. */

@@ -3,7 +3,7 @@ package quarry.runtime.search;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.VarHandle;
+import java.lang.foreign.ValueLayout;
 
 /**
  * One long for each of many fingerprints, in bounded memory. Of two entries that want one place,
@@ -11,9 +11,8 @@ import java.lang.invoke.VarHandle;
  * key and contents, so one that is half written matches by a chance of one in 2^64.
  */
 public final class Table {
-  /** They are aligned, but a check would cost time. A segment's own methods are not always inlined. */
-  private static final VarHandle WORD =
-      JAVA_LONG_UNALIGNED.varHandle().withInvokeExactBehavior();
+  /** They are aligned, but a check of that would cost time. */
+  private static final ValueLayout.OfLong WORD = JAVA_LONG_UNALIGNED;
 
   // An entry's words. A bucket of two fills one line of the cache.
   private static final int LOW = 0;
@@ -35,8 +34,9 @@ public final class Table {
   private final long maxBytes;
   private volatile MemorySegment words;
 
-  Table() {
-    this(Pages.zeroed(FIRST_BYTES), MAX_BYTES);
+  /** One that does not grow fits in a core's own cache. */
+  Table(boolean grows) {
+    this(Pages.zeroed(FIRST_BYTES), grows ? MAX_BYTES : FIRST_BYTES);
   }
 
   Table(MemorySegment words, long maxBytes) {
@@ -72,7 +72,7 @@ public final class Table {
       MemorySegment all = seen;
       long sum = 0;
       for (int i = 0; i < count; i++) {
-        sum += get(all, bucket(all, lows[i]));
+        sum += all.get(WORD, bucket(all, lows[i]));
       }
       value = sum;
     }
@@ -82,11 +82,11 @@ public final class Table {
       MemorySegment all = seen;
       long at = bucket(all, low);
       int effort = effortOf(work);
-      int firstEffort = (byte) get(all, at + NOTES);
-      if (get(all, at + LOW) == low) {
+      int firstEffort = (byte) all.get(WORD, at + NOTES);
+      if (all.get(WORD, at + LOW) == low) {
         effort = Math.max(effort, firstEffort);
       } else {
-        evictions += get(all, at + ENTRY + LOW) == 0 ? 0 : 1;
+        evictions += all.get(WORD, at + ENTRY + LOW) == 0 ? 0 : 1;
         // Now and then any entry gives way, or those of finished jobs would stay for ever.
         if (effort >= firstEffort || (high & 255) == 0) {
           move(all, at, all, at + ENTRY);
@@ -101,26 +101,31 @@ public final class Table {
       }
     }
 
+    /** Keeps an entry whatever gives way to it, which takes no look at the others. */
+    void replace(long high, long low, long value, int kind, int height, long work) {
+      write(bucket(seen, low) + (low & ENTRY), high, low, value, kind, height, effortOf(work));
+    }
+
     private void write(long at, long high, long low, long value, int kind, int height, int effort) {
       MemorySegment all = seen;
       long notes = ((long) height << HEIGHT_SHIFT) | ((long) kind << KIND_SHIFT) | effort;
-      WORD.set(all, at + LOW, low);
-      WORD.set(all, at + SEAL, seal(high, value, notes));
-      WORD.set(all, at + VALUE, value);
-      WORD.set(all, at + NOTES, notes);
+      all.set(WORD, at + LOW, low);
+      all.set(WORD, at + SEAL, seal(high, value, notes));
+      all.set(WORD, at + VALUE, value);
+      all.set(WORD, at + NOTES, notes);
     }
 
     private boolean matches(long at, long high, long low) {
       MemorySegment all = seen;
-      if (get(all, at + LOW) != low) {
+      if (all.get(WORD, at + LOW) != low) {
         return false;
       }
-      value = get(all, at + VALUE);
-      long notes = get(all, at + NOTES);
+      value = all.get(WORD, at + VALUE);
+      long notes = all.get(WORD, at + NOTES);
       height = (int) (notes >>> HEIGHT_SHIFT);
       kind = (int) notes >>> KIND_SHIFT;
       effort = (byte) notes;
-      return get(all, at + SEAL) == seal(high, value, notes);
+      return all.get(WORD, at + SEAL) == seal(high, value, notes);
     }
   }
 
@@ -132,10 +137,10 @@ public final class Table {
     if (words.equals(full) && full.byteSize() < maxBytes) {
       MemorySegment larger = Pages.zeroed(Math.min(maxBytes, GROWTH * full.byteSize()));
       for (long from = 0; from < full.byteSize(); from += ENTRY) {
-        long low = get(full, from + LOW);
+        long low = full.get(WORD, from + LOW);
         if (low != 0) {
           long to = bucket(larger, low);
-          move(full, from, larger, get(larger, to + LOW) == 0 ? to : to + ENTRY);
+          move(full, from, larger, larger.get(WORD, to + LOW) == 0 ? to : to + ENTRY);
         }
       }
       words = larger;
@@ -145,12 +150,8 @@ public final class Table {
 
   private static void move(MemorySegment source, long from, MemorySegment target, long to) {
     for (int word = 0; word < ENTRY; word += Long.BYTES) {
-      WORD.set(target, to + word, get(source, from + word));
+      target.set(WORD, to + word, source.get(WORD, from + word));
     }
-  }
-
-  private static long get(MemorySegment all, long at) {
-    return (long) WORD.get(all, at);
   }
 
   /** No job knows {@code high}, so none can choose two contents that have one seal. */

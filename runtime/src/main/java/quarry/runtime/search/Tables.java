@@ -10,7 +10,7 @@ public record Tables(Table large, Results results) {
   private static WeakReference<Tables> inUse = new WeakReference<>(null);
 
   static Tables empty() {
-    return new Tables(new Table(), new Results());
+    return new Tables(new Table(true), new Results());
   }
 
   static synchronized Tables get() {
