@@ -59,7 +59,7 @@ These gained nothing that the noise did not hide, in three runs each of `Score` 
 
 - Giving a position to the hand that searched it in an earlier probe, or taking an earlier refutation as likely to refute again.
 - Errands of 25 ms in place of 80, or one errand a seat in place of two. Each saved 3 to 10% of the visits, but needs a short way to the captain.
-- A small table on the heap, with the large one's lines for all moves fetched together. A visit took 217 ns against 229, in two runs each.
+- A small table on the heap, with the large one's lines for all moves fetched together (the commit "Keep a game's small table on the heap", which the next takes out). A visit took 217 ns against 229, in two runs each.
 
 ## Wrong guesses
 
