@@ -158,7 +158,8 @@ public final class LedgerLookup {
     this.payloads = payloads;
     this.job = job;
     this.taskId = taskId;
-    this.ageMs = ageMs;
+    // A real clock moves within an event, so a task's beginning can be read after the present.
+    this.ageMs = Math.max(0, ageMs);
     this.store = store;
     this.listener = listener;
     startMs = env.clock().nowMs();

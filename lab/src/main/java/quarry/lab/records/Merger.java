@@ -39,6 +39,7 @@ public final class Merger {
 
   private final List<ShareRecord> shares = new ArrayList<>();
   private final List<Line> lines = new ArrayList<>();
+  private final List<Entry.Run> liarsRuns = new ArrayList<>();
   private final History history = History.empty();
 
   private Merger() {}
@@ -88,6 +89,14 @@ public final class Merger {
   private Report report() {
     Setup setup = shares.getFirst().setup();
     lines.sort(Comparator.comparingLong(line -> line.entry().atUs()));
+    Script script = script();
+    for (Line line : lines) {
+      if (line.entry() instanceof Entry.Run run
+          && run.finished()
+          && !script.conductOf(line.peer()).isHonest()) {
+        liarsRuns.add(run);
+      }
+    }
     Map<String, Double> runsPerStep = tallyByExample(setup.collusion());
     Report report =
         new Report(setup.scenario(), setup.peers(), setup.seed())
@@ -116,7 +125,7 @@ public final class Merger {
     }
     addPeerFigures(report, setup, endMs);
     if (setup.fleet() != null) {
-      FleetTally tally = new FleetTally(script(), setup.fleet(), setup.collusion());
+      FleetTally tally = new FleetTally(script, setup.fleet(), setup.collusion());
       long startMs = shares.getFirst().startMs();
       lines.forEach(it -> tally.add(it.peer(), it.entry().atUs() / 1000 - startMs, it.entry()));
       tally.addTo(report, history, this::offeredMs);
@@ -133,13 +142,10 @@ public final class Merger {
 
   /** Protocol work on a spare core counts as offered too, and so do the steps that liars ran. */
   private double offeredMs(long fromMs, long toMs) {
-    Script script = script();
     double liarsUs = 0;
-    for (Line line : lines) {
-      if (line.entry() instanceof Entry.Run run && !script.conductOf(line.peer()).isHonest()) {
-        long atMs = run.atUs() / 1000 - shares.getFirst().startMs();
-        liarsUs += run.finished() && fromMs <= atMs && atMs <= toMs ? run.cpuUs() : 0;
-      }
+    for (Entry.Run run : liarsRuns) {
+      long atMs = run.atUs() / 1000 - shares.getFirst().startMs();
+      liarsUs += fromMs <= atMs && atMs <= toMs ? run.cpuUs() : 0;
     }
     return liarsUs / 1000 + coreMs(fromMs, toMs, it -> Math.max(it.offeredMs(), it.usedMs()));
   }

@@ -99,6 +99,24 @@ class ReadingTest {
   }
 
   @Test
+  void itEndsEvenIfTheClockMovedWhileTheTasksAgeWasTaken() {
+    LedgerLookup early =
+        new LedgerLookup(
+            script.env,
+            script.peer.payloads(),
+            script.job,
+            script.job.taskId(TOP),
+            -1,
+            store,
+            (_, _) -> heard.add("early"));
+    early.start(script.members, List.of());
+    Ledger ledger = ledger(1, entry().setHolder(script.id(3).bytes()));
+    homes.forEach(
+        home -> early.found(home, HomeMessage.Found.newBuilder().addLedgers(ledger).build()));
+    assertThat(heard).containsExactly("early");
+  }
+
+  @Test
   void oneHomeAloneOnlyHasTheTasksHomesRead() {
     Ledger ledger = ledger(1, entry().setHolder(script.id(3).bytes()).setHint(Script.value("x")));
     answer(0, ledger, ledger);
