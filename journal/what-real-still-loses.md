@@ -95,9 +95,11 @@ A chart of each peer's steps showed one peer checking from start to end, while t
 | As it was | 5.8 | 7.2 | 5.8 |
 | The deck is left once its peers say that a check must wait | 4.9 | 5.6 | 5.8 |
 | No such deck | 3.2 | 4.4 | 5.2 |
-| **No such deck for a job that has been lent, unless the grid is divided** | 3.2 | 4.7 | 4.9 |
+| No such deck for a job that has been lent, unless the grid is divided | 3.2 | 4.7 | 4.9 |
+| **The same, and only while no other job's tasks wait on the peer** | 3.7 | 5.2 | 5.0 |
 
-A job that stays on one peer still keeps its checker. A short job that spreads is loaded by more peers again, which was not measured.
+The fourth rule cost a full grid what the deck had gained. One researcher's 200 jobs took 86 s against 74 with the old rule, and then 71 s against 66 with the last one.
+Sixty simulated jobs at once had 162 checkers in all with the old rule, 299 with the fourth and 165 with the last. The last two rules should not differ for a job alone, so I take their rows' difference for noise.
 
 ## The large tree, and a newcomer
 

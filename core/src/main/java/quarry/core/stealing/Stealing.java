@@ -198,7 +198,9 @@ public final class Stealing implements WorkMatcher {
 
   @Override
   public List<PeerId> loadedFor(Job job) {
-    return warmPeers.withLoaded(job, !fetches.divideTheGrid());
+    boolean isAlone =
+        workload.surplus().stream().allMatch(it -> it.demand().job().id().equals(job.id()));
+    return warmPeers.withLoaded(job, isAlone && !fetches.divideTheGrid());
   }
 
   @Override

@@ -118,15 +118,7 @@ class FewStartsTest {
     researcher.submit(JobSpec.of(Shape.BINARY, 640, 100), 1);
     finish(grid);
     assertThat(hostsOf(researcher, grid)).hasSize(16);
-    Set<List<Object>> checkers = new HashSet<>();
-    grid.world()
-        .network()
-        .filter((_, to, message) -> {
-          if (message.getWork().getCheck().hasRequest()) {
-            checkers.add(List.of(to, message.getWork().getCheck().getRequest().getSubmission()));
-          }
-          return true;
-        });
+    Set<List<Object>> checkers = watchCheckers(grid);
     for (int job = 0; job < 10; job++) {
       researcher.submit(JobSpec.of(Shape.CHAIN, 12, 150).withSalt(job), 1);
       assertThat(grid.finish(10_000)).isTrue();
@@ -158,6 +150,20 @@ class FewStartsTest {
       busiestUs += Collections.max(checkedUs.values());
     }
     assertThat(busiestUs / 5).as("a fifth of a job").isLessThan(128 * 50_000 / 5);
+  }
+
+  @Test
+  void jobsThatSpreadInAFullGridStillKeepTheirCheckers() {
+    Grid grid = grid(8);
+    Researcher researcher = grid.newResearcher(0);
+    researcher.submit(JobSpec.of(Shape.BINARY, 320, 100), 1);
+    finish(grid);
+    Set<List<Object>> checkers = watchCheckers(grid);
+    for (int job = 0; job < 60; job++) {
+      researcher.submit(JobSpec.of(Shape.WIDE, 32, 100).withSalt(job), 1);
+    }
+    finish(grid);
+    assertThat(checkers.size()).as("half of the peers for each job").isLessThan(4 * 60);
   }
 
   /** If cold peers answered claims as readily as warm ones, each would start about six workers. */
@@ -202,6 +208,20 @@ class FewStartsTest {
   void everyPromiseHoldsInChaos(long seed) {
     Report report = Chaos.run(new Settings(12, seed), true, grid -> grid.world().setCosts(COSTS));
     assertThat(report.violations()).isEmpty();
+  }
+
+  /** Each peer that is asked for a check from now on, with the job. */
+  private static Set<List<Object>> watchCheckers(Grid grid) {
+    Set<List<Object>> checkers = new HashSet<>();
+    grid.world()
+        .network()
+        .filter((_, to, message) -> {
+          if (message.getWork().getCheck().hasRequest()) {
+            checkers.add(List.of(to, message.getWork().getCheck().getRequest().getSubmission()));
+          }
+          return true;
+        });
+    return checkers;
   }
 
   private static Grid grid(int peers) {
