@@ -68,7 +68,7 @@ A further 32 machines in four sites answer what is [only simulated](small-steps.
 
 ## The second run
 
-**It did not drain either.** It ran at `5a264f57c`, which had the looser rule on absent voters that was taken back later. [The manual](../docs/scale.md) has the simulator's figures beside it.
+**It did not drain either.** It ran at `5a264f57c`, which had the looser rule on absent voters that was taken back later. Its goodput while full was 0.449, and the simulator's 0.462.
 
 | | First | Second |
 |---|---|---|

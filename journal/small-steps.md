@@ -99,5 +99,5 @@ A host now gives a tiny check of a tiny job a second checker after twice its rec
 These were first simulated, with two seeds and no cost for loading code. At 500 ms, the stencil takes 13.7 and 14.1 s, and rounds 15.8 and 15.9, against an aim of 13.
 A round takes 620 ms, of which 80 are the longest round trip, and the last checks add 1.2 s. Real graphs on 16 cores were far slower than simulated ones, so the simulated 23,000 tasks a second are doubtful.
 
-[Real runs](../docs/scale.md#graphs-on-256-cores) missed every aim. The stencil took 21.5, 20.0 and 22.8 s, where one run of 0.3.0 took 55. **Rounds took 23.8, 27.9 and 25.1 s, where 0.3.0 took 19.** A fine stencil made 2,800, 3,300 and 1,800 cells a second.
+Real runs missed every aim. The stencil took 21.5, 20.0 and 22.8 s, where one run of 0.3.0 took 55. **Rounds took 23.8, 27.9 and 25.1 s, where 0.3.0 took 19.** A fine stencil made 2,800, 3,300 and 1,800 cells a second.
 0.3.0 ran on other machines, and was not run again beside these. A cell was 444 million turns, timed on one idle machine, and a round waits for the slowest one. So this does not show whether rounds got slower. It was not traced.

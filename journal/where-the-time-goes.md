@@ -20,7 +20,7 @@ A machine is done when its last step of the phase has ended. Slots' time is from
 |---|---|---|---|---|---|
 | The load | 131,072 leaves of 50 ms | 266 jobs of 3 to 500 s, within a minute | 20 of 128 × 500 ms | the same | `Score 7 6 -` |
 | **Seconds** | **63.5** | **209.8** | **28.6, 26.4, 20.6** | **27.4, 24.8, 16.2** | **55.0** |
-| The limit | 51.2 | 160.5 | 10.5 | 10.5 | 2.7, if the search divided for free |
+| The limit | 51.2 | 160.5 | 10.5 | 10.5 | 2.0, if the search divided for free |
 | Goodput | 0.403 | 0.382 | 0.17 to 0.24 | 0.18 to 0.31 | |
 | Machines done: half; 90%; all | 62.7; 63.2; 63.3 | 208.3; 208.6; 209.7 | 24.4; 25.7; 26.2 | 23.7; 24.4; 24.7 | 54.1; 54.4; 54.8 |
 | *Of the slots' time, %* | | | *the second run* | *the second run* | |
@@ -53,6 +53,61 @@ A machine is done when its last step of the phase has ended. Slots' time is from
 - **A round waits for its slowest task.** In the first run the median task took 0.51 s, and each round's slowest 0.85 to 1.36 s, nearly always on the same five machines. That is 12 s of the 18 that were lost.
   Hand-overs of the root took 2.4 s, messages 2.3 s and the last checks 1.3 s. With an eighth of its peers at half speed, the simulator also takes 26 s.
 - **The stencil** has the same cause, and stood still for 2 s when its root was handed to a slow machine.
-- **The game** never had more than 69 slots until its proof, which took 4 s. Four times its team fell to half of that for some seconds, at about the ages when its root is handed over.
+- **The game,** whose plain solver took 515 s, never had more than 69 slots until its proof, which took 4 s. Four times its team fell to half of that for some seconds, at about the ages when its root is handed over.
 - **In the mix a small job shares its researcher's cores with dozens of larger ones.** One peer on a machine that had lost half its time fell 6 s behind its messages, and was taken for dead, which moved 223 keepers' seats.
   And 90 times a starved holder took its loans back as if a liar had stalled them.
+
+An hour later, on the same machines, rounds took 25 s with [tasks going to the fast machines](pace-of-the-slowest.md). With teams of up to 256 seats the game took 48.3 s, but its team still averaged about 55 slots, and never passed 110.
+For 71% of the slots' time a slot was idle while a task was on offer. By reading, seats count as backups, which are not pushed to pledged cores, and go one to each request.
+
+## The fleet on 1,000 processes
+
+`fleet` ran twice on 30 of those machines, with 20 liars, and the lab checked each history. Tasks wait, so the slots are the script's, and the cores ran only the peers.
+The limit is the larger of the jobs' work, run twice, over all slots, and the latest job's arrival plus its critical path. Both leave out sleeping and uploads.
+The lab's peers then lacked the allowances that a real peer makes for slow links. The machines' clocks came to differ by about 0.15 s.
+
+| | Ten minutes of load, seed 61 | The same, simulated | Simulated, with the refund | Three minutes, seed 62, with the refund |
+|---|---|---|---|---|
+| Code | `d606c8d3` | `d606c8d3` | about `a9bfc510` | about `a9bfc510` |
+| Wrong, changed or late | 0 | 0 | 0 | 0 |
+| Unfinished | **1 of 19**, at 2,280 s | 0 of 17 | 0 of 19 | 0 of 12 |
+| Exceptions in honest peers | [2](bugs/a-reading-never-ends.md) | 0 | 0 | 0 |
+| **Seconds; the limit** | **over 2,280; 599** | 2,849 | 1,442 | **543; 225** |
+| The drain, s | over 1,680 | 2,249 | 842 | 364 |
+| Goodput while full | 0.393 | 0.430 | 0.420 | 0.429 |
+| MiB a day: the median volunteer; steady one | 4,821; 17,292 | 5,636; 20,447 | 3,654; 11,934 | 9,562; 42,557 |
+| Peers on course for a cap | 59% | 57% | 39% | 71% |
+| Wait for work: p99; worst, s | 1.9; 11.4 | 1.4; 7.5 | 1.0; 1.9 | 3.6; 7.8 |
+| Repeated work; that after convictions | 103% | 107%; 85% | 26%; 18% | 16% |
+| The poorest job, over its share | 0.25 | 0.30 | 0.36 | 0.49 |
+| Machines done: half; 90%; all | 2,274; 2,280; 2,281, when it was stopped | | | 539.5; 542.7; 542.8 |
+| Large jobs done: half; all but one; the last | 981; 1,486; never | | | 486; 534; 544 |
+| Submissions, with uploads: typical; slowest, s | 1.6; 63 | | | 5.4; 167 |
+| Small jobs: typical; slowest, s | 4.6; 8.2, of 8 | 6.4; 13.7 | 6.7; 8.3 | 6.6; 11.0, of 3 |
+| *Of the slots' time, %* | | | | |
+| First runs and checks | 25.6 | | | 45.4 |
+| Repeated or abandoned | 27.4 | | | 8.4 |
+| Waiting in a step, loading or fetching | 1.2 | | | 4.3 |
+| Idle, with a ready task elsewhere | 2.7 | | | 3.1 |
+| Idle, with no ready task anywhere | 43.2 | | | 38.8 |
+| *Of the real cores' time, %* | | | | |
+| Peers: protocols, signing and sending | 23.4 | | | 24.1 |
+| Disk: its threads, and waits for it | 0.6 | | | 0.9 |
+| Tunnels, the lab and measuring | 7.2 | | | 7.7 |
+| Taken by the machines' hosts | 12.8 | | | 14.2 |
+| Idle | 58.1 | | | 55.6 |
+
+**The simulator predicts the real fleet:** traffic within 18%, repeated work within 4%, and goodput within 10%. The two runs with the refund also had an hour's other changes.
+
+Every machine has some of a fleet's last steps, so the tail is one of jobs:
+
+- **Recalls** took the longer run's goodput from 0.47 to between 0.11 and 0.23 in its last 150 s of load. [The cause](ration-of-specimens.md) is mended.
+- **The unfinished job was one in rounds.** It had its result after about 1,750 s, was recalled, and was repairing one round after another on about a tenth of the slots. The lab counts it as lost.
+  Before its recall it had already run whole earlier rounds again, at least five times. **That was not traced.** A simulation with a record of the root's chain did not show it.
+- **A job's end leaves the grid idle.** In the shorter run most slots were idle from 330 s on, while jobs waited for steps of up to 30 s, their checks, a roll call, and then a repair with such steps again.
+- **A job in rounds gets 0.6 of its share.** In the simulator its root's holder kept 19 to 27 ranges on offer for a minute in the full grid.
+- **Uploads.** One job was saved only after 167 s, and another after 137 s.
+
+## What it cost
+
+The machines were held for 80 minutes, which is 342 core-hours. The first report of the longer run had not ended after three minutes, since it went through all records for each second of the load. It now takes 94 s.
