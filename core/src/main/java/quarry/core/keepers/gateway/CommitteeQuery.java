@@ -215,19 +215,21 @@ public abstract class CommitteeQuery {
     // While a close keeper sees progress, the figures that are shown are seldom far behind.
     long limitMs =
         Timings.EXPLAIN_MS + (freshest.getIsLagging() ? -Timings.TICK_MS : Timings.TICK_MS);
-    if (reports.stream()
-        .anyMatch(it ->
-            Math.abs(workOf(it) - workOf(shown)) < Timings.LEAST_PROGRESS_MICROS
-                && it.getMsSinceProgress() >= limitMs)) {
-      return "some of its keepers have had no news of it lately, so these figures may lag";
-    }
+    boolean mayLag =
+        reports.stream()
+            .anyMatch(it ->
+                Math.abs(workOf(it) - workOf(shown)) < Timings.LEAST_PROGRESS_MICROS
+                    && it.getMsSinceProgress() >= limitMs);
     // One keeper may take regained work for progress, where another knows of the wait.
     return reports.stream()
         .filter(it -> !it.getIsLagging() && it.getMsSinceProgress() >= limitMs)
         .map(Progress::getWaitReason)
         .filter(reason -> !reason.isEmpty())
         .findFirst()
-        .orElse("");
+        .orElse(
+            mayLag
+                ? "some of its keepers have had no news of it lately, so these figures may lag"
+                : "");
   }
 
   private static long workOf(Progress report) {
