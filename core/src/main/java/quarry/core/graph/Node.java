@@ -42,6 +42,11 @@ public final class Node {
   /** The nearest task at or above it that was begun here ahead of a leftmost search. */
   @Nullable Node runAhead;
 
+  /**
+   * Of one job's tasks, those of the greatest get cores first. A child begins with its parent's.
+   */
+  long lead;
+
   /** Whether homes hold ledgers of it, which only its own certificate can clear. */
   boolean stored;
 
@@ -108,6 +113,11 @@ public final class Node {
     return wanted;
   }
 
+  /** Whether it has an outcome, and nobody wants more. */
+  public boolean isParked() {
+    return outcome != null && !wanted;
+  }
+
   public boolean isDropped() {
     return dropped;
   }
@@ -146,6 +156,14 @@ public final class Node {
   /** Whether it is a check that has accepted its input. It is then proved within its parent. */
   public boolean isVouched() {
     return kind == Vertex.Kind.CHECK && evidence instanceof OwnEvidence own && own.isVouched();
+  }
+
+  public long lead() {
+    return lead;
+  }
+
+  public void setLead(long lead) {
+    this.lead = lead;
   }
 
   public boolean isStored() {

@@ -1,5 +1,7 @@
 package quarry.core.graph;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +27,6 @@ public final class Root {
   private long defaulter;
   long progressedMs;
   private long certificates;
-  private long round;
   private final Set<Node> doubted = new HashSet<>(0);
   private long servedMs = Long.MIN_VALUE;
   private long depositedMs = Long.MIN_VALUE;
@@ -88,15 +89,6 @@ public final class Root {
     this.defaulter = defaulter;
   }
 
-  /** Of one job's roots, those of the latest round get cores first. */
-  public long round() {
-    return round;
-  }
-
-  public void setRound(long round) {
-    this.round = round;
-  }
-
   /** If its hinter is gone, the node is done again, before what its search has begun since. */
   public void setDoubted(Node hinted) {
     doubted.removeIf(Node::isDropped);
@@ -141,6 +133,22 @@ public final class Root {
   /** Its own nodes, and the other roots that they wait for. */
   public List<Node> nodes() {
     return node.subtree(each -> each.root == this);
+  }
+
+  /** Of its own nodes that pass the test, the one that a sequential run would reach first. */
+  public @Nullable Node leftmost(Predicate<Node> test) {
+    Set<Node> seen = new HashSet<>();
+    Deque<Node> unvisited = new ArrayDeque<>(List.of(node));
+    for (Node next; (next = unvisited.poll()) != null; ) {
+      if (next.root != this || !seen.add(next)) {
+        continue;
+      } else if (test.test(next)) {
+        return next;
+      } else if (next.branches != null) {
+        next.branches.edges().reversed().forEach(edge -> unvisited.push(edge.child));
+      }
+    }
+    return null;
   }
 
   /** Work that is finished here, or by holders whose loans are closed. */

@@ -590,6 +590,7 @@ public final class TaskGraph {
       child.path = child.start;
       child.earlier = parent.earlier;
       child.runAhead = parent.runAhead;
+      child.lead = parent.lead;
       on(child, () -> placer().place(child));
     } else {
       on(child, () -> share(child, parent.root));

@@ -97,7 +97,7 @@ public final class Timings {
   /** It then believes no notes in ledgers for so many, which outlasts their late news. */
   public static final int DISBELIEF_TICKS = 30;
 
-  /** A task that a peer holds goes first once the job's others there have had the cores so long. */
+  /** A loan's leftmost task goes first once the job's others here have had the cores so long. */
   public static final long PASSED_OVER_MS = 5_000;
 
   /** How long a suspect stays one in a job. An honest one was unlucky, and is wanted back. */

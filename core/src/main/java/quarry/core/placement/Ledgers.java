@@ -68,12 +68,7 @@ public final class Ledgers {
 
   /** Whether a finished search that nobody wants proved yet is worth its hint alone. */
   public static boolean isHint(Node node) {
-    return isParked(node) && !node.isRoot() && !(node.evidence() instanceof Certified);
-  }
-
-  /** Whether it has an outcome, and nobody wants more. */
-  public static boolean isParked(Node node) {
-    return node.outcome() != null && !node.isWanted();
+    return node.isParked() && !node.isRoot() && !(node.evidence() instanceof Certified);
   }
 
   private Ledger describe() {

@@ -55,6 +55,6 @@ final class NeededTaskPriority {
 
   private @Nullable Place queuedFirst(Root root) {
     Place place = placement.placeOf(root.node().firstUnfinished());
-    return place != null && place.state == Place.State.READY && place.turn != null ? place : null;
+    return place != null && place.isQueued() ? place : null;
   }
 }

@@ -83,6 +83,9 @@ final class Place implements QueuedStep.Errand {
   /** Whether it was queued behind its root's other tasks, as one that may never be needed. */
   boolean isQueuedLast;
 
+  /** When {@link TaskOrder} first found it to be the leftmost task of its root. */
+  long leftmostSinceMs = Long.MAX_VALUE;
+
   /** For how long others had it before it came here. */
   long inheritedMs;
 
@@ -209,19 +212,23 @@ final class Place implements QueuedStep.Errand {
       }
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
-      boolean isOwed = overtakes || placement.rota.owes(this) || placement.trials.has(this);
+      boolean isOwed = overtakes || placement.taskOrder.owes(this) || placement.trials.has(this);
       // A loop whose every step was urgent would never give up its core.
       boolean isUrgent = ((isJoin || !movable) && queuedAs == node && !node.isLink()) || isOwed;
       turn =
           new QueuedStep(
               site.account(),
               isUrgent ? QueuedStep.Kind.URGENT : QueuedStep.Kind.ORDINARY,
-              isOwed ? -1 : isUrgent ? 0 : TaskRoundRobin.orderOf(this),
+              isOwed ? -1 : isUrgent ? 0 : TaskOrder.orderOf(this),
               split != null || (isJoin && !site.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);
       site.services().scheduler().queue(turn);
     }
+  }
+
+  boolean isQueued() {
+    return state == State.READY && turn != null;
   }
 
   /** A tail would leave this peer nothing but a loan to renew, round after round. */
@@ -443,7 +450,7 @@ final class Place implements QueuedStep.Errand {
   @Override
   public StepOrder start() {
     become(State.RUNNING);
-    placement.rota.started(this);
+    placement.taskOrder.started(this);
     if (node.kind() == Vertex.Kind.THEN && !node.isTail() && !site.times().hasHeavyJoins()) {
       long heavyMs = StepTimes.HEAVY_JOIN_MS;
       timer = site.env().clock().after(heavyMs, () -> placement.timed(node, 1000 * heavyMs));

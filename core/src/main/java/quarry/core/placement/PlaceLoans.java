@@ -248,7 +248,7 @@ final class PlaceLoans implements LendableTask {
 
   @Override
   public boolean isParked() {
-    return Ledgers.isParked(node) && !node.isOpen();
+    return node.isParked() && !node.isOpen();
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class Placement implements Placer {
   final Recovery recovery;
   final Tiler tiler;
   final RangeDealer dealer;
-  final TaskRoundRobin rota = new TaskRoundRobin(this);
+  final TaskOrder taskOrder = new TaskOrder(this);
   final AnyTimeSlices trials = new AnyTimeSlices();
   final LoanStream stream = new LoanStream();
   final PeerCount presence = new PeerCount();
@@ -363,7 +363,7 @@ public final class Placement implements Placer {
 
   /** {@code nodes} are the root's, and {@code ageMs} counts its earlier holders' time too. */
   public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
-    rota.review(root, nodes);
+    taskOrder.review(root, nodes, running);
     neededTaskPriority.review(root, running);
     if (mustGiveWay(root)) {
       site.env().clock().after(0, () -> giveWay(root.node()));
@@ -506,7 +506,7 @@ public final class Placement implements Placer {
     Place next = begun == null ? null : places.get(begun);
     if (next != null
         && next.turn != null
-        && !rota.owesAny()
+        && !taskOrder.owesAny()
         && (!next.node.isLink() || site.services().scheduler().isNext(next.turn))) {
       site.services().scheduler().carryOn(next.turn);
     }

@@ -19,7 +19,6 @@ import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Leases;
 import quarry.core.members.Eligibility;
-import quarry.core.placement.Ledgers;
 import quarry.core.placement.Reports;
 import quarry.core.placement.StallWatchdog;
 import quarry.core.placement.WaitBounds;
@@ -296,7 +295,7 @@ final class Holding {
     boolean isVeryLong =
         claims.isEmpty() && share.placement.ranMs(node()) >= Timings.VERY_LONG_STEP_MS;
     share.placement.setPaused(root, restingTicks >= Timings.PAUSE_TICKS && !isVeryLong);
-    if (!Ledgers.isParked(node())) {
+    if (!node().isParked()) {
       tend();
     }
     if (orphanTicks > Timings.ORPHAN_TICKS

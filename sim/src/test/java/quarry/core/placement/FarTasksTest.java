@@ -42,7 +42,7 @@ class FarTasksTest extends Stage {
   }
 
   private long orderOf(Task task) {
-    return TaskRoundRobin.orderOf(placement.placeOf(node(task)));
+    return TaskOrder.orderOf(placement.placeOf(node(task)));
   }
 
   private Node node(Task task) {

@@ -25,8 +25,8 @@ class LoopOrderTest extends Stage {
     forward.getGraphBuilder().removeVertices(1);
     run(loop, forward.build());
 
-    assertThat(TaskRoundRobin.orderOf(placement.placeOf(nodeOf(next))))
-        .isLessThan(TaskRoundRobin.orderOf(placement.placeOf(nodeOf(tree))));
+    assertThat(TaskOrder.orderOf(placement.placeOf(nodeOf(next))))
+        .isLessThan(TaskOrder.orderOf(placement.placeOf(nodeOf(tree))));
   }
 
   private void run(Task task, StepReport step) {

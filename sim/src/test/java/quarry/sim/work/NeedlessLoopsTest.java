@@ -2,11 +2,15 @@ package quarry.sim.work;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.kernel.TimedStep;
 import quarry.core.kernel.Workers;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -15,6 +19,7 @@ import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Mix;
 import quarry.wire.Graph;
+import quarry.wire.StepOrder;
 import quarry.wire.Vertex;
 
 /** A join's left task is a tree that fails late. Those to its right have days of short steps. */
@@ -30,9 +35,6 @@ class NeedlessLoopsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the task that comes back from a crashed peer is never the deepest again",
-      withExceptions = AssertionError.class)
   void alsoAfterACrash() {
     for (int crashed = 0; crashed < 4; crashed++) {
       assertEnds(Shape.CHAIN, crashed);
@@ -40,11 +42,26 @@ class NeedlessLoopsTest {
     }
   }
 
+  /** No core is ever idle for its backup, and its lender is busy with the needless tasks' parts. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void alsoIfTheFailingTasksFirstHolderHangs(long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(4));
+    JobSpec failing = JobSpec.of(Shape.FAILING, 1, 300);
+    Graph join = join(List.of(JobSpec.of(Shape.BINARY, 1, 3000), failing), Shape.BINARY, 2);
+    AtomicBoolean hasHung = new AtomicBoolean();
+    start(
+        grid,
+        join,
+        order -> order.getTask().equals(join.getVertices(1).getTask()) && !hasHung.getAndSet(true));
+
+    assertThat(grid.finish(100_000)).isTrue();
+    assertThat(hasHung).isTrue();
+  }
+
   private static void assertEnds(Shape needless, int crashed) {
     Grid grid = new Grid(1, Fleet.uniform(4));
-    grid.forEveryHost(
-        host -> host.machine().wrap(env -> env.withWorkers(joining(env.workers(), needless))));
-    grid.start().newResearcher(0).submit(TOP, 1);
+    start(grid, join(List.of(failingLate()), needless, NEEDLESS), _ -> false);
     grid.world().runFor(8_000);
     if (crashed >= 0) {
       grid.hosts().get(crashed).machine().crash();
@@ -53,26 +70,34 @@ class NeedlessLoopsTest {
     assertThat(grid.finish(300_000)).isTrue();
   }
 
-  private static Workers joining(Workers real, Shape needless) {
-    Graph join = join(needless);
+  private static void start(Grid grid, Graph join, Predicate<StepOrder> hangs) {
+    grid.forEveryHost(
+        host -> host.machine().wrap(env -> env.withWorkers(joining(env.workers(), join, hangs))));
+    grid.start().newResearcher(0).submit(TOP, 1);
+  }
+
+  private static Workers joining(Workers real, Graph join, Predicate<StepOrder> hangs) {
     return Misconduct.workers(
         real,
         (job, order, done) ->
-            real.run(
-                job,
-                order,
-                report ->
-                    done.accept(
-                        order.getTask().equals(TOP.root())
-                            ? report.toBuilder().setGraph(join).build()
-                            : report)));
+            hangs.test(order)
+                ? new TimedStep(() -> {})
+                : real.run(
+                    job,
+                    order,
+                    report ->
+                        done.accept(
+                            order.getTask().equals(TOP.root())
+                                ? report.toBuilder().setGraph(join).build()
+                                : report)));
   }
 
-  private static Graph join(Shape needless) {
+  private static Graph join(List<JobSpec> needed, Shape needless, int count) {
     Graph.Builder graph = Graph.newBuilder();
     Vertex.Builder all = Vertex.newBuilder().setKind(Vertex.Kind.ALL);
-    for (int i = 0; i <= NEEDLESS; i++) {
-      JobSpec part = i == 0 ? failingLate() : JobSpec.of(needless, 1 << 20, 150).withSalt(i);
+    for (int i = 0; i < needed.size() + count; i++) {
+      JobSpec part =
+          i < needed.size() ? needed.get(i) : JobSpec.of(needless, 1 << 20, 150).withSalt(i);
       all.addInputs(i);
       graph
           .addVerticesBuilder()
