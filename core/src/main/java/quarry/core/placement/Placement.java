@@ -216,7 +216,7 @@ public final class Placement implements Placer {
   }
 
   /** Whether a task under the root runs here, or is on offer. */
-  private boolean isBusyUnder(Root root) {
+  boolean isBusyUnder(Root root) {
     return running.stream().anyMatch(place -> place.node.root() == root) || shelf.offersUnder(root);
   }
 
@@ -340,6 +340,7 @@ public final class Placement implements Placer {
   }
 
   public void tick() {
+    taskOrder.tick(running);
     tiler.tick();
     trials.tick(places.values(), site.nowMs());
     boolean newSuspects = site.suspects().tick();
@@ -365,6 +366,7 @@ public final class Placement implements Placer {
   public void reviewTurns(Root root, List<Node> nodes, long ageMs) {
     taskOrder.review(root, nodes, running);
     neededTaskPriority.review(root, running);
+    recovery.review(root);
     if (mustGiveWay(root)) {
       site.env().clock().after(0, () -> giveWay(root.node()));
     }

@@ -59,6 +59,9 @@ final class Recovery {
   /** When each task was taken up again with no ledger to go by. */
   private final Lru<Node, Long> blindMs = new Lru<>(MAX_READY);
 
+  /** A sequential run would be at it. The ready tasks that fill the room may all be needless. */
+  private @Nullable Place needed;
+
   private int readings;
 
   Recovery(Placement placement) {
@@ -80,19 +83,31 @@ final class Recovery {
   }
 
   void readSoon(Place place) {
-    if (isDoubted(place)) {
+    if (goesFirst(place)) {
       unread.addFirst(place);
     } else {
       unread.add(place);
     }
   }
 
-  /** It may hold a search's solution, and is not to wait for a thief. */
-  private static boolean isDoubted(Place place) {
-    return place.node.root().isUnderDoubted(place.node);
+  /** Lets the root's first unfinished task be read, if no thief has come for it. */
+  void review(Root root) {
+    Place first = unread.isEmpty() ? null : placement.placeOf(root.node().firstUnfinished());
+    if (first != null
+        && unread.contains(first)
+        && site.nowMs() - first.sinceMs >= Timings.PASSED_OVER_MS) {
+      needed = first;
+      readSoon(first);
+    }
+  }
+
+  /** Whether it is not to wait for a thief. A doubted one may hold a search's solution. */
+  private boolean goesFirst(Place place) {
+    return place == needed || place.node.root().isUnderDoubted(place.node);
   }
 
   void forget(Place place) {
+    needed = place == needed ? null : needed;
     unread.remove(place);
     lostMicros.remove(place);
     excused.remove(place);
@@ -102,7 +117,7 @@ final class Recovery {
   void settle() {
     while (!unread.isEmpty()
         && readings < MAX_READINGS
-        && (placement.shelf.ready() - unread.size() < MAX_READY || isDoubted(unread.getFirst()))) {
+        && (placement.shelf.ready() - unread.size() < MAX_READY || goesFirst(unread.getFirst()))) {
       Place place = unread.iterator().next();
       unread.remove(place);
       if (place.state == Place.State.READY && !place.unread.isEmpty()) {

@@ -3,9 +3,11 @@ package quarry.core.placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Evidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.identity.PeerId;
 import quarry.core.kernel.Timings;
 
 /**
@@ -13,7 +15,8 @@ import quarry.core.kernel.Timings;
  * stops waiting on what it was only told, and goes on from certified facts. A large honest task
  * looks the same, so that loses little work, and each next time comes twice as late.
  *
- * <p>A search makes progress however wrong it has gone, so its hints are doubted by their age.
+ * <p>A search makes progress however wrong it has gone, so its hints are doubted by their age. So
+ * do needless tasks, so the task that a sequential run would be at is watched by itself.
  */
 public final class StallWatchdog {
   /** Each brings all the loans below it to this peer. */
@@ -30,6 +33,8 @@ public final class StallWatchdog {
   private long certificates;
   private long stillTicks;
   private int times;
+  private @Nullable Place first;
+  private long firstsTicks;
 
   public StallWatchdog(Placement placement, Root root) {
     this.placement = placement;
@@ -42,6 +47,7 @@ public final class StallWatchdog {
     doubtOldHints(nodes, ageMs);
     long patienceTicks =
         Timings.STANDSTILL_TICKS + STEPS_OF_PATIENCE * site.times().longestMs() / Timings.TICK_MS;
+    watchFirst(nodes, patienceTicks);
     if (certificates != root.certificates()) {
       certificates = root.certificates();
       stillTicks = 0;
@@ -52,6 +58,35 @@ public final class StallWatchdog {
       dropHearsay(nodes);
       times++;
     }
+  }
+
+  /**
+   * While the root has other work here, backups go only to idle cores. If that work is needless, it
+   * may leave none for ever. Whoever sits on this task most likely sits on its other loans too.
+   */
+  private void watchFirst(List<Node> nodes, long patienceTicks) {
+    Place place = placement.placeOf(root.node().firstUnfinished());
+    firstsTicks = place == first ? firstsTicks : 0;
+    first = place;
+    if (place == null
+        || !isOwnLoan(place)
+        || !placement.isBusyUnder(root)
+        || ++firstsTicks < patienceTicks) {
+      return;
+    }
+    firstsTicks = 0;
+    site.env().monitor().event("work_first_tasks_taken_back", "task " + place.node.id());
+    PeerId holder = place.loans.all().getLast().holder();
+    List<Place> held =
+        nodes.stream()
+            .map(placement::placeOf)
+            .filter(it -> it != null && isOwnLoan(it) && it.loans.lending().isHeldBy(holder))
+            .toList();
+    placement.graph.together(() -> held.forEach(Place::takeBack));
+  }
+
+  private boolean isOwnLoan(Place place) {
+    return place.node.root() == root && place.state == Place.State.LENT && waitsOnOthers(place);
   }
 
   private void dropHearsay(List<Node> nodes) {

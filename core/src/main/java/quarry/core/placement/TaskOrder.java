@@ -22,6 +22,7 @@ final class TaskOrder {
   private long greatestLead;
 
   private long lastStartMs;
+  private @Nullable Place longestWaiting;
 
   /**
    * It has the lead, and has still been passed over: by a chain's urgent steps. So it is urgent
@@ -56,7 +57,7 @@ final class TaskOrder {
     owed = place == owed ? null : owed;
   }
 
-  /** {@code nodes} are the root's own, and {@code running} the job's steps under any root. */
+  /** Notes how long the root has been passed over. {@code nodes} are its own. */
   void review(Root root, List<Node> nodes, Collection<Place> running) {
     nodes.forEach(this::advanceIfReached);
     Node leftmost = root.leftmost(this::wantsCore);
@@ -64,19 +65,34 @@ final class TaskOrder {
     if (first == null || !first.isQueued()) {
       return;
     }
-    // Until it was the leftmost, it rightly waited for its elders.
     first.leftmostSinceMs = Math.min(first.leftmostSinceMs, placement.site.nowMs());
-    long waitsSinceMs = Math.max(first.sinceMs, first.leftmostSinceMs);
-    if (lastStartMs - waitsSinceMs < Timings.PASSED_OVER_MS || running.isEmpty() || owesAny()) {
-      return;
+    if (lastStartMs - waitsSinceMs(first) >= Timings.PASSED_OVER_MS
+        && (longestWaiting == null || waitsSinceMs(first) < waitsSinceMs(longestWaiting))
+        // Any input may end an "any", so none is more needed than another: see AnyTimeSlices.
+        && (first.node.isWanted()
+            || !first.node.isDecisive()
+            || idleBranchOf(first.node, running).isRoot())) {
+      longestWaiting = first;
     }
-    Node branch = idleBranchOf(first.node, running);
-    // Any input may end an "any", so none is more needed than another: see AnyTimeSlices.
-    if (branch.isRoot() || first.node.isWanted() || !first.node.isDecisive()) {
+  }
+
+  /**
+   * Follows the reviews of all roots. Only one branch takes the lead, since each would else take it
+   * from the one before. {@code running} are the job's steps under any root.
+   */
+  void tick(Collection<Place> running) {
+    Place first = longestWaiting;
+    longestWaiting = null;
+    if (first != null && first.isQueued() && !running.isEmpty() && !owesAny()) {
       placement.site.env().monitor().count("work_tasks_passed_over", 1);
       owed = greatestLead > 0 && first.node.lead() == greatestLead ? first : null;
-      advance(branch, greatestLead + 1 - first.node.lead());
+      advance(idleBranchOf(first.node, running), greatestLead + 1 - first.node.lead());
     }
+  }
+
+  /** Until it was the leftmost, it rightly waited for its elders. */
+  private static long waitsSinceMs(Place first) {
+    return Math.max(first.sinceMs, first.leftmostSinceMs);
   }
 
   /** Moves a branch so far ahead of the job's other tasks. The order within it stays. */
