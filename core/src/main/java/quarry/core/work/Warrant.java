@@ -300,13 +300,14 @@ final class Warrant {
   }
 
   private void lapse(long lender) {
-    // An honest lender rests while it blames another. One that does so early is still marked.
-    boolean blamesAnother = heardDefaulter != 0 && holding.claims.awaiting().isEmpty();
-    if (blamesAnother && !isLacking()) {
+    // An honest lender rests while it blames another, or has no lender of its own. One that does
+    // so early is still marked.
+    boolean lenderRests = holding.claims.awaiting().isEmpty();
+    if (lenderRests && !isLacking()) {
       records.evaded(lender);
     }
     lackingMs = Math.min(lackingMs, env.clock().nowMs());
-    if (defaulter == 0 && !blamesAnother) {
+    if (defaulter == 0 && !lenderRests) {
       env.monitor().count("loans_unwarranted", 1);
       defaulter = lender;
       records.defaulted(lender);
