@@ -8,9 +8,12 @@
 
 **Fix.** The rule for loans now works on branches, and loans have none of their own (`placement/TaskOrder`). When a loan's leftmost task has been passed over for 5 s, its highest ancestor with no running step takes the lead, with all that is below it.
 That ancestor is the loan itself if other loans had the cores. The order within the branch stays, so a lead that was won there survives the loans' turns.
-Inputs of an `any` take no lead from each other, since each may end it. The test's eight cases now end in 41 to 47 simulated seconds, with one change of lead each.
+Inputs of an `any` take no lead from each other, since each may end it. The test's eight cases end in under a minute of simulated time.
 
 **What failed.** In e7540eb7, a task that had been passed over for 10 s went first for 30 s, as a further rule with a timer of its own. Four cases of `OutbreakTest`, `LastTriesTest` and `LonePeerTest` then failed, and it was taken back.
+
+The first form of this fix made every task that took the lead urgent. `HungryRivalsTest` failed, and rightly: urgent steps go before other researchers' shares.
+On ten seeds its second job took 198 s on average, against 164 before. Only a task that has the lead and is still passed over is urgent now, and that job takes 157 s.
 
 **Not built.** Running each loan strictly from left to right would need no timer. But a loop on the right cannot be lent, and would then wait on a peer of several cores until the whole tree on its left had ended.
 
