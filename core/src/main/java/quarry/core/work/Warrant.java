@@ -263,6 +263,8 @@ final class Warrant {
       timer = env.clock().after(RETRY_MS, this::review);
     } else if (isOverdue && start == null) {
       lapse(open.lender);
+      // A lender that rests is asked afresh once it wakes. The loan rests until it has answered.
+      demand = lenders.isEmpty() ? null : open;
     }
   }
 
