@@ -142,7 +142,8 @@ public final class Root {
     for (Node next; (next = unvisited.poll()) != null; ) {
       if (next.root != this || !seen.add(next)) {
         continue;
-      } else if (test.test(next)) {
+      }
+      if (test.test(next)) {
         return next;
       } else if (next.branches != null) {
         next.branches.edges().reversed().forEach(edge -> unvisited.push(edge.child));
