@@ -15,6 +15,8 @@ Inputs of an `any` take no lead from each other, since each may end it. The test
 The first form of this fix made every task that took the lead urgent. `HungryRivalsTest` failed, and rightly: urgent steps go before other researchers' shares.
 On ten seeds its second job took 198 s on average, against 164 before. Only a task that has the lead and is still passed over is urgent now, and that job takes 157 s.
 
+`LonePeerTest` failed again with this fix, as it did on half of all seeds without it. That was [another bug](lone-peer-voids-its-job.md), and is mended.
+
 **Not built.** Running each loan strictly from left to right would need no timer. But a loop on the right cannot be lent, and would then wait on a peer of several cores until the whole tree on its left had ended.
 
 **Test.** `NeedlessLoopsTest.alsoAfterACrash`.

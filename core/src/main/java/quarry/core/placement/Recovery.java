@@ -372,6 +372,8 @@ final class Recovery {
             && node.outcome() == null
             && known.holders().stream()
                 .filter(it -> it.title() != FactStore.Title.SPENT)
+                // An old ledger may name this peer, which is no orphan that has more.
+                .filter(it -> !it.peer().equals(site.env().self().peer()))
                 .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
             && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
     if (leftToOrphan || (place != null && place.state == Place.State.READY)) {
