@@ -17,3 +17,6 @@
 The root's new holder had once held a part of it, and an old ledger still said so. When that note was applied late, the peer took itself for an orphan that had more of the task.
 It dropped the children that it had just resolved, whose facts had already left its store. A peer is now no orphan of its own (`Recovery.applyLate`).
 Of 12 seeds with two peers, 7 redid over a third before, and none over 0.04 after. The test's trigger still comes from its seeds.
+
+A true orphan could do the same. `KeptWorkTest.junkAtEveryHomeAddsNoRework` lost 60 s of finished work on one seed, when a late note named an orphan of a task that was nearly done.
+A task with certified parts here is now not left to an orphan. That case failed before and passes now. What the orphan has done beyond them may run twice, and that cost was not measured.

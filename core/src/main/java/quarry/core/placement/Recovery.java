@@ -375,7 +375,9 @@ final class Recovery {
                 // An old ledger may name this peer, which is no orphan that has more.
                 .filter(it -> !it.peer().equals(site.env().self().peer()))
                 .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
-            && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted));
+            && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted))
+            // Its finished parts would be dropped, and the orphan may lack them.
+            && node.subtree(_ -> true).stream().noneMatch(it -> it.evidence() instanceof Certified);
     if (leftToOrphan || (place != null && place.state == Place.State.READY)) {
       // The loans here may well be the orphan's own, so none is called off.
       if (place != null) {
