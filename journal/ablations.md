@@ -58,6 +58,7 @@ The last two gave the same traces as before on two seeds of `real`. None of the 
 - **One tracker for asking peers.** I read six of the review's 15 classes. What they share is a set of the silent and a timer, four to eight lines each. The rest is each one's rule for when it has heard enough, such as f + 1 accounts or all but the liars among a list's holders.
   A tracker would take those rules as callbacks, and be about as long as what it saved.
 - **One store of bytes.** There is one: `payloads`, over one `PayloadDisk`. Code, inputs, values and releases are all pinned in it. The classes that the review counted say how long each kind stays and whose room it takes, and those rules differ.
+- **New names for the variables** that kept [old classes' names](names.md), such as `account` for a `JobQueue`. This is put off, not refused. It changes about 1,800 lines in 125 files, which were all in use by other work.
 
 ## What the lines are
 
