@@ -12,20 +12,28 @@ import quarry.wire.ProgressOrBuilder;
 public record Cost(long tasks, long cpuMicros, long checkMicros, double work, double regained) {
   public static final Cost NONE = new Cost(0, 0, 0, 0, 0);
 
+  /** No job comes near it: in microseconds it is 36,000 years. */
+  private static final long MAX_COUNT = 1L << 60;
+
   public static Cost of(ProgressOrBuilder said) {
     return new Cost(
-        Math.max(0, said.getTasksDone()),
-        Math.max(0, said.getCpuMicros() - said.getReworkCpuMicros()),
-        Math.max(0, said.getCheckCpuMicros()),
+        possible(said.getTasksDone()),
+        Math.max(0, possible(said.getCpuMicros()) - possible(said.getReworkCpuMicros())),
+        possible(said.getCheckCpuMicros()),
         sane(said.getWorkDone()),
         sane(said.getWorkRegained()));
   }
 
+  /** Of two reported counts. It cannot overflow, and takes one that is impossible for 0. */
+  public static long sum(long count, long more) {
+    return Math.min(MAX_COUNT, possible(count) + possible(more));
+  }
+
   public Cost plus(Cost more) {
     return new Cost(
-        tasks + more.tasks,
-        cpuMicros + more.cpuMicros,
-        checkMicros + more.checkMicros,
+        sum(tasks, more.tasks),
+        sum(cpuMicros, more.cpuMicros),
+        sum(checkMicros, more.checkMicros),
         work + more.work,
         regained + more.regained);
   }
@@ -48,6 +56,10 @@ public record Cost(long tasks, long cpuMicros, long checkMicros, double work, do
         .setCheckCpuMicros(checkMicros)
         .setWorkDone(work)
         .setWorkRegained(regained);
+  }
+
+  private static long possible(long count) {
+    return count >= 0 && count <= MAX_COUNT ? count : 0;
   }
 
   private static double sane(double work) {

@@ -1,5 +1,6 @@
 package quarry.core.graph;
 
+import quarry.core.facts.Cost;
 import quarry.wire.Lead;
 import quarry.wire.Progress;
 import quarry.wire.ProgressOrBuilder;
@@ -12,12 +13,12 @@ public final class Tally {
 
   /** Adds the totals, which are the figures that only grow. */
   public static void add(Progress.Builder sum, ProgressOrBuilder work) {
-    sum.setTasksDone(sum.getTasksDone() + work.getTasksDone())
-        .setCpuMicros(sum.getCpuMicros() + work.getCpuMicros())
-        .setCheckCpuMicros(sum.getCheckCpuMicros() + work.getCheckCpuMicros())
-        .setReworkCpuMicros(sum.getReworkCpuMicros() + work.getReworkCpuMicros())
-        .setCancelledCpuMicros(sum.getCancelledCpuMicros() + work.getCancelledCpuMicros())
-        .setBytesMoved(sum.getBytesMoved() + work.getBytesMoved())
+    sum.setTasksDone(Cost.sum(sum.getTasksDone(), work.getTasksDone()))
+        .setCpuMicros(Cost.sum(sum.getCpuMicros(), work.getCpuMicros()))
+        .setCheckCpuMicros(Cost.sum(sum.getCheckCpuMicros(), work.getCheckCpuMicros()))
+        .setReworkCpuMicros(Cost.sum(sum.getReworkCpuMicros(), work.getReworkCpuMicros()))
+        .setCancelledCpuMicros(Cost.sum(sum.getCancelledCpuMicros(), work.getCancelledCpuMicros()))
+        .setBytesMoved(Cost.sum(sum.getBytesMoved(), work.getBytesMoved()))
         .setLongestStepMicros(Math.max(sum.getLongestStepMicros(), work.getLongestStepMicros()))
         .setLongestSerialMicros(
             Math.max(sum.getLongestSerialMicros(), work.getLongestSerialMicros()))
@@ -27,13 +28,13 @@ public final class Tally {
         .setWorkRegained(
             sum.getWorkRegained()
                 + (Double.isFinite(work.getWorkRegained()) ? work.getWorkRegained() : 0))
-        .setRecoveries(sum.getRecoveries() + work.getRecoveries());
+        .setRecoveries(Cost.sum(sum.getRecoveries(), work.getRecoveries()));
     if (work.hasBest() && work.getBest().getSerializedSize() <= MAX_LEAD_BYTES) {
       sum.setBest(sum.hasBest() ? better(sum.getBest(), work.getBest()) : work.getBest());
     }
   }
 
-  /** What is left of the totals without their {@link quarry.core.facts.Cost}. */
+  /** What is left of the totals without their {@link Cost}. */
   static Progress.Builder overheads(ProgressOrBuilder work) {
     Progress.Builder rest = Progress.newBuilder();
     add(rest, work);

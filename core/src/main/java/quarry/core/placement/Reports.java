@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import quarry.core.facts.Cost;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
 import quarry.core.graph.Tally;
@@ -76,10 +77,10 @@ public final class Reports {
   public static void add(Progress.Builder sum, Hash taskId, Task task, Loan loan, int levels) {
     Progress below = loan.progress();
     addWork(sum, below);
-    sum.setRunning(sum.getRunning() + (loan.isSilent() ? 0 : below.getRunning()))
-        .setReady(sum.getReady() + below.getReady())
-        .setWaiting(sum.getWaiting() + below.getWaiting())
-        .setPeersAtWork(sum.getPeersAtWork() + below.getPeersAtWork());
+    sum.setRunning(Cost.sum(sum.getRunning(), loan.isSilent() ? 0 : below.getRunning()))
+        .setReady(Cost.sum(sum.getReady(), below.getReady()))
+        .setWaiting(Cost.sum(sum.getWaiting(), below.getWaiting()))
+        .setPeersAtWork(Cost.sum(sum.getPeersAtWork(), below.getPeersAtWork()));
     addReasons(sum, below);
     if (sum.getPartsCount() < MAX_PARTS) {
       sum.addPartsBuilder()
