@@ -48,4 +48,4 @@ Counting its own `work()` would have suited the trial's first draft, which measu
 ## Results in Python
 
 A Python job could not read a result at all. It now finds one as a file of JSON, and `input_result` restores the types as the client does. The worker writes that JSON with its own 60 lines,
-since a library's update could change a byte or the fuel. C, C++ and Rust read inputs by ranges, which would make the text again for each, so they are still refused.
+since a library's update could change a byte or the fuel. C, C++ and Rust read inputs by ranges, which would make the text again for each, so such a job fails where it reads one.

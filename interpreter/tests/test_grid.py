@@ -145,6 +145,18 @@ class GridTest(JobCase):
             self.assertEqual(repr(ours), repr(first()))
             self.assertEqual(repr(theirs), repr([[1e-9, -0.0], Decimal("1.50"), {}, "a,", None]))
 
+    def test_a_job_reads_a_sweep_with_its_types(self):
+        def row(n):
+            return np.arange(n), 1 // n
+
+        def rows():
+            return input_result("rows")
+
+        sweep = self.client.map(row, [2, 0])
+        for read in self.result(rows, inputs={"rows": sweep}), self.client.job(sweep.id).result():
+            self.assertEqual(repr(read[0]), repr({"value": row(2), "error": None}))
+            self.assertIn("ZeroDivisionError", read[1]["error"])
+
     def test_values_keep_their_types_both_ways(self):
         arrays = [
             np.arange(6.0).reshape(2, 3).T,

@@ -172,6 +172,16 @@ class ClientTest(GridCase):
         self.assertIsInstance(job.exception(PATIENCE_S), quarry.JobFailed)
         self.assertTrue(job.partial() == {i: f"{i}{'x' * 1_000_000}" for i in range(3)})
 
+    def test_a_cancellation_by_the_operator_says_so(self):
+        peer = mock.Mock()
+        reply = {"state": "cancelled", "stopped_by": "operator", "stop_reason": "too big"}
+        peer.call_once.side_effect = lambda *_, **__: {**reply, "parts": []}
+        said = r"was cancelled by the operator \(too big\)"
+        with self.assertRaisesRegex(futures.CancelledError, said):
+            quarry.Job(peer, "ab").result(PATIENCE_S)
+        with self.assertRaisesRegex(futures.CancelledError, said):
+            list(quarry.Sweep(peer, "ab", 1, True, False))
+
     def test_a_result_that_rests_on_convicted_members_is_raised_unless_accepted(self):
         peer = mock.Mock()
         parts = [{"index": 0, "value": {"value": 7, "error": None}}]

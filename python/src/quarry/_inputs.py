@@ -18,7 +18,6 @@ from . import _arrays, _folders
 from ._folders import StrPath
 from ._peer import Peer, UploadLost
 from .errors import Busy, NoAnswer, QuarryError, Refused
-from .job import Job
 
 Inputs = StrPath | Iterable[StrPath] | Mapping[str, object]
 Progress = Callable[[str, int, int], None]
@@ -36,6 +35,13 @@ _MAX_LOSSES = 8
 _LONGEST_TURN_S = 130
 # The peer gives up on keepers that take less.
 _SLOWEST_BYTES_PER_S = 256_000
+
+
+@dataclass(frozen=True)
+class Result:
+    """Another job's value, as an input."""
+
+    job_id: str
 
 
 @dataclass(frozen=True)
@@ -143,8 +149,8 @@ def _sorted_out(inputs: Inputs) -> tuple[list[_File], dict[str, object]]:
     for name, content in inputs.items() if isinstance(inputs, Mapping) else _folders.named(inputs):
         if name in files:
             raise Refused("two inputs have the same file name, and a job finds them by that")
-        if isinstance(content, Job):
-            results[name] = {"result": content.id}
+        if isinstance(content, Result):
+            results[name] = {"result": content.job_id}
         else:
             files[name] = _file(name, content)
             total += files[name].size

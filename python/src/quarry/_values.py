@@ -41,8 +41,14 @@ def real(text: str) -> float | Decimal:
 
 
 def restored(value: Any) -> Any:
-    """Any other job's value stays as it is."""
+    """A sweep's rows are restored too. Any other job's value stays as it is."""
+    if isinstance(value, list) and all(map(_is_row, value)):
+        return [{**row, "value": restored(row["value"])} for row in value]
     return _made(value) if isinstance(value, dict) and value.get(_TYPE) == "result" else value
+
+
+def _is_row(value: Any) -> bool:
+    return isinstance(value, dict) and value.keys() == {"value", "error"}
 
 
 def _made(value: Any) -> Any:

@@ -37,12 +37,17 @@ def _settings(
 
 
 def _for_job(job: object, inputs: _inputs.Inputs) -> _inputs.Inputs:
-    """A job in Python reads an array with `numpy.load`."""
-    if not isinstance(inputs, Mapping) or not _upload.is_python(job):
+    if not isinstance(inputs, Mapping):
         return inputs
-    return {
-        name: saved(it) if type(it).__module__ == "numpy" else it for name, it in inputs.items()
-    }
+    is_python = _upload.is_python(job)
+
+    def given(it: object) -> object:
+        if isinstance(it, Job | Sweep):
+            return _inputs.Result(it.id)
+        # A job in Python reads an array with `numpy.load`.
+        return saved(it) if is_python and type(it).__module__ == "numpy" else it
+
+    return {name: given(it) for name, it in inputs.items()}
 
 
 class Client:
@@ -79,8 +84,8 @@ class Client:
 
         `job` is a .java, .py, .jar or .wasm file, a folder, or a Python function.
         `inputs` are paths of files and folders, whose hidden files are left out, or map
-        names to bytes, arrays of numbers, paths or jobs that are done. For large inputs, `progress` is called with
-        an activity, the bytes done and all bytes.
+        names to bytes, arrays of numbers, paths, jobs or sweeps. For large inputs, `progress` is
+        called with an activity, the bytes done and all bytes.
         Submissions with the same `key` are one job. The other settings are those of
         `quarry submit`: `collusion` is 1 unless given, and `memory` is a size such as "2g".
         `per_task` names classes of the job's libraries that count as `@PerTask`.

@@ -8,7 +8,7 @@ import time
 import warnings
 import weakref
 from collections.abc import Callable
-from concurrent.futures import Future, InvalidStateError
+from concurrent.futures import CancelledError, Future, InvalidStateError
 from functools import partial
 from typing import Any
 
@@ -36,6 +36,14 @@ def heed_convicted(job_id: str, names: list[str], accepts: bool) -> None:
         raise _doubt(job_id, names)
     if names:
         warnings.warn(str(_doubt(job_id, names)), RuntimeWarning, stacklevel=3)
+
+
+def cancelled(reply: dict[str, Any]) -> str:
+    """In words, with the operator's reason if it was theirs."""
+    if "stopped_by" not in reply:
+        return "cancelled"
+    reason = reply["stop_reason"]
+    return f"cancelled by the {reply['stopped_by']}" + (f" ({reason})" if reason else "")
 
 
 class _Turns:
@@ -66,6 +74,7 @@ class Job(Future[Any]):
         self._peer = peer
         self._watchers = _watchers.of_this_process()
         self._cancel_announced = False
+        self._cancellation = ""
         self._convicted: list[str] = []
         super().__init__()
         self._watch_anew()
@@ -95,6 +104,8 @@ class Job(Future[Any]):
     def result(self, timeout: float | None = None) -> Any:
         try:
             return super().result(timeout)
+        except CancelledError:
+            raise CancelledError(f"the job {self.id} was {self._cancellation}") from None
         finally:
             heed_convicted(self.id, self._convicted, accepts=True)
 
@@ -182,6 +193,7 @@ class Job(Future[Any]):
     def _settle(self, reply: dict[str, Any]) -> None:
         convicted = reply.get("convicted", [])
         self._convicted = convicted if self._accepts_convicted else []
+        self._cancellation = cancelled(reply)
         # A watcher and cancel() may both bring the end.
         with contextlib.suppress(InvalidStateError):
             if convicted and not self._accepts_convicted:

@@ -13,7 +13,7 @@ from typing import Any
 from . import _page, _upload, _values
 from ._peer import FETCHING_S, Peer
 from .errors import Busy, JobFailed, NoAnswer, NotFinal, Refused
-from .job import READING, heed_convicted
+from .job import READING, cancelled, heed_convicted
 
 _PAGE_ROWS = 100_000
 _IN_MEMORY_BYTES = 4 << 20
@@ -194,7 +194,7 @@ class Sweep:
 
     def _require_running(self, reply: dict[str, Any]) -> None:
         if reply["state"] == "cancelled":
-            raise CancelledError(f"the sweep {self.id} was cancelled")
+            raise CancelledError(f"the sweep {self.id} was {cancelled(reply)}")
         if reply["state"] == "failed":
             raise JobFailed(reply["error"], reply["path"])
         if reply.get("not_final"):

@@ -268,6 +268,8 @@ class OperatorCommandsTest {
     assertThat(
             asAda.apply(new Object[] {"status", id, "--json"}).json().get("stopped_by").asString())
         .isEqualTo("operator");
+    assertThat(asAda.apply(new Object[] {"result", id, "--partial", "--json"}).text("stop_reason"))
+        .isEqualTo(reason);
     asAda.apply(new Object[] {"submit", example("Queens"), "8"}).expect(Exit.OK);
     await(() -> member("list", "--all", "--via", via).out().contains("No job is running"));
   }

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,12 +58,7 @@ class PipelineTest {
 
   @Test
   void stagesWaitOnTheGridThroughACrashOfEveryPeer() throws Exception {
-    tellPeers("pause");
-    for (JsonNode peer : peers()) {
-      String data = peer.get("data").asString();
-      Patience.await(
-          PATIENCE, () -> quarry("volunteer", "--profile", data).out().contains("paused"));
-    }
+    pausePeers();
     String first = save("--", "begin");
     String second = save("--input-result=before=" + first, "--", "add");
     String third = save("--input-result=before=" + second, "--", "count");
@@ -111,6 +108,46 @@ class PipelineTest {
                 .expect(Exit.USAGE)
                 .err())
         .contains("has no result: its state is cancelled");
+  }
+
+  @Test
+  void aSweepKeepsItsRowsThoughItsInputHasEndedSince() throws Exception {
+    pausePeers();
+    String first = save("--", "begin");
+    Path table = Files.writeString(folder.resolve("stages.csv"), "does\ncount\n");
+    Path output = folder.resolve("values.csv");
+    Function<String, Shell> sweep =
+        input ->
+            ask(
+                "sweep",
+                stage,
+                "--name=rows",
+                "--input-result=before=" + input,
+                "--table",
+                table,
+                "--output",
+                output);
+    CompletableFuture<Shell> early = CompletableFuture.supplyAsync(() -> sweep.apply(first));
+    awaitWaiting("rows", first);
+    tellPeers("resume");
+    early.get().expect(Exit.OK);
+
+    Files.writeString(table, "does\nlength\ncount\n");
+    assertThat(sweep.apply(first).expect(Exit.OK).err()).contains("from the last sweep: 1.");
+    assertThat(output).content().contains("length,2000000bab,", "count,2000000bab,");
+
+    String other = save("--input-result=before=" + first, "--", "add");
+    assertThat(sweep.apply(other).expect(Exit.OK).err()).doesNotContain("from the last sweep");
+    assertThat(output).content().contains("length,2000001abc,", "count,2000001abc,");
+  }
+
+  private static void pausePeers() throws Exception {
+    tellPeers("pause");
+    for (JsonNode peer : peers()) {
+      String data = peer.get("data").asString();
+      Patience.await(
+          PATIENCE, () -> quarry("volunteer", "--profile", data).out().contains("paused"));
+    }
   }
 
   private static void awaitWaiting(String job, String input) throws Exception {

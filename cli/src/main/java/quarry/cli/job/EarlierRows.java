@@ -37,6 +37,7 @@ final class EarlierRows implements Sweep.Memory {
 
   private final JarCache cache = new JarCache(UserFolders.cache(), ".rows");
   private final Hash name;
+  private final Hash inputs;
   private final int collusion;
   private final GridClient client;
   private final Output output;
@@ -49,9 +50,10 @@ final class EarlierRows implements Sweep.Memory {
 
   private int found;
 
-  EarlierRows(Path outputFile, int collusion, GridClient client, Output output) {
+  EarlierRows(Path outputFile, Hash inputs, int collusion, GridClient client, Output output) {
     String path = outputFile.toAbsolutePath().normalize().toString();
     name = Hasher.of("sweep output 1").add(path.getBytes(UTF_8)).hash();
+    this.inputs = inputs;
     this.collusion = collusion;
     this.client = client;
     this.output = output;
@@ -70,7 +72,8 @@ final class EarlierRows implements Sweep.Memory {
   }
 
   @Override
-  public @Nullable ByteString valueOf(Hash row) throws IOException {
+  public @Nullable ByteString valueOf(Hash task) throws IOException {
+    Hash row = Hasher.of("row with inputs 1").add(task).add(inputs).hash();
     if (rows.size() < MAX_ROWS * Hash.BYTES) {
       rows.writeBytes(row.toArray());
     }

@@ -70,21 +70,23 @@ final class JobSettings {
     return !results.isEmpty();
   }
 
-  /** The source's inputs, and the results that were named. See {@link GridClient#addResult}. */
-  InputPacker inputs(
-      JobSource source,
-      InputPacker.Filter filter,
-      GridClient client,
-      Lookup lookup,
-      List<Hash> awaited,
-      Output output)
+  /** The source's inputs, which are to be hashed. */
+  InputPacker files(JobSource source, InputPacker.Filter filter, Output output)
       throws IOException, RefusedJob {
     NativeSha256.install();
-    InputPacker inputs = source.inputs(filter, output);
+    return source.inputs(filter, output);
+  }
+
+  /** Gives their jobs by their names, in order. See {@link GridClient#addResult}. */
+  Map<String, Hash> addResults(
+      InputPacker inputs, GridClient client, Lookup lookup, List<Hash> awaited) throws IOException {
+    Map<String, Hash> jobs = new TreeMap<>();
     for (Map.Entry<String, String> result : resultsByName().entrySet()) {
-      client.addResult(inputs, result.getKey(), lookup.resolve(result.getValue()), awaited);
+      Hash job = lookup.resolve(result.getValue());
+      client.addResult(inputs, result.getKey(), job, awaited);
+      jobs.put(result.getKey(), job);
     }
-    return inputs;
+    return jobs;
   }
 
   private Map<String, String> resultsByName() {

@@ -17,6 +17,7 @@ import quarry.cli.Problem;
 import quarry.cli.Startup;
 import quarry.core.client.JobStatus;
 import quarry.model.Hash;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
@@ -130,12 +131,12 @@ public final class SubmitCommand implements Callable<Integer> {
     boolean isGiven = resume == null || source.isGiven() || settings.hasInputs();
     List<Hash> awaited =
         resume != null && settings.hasInputs() ? client.awaitedBy(resume) : List.of();
-    JobPackage job =
-        isGiven
-            ? source.prepare(
-                settings.inputs(source, _ -> true, client, client::resolve, awaited, output),
-                output)
-            : null;
+    JobPackage job = null;
+    if (isGiven) {
+      InputPacker inputs = settings.files(source, _ -> true, output);
+      settings.addResults(inputs, client, client::resolve, awaited);
+      job = source.prepare(inputs, output);
+    }
     client.deduct(Startup.elapsed());
     Draft draft = options.draft(job, client);
     long bytes = draft.body().getCode().getSize() + draft.body().getInputTree().getBytes();

@@ -1,5 +1,6 @@
 package quarry.cli.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -27,6 +28,9 @@ import quarry.cli.TableOptions;
 import quarry.core.client.JobStatus;
 import quarry.core.job.Job;
 import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.model.Malformed;
+import quarry.model.inputs.InputPacker;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
@@ -90,20 +94,11 @@ public final class SweepCommand implements Callable<Integer> {
         SweepTable table = new SweepTable(tableFile, folder.table, tableOptions, cellOptions)) {
       client.warm();
       int collusion = requireNonNullElse(options.collusion(), Draft.DEFAULT_COLLUSION);
-      EarlierRows earlier = new EarlierRows(outputFile, collusion, client, output);
-      JobPackage job =
-          source.prepareSweep(
-              settings.inputs(
-                  source,
-                  file -> !folder.owns(file),
-                  client,
-                  it -> folder.input(it, client.resolve(it)),
-                  folder.awaited(),
-                  output),
-              table,
-              earlier,
-              folder.tasks,
-              output);
+      InputPacker inputs = settings.files(source, file -> !folder.owns(file), output);
+      EarlierRows earlier =
+          new EarlierRows(
+              outputFile, addResults(inputs, folder, client), collusion, client, output);
+      JobPackage job = source.prepareSweep(inputs, table, earlier, folder.tasks, output);
       output.note(table.inWords() + " This is " + job.title() + ".");
       earlier.tell();
       client.deduct(Startup.elapsed());
@@ -118,6 +113,24 @@ public final class SweepCommand implements Callable<Integer> {
     } catch (CsvParseException e) {
       throw Spreadsheet.badQuotes(tableFile, e);
     }
+  }
+
+  /**
+   * Gives what stands for all the inputs. That has a result's job, and not its place in the tree,
+   * which changes when that job ends.
+   */
+  private Hash addResults(InputPacker files, SweepFolder folder, GridClient client)
+      throws IOException, RefusedJob {
+    Hasher all = Hasher.of("sweep inputs 1");
+    try (ProgressBar bar = new ProgressBar("Reading", output)) {
+      all.add(files.pack(bar).tree());
+    } catch (Malformed changed) {
+      throw new RefusedJob(String.valueOf(changed.getMessage()));
+    }
+    settings
+        .addResults(files, client, it -> folder.input(it, client.resolve(it)), folder.awaited())
+        .forEach((name, job) -> all.add(name.getBytes(UTF_8)).add(job));
+    return all.hash();
   }
 
   /** The output may lie among the job's files, but may replace only an earlier output there. */

@@ -87,7 +87,9 @@ public record PartialResult(
     object.put("id", status.chain().id().hex());
     object.put("state", JobJson.state(status.chain().state()));
     Map<String, @Nullable Object> result = JobJson.result(status, _ -> null);
-    result.keySet().retainAll(List.of("error", "path", "collusion", "convicted"));
+    result
+        .keySet()
+        .retainAll(List.of("error", "path", "collusion", "convicted", "stopped_by", "stop_reason"));
     object.putAll(result);
     object.put("assurance", JobJson.assurance(status.chain()));
     if (status.notFinal() != null) {

@@ -67,7 +67,7 @@ public final class Sweep {
     /**
      * Is asked once for each row, in order. Gives the encoded value, or null if the row must run.
      *
-     * @param row stands for the task, the code, the inputs and the runtime
+     * @param row stands for the task, the code and the runtime, but not for the inputs
      */
     @Nullable ByteString valueOf(Hash row) throws IOException;
   }
@@ -181,8 +181,7 @@ public final class Sweep {
     double work = 0;
     String first = "";
     String runtime = JobPackage.runtimeOf(jar);
-    Hash scope =
-        Hasher.of("sweep 1").add(jar).add(runtime.getBytes(UTF_8)).add(inputs.tree()).hash();
+    Hash scope = Hasher.of("sweep 1").add(jar).add(runtime.getBytes(UTF_8)).hash();
     while (table.rows().hasNext()) {
       if (tasks.count() == MAX_ROWS) {
         throw new RefusedJob("a sweep has at most 10 million rows");
