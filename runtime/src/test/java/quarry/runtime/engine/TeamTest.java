@@ -409,7 +409,12 @@ class TeamTest {
 
   private static Set<Integer> termsToldTo(Squad.Worker hand) {
     Set<Integer> terms = ConcurrentHashMap.newKeySet();
-    hand.ear = note -> terms.add(note.getTerm());
+    hand.ear =
+        note -> {
+          if (note.hasBrief()) {
+            terms.add(note.getTerm());
+          }
+        };
     return terms;
   }
 

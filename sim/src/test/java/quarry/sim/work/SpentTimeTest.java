@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.wire.Message;
 import quarry.wire.Progress;
 
 /** What keepers say of a job's CPU time and waits, against what the simulated workers did. */
@@ -74,6 +76,31 @@ class SpentTimeTest {
     assertTrueTotal(grid, order);
   }
 
+  /** The simulator's other liars send no counts. */
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, Long.MIN_VALUE, -1})
+  void falseCountsOverflowNoTotal(long micros) {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS));
+    AtomicInteger lies = new AtomicInteger();
+    grid.hosts()
+        .getLast()
+        .machine()
+        .wrap(env ->
+            env.withNetwork(
+                env.network()
+                    .sendingBy((to, truth) -> {
+                      Message told = withCounts(truth, micros);
+                      lies.addAndGet(told.equals(truth) ? 0 : 1);
+                      env.network().send(to, told);
+                    })));
+    Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1024, 200), 1);
+
+    assertThat(grid.finish(120_000)).isTrue();
+    assertThat(lies).hasValueGreaterThan(10);
+    assertThat(grid.report("counts").violations()).isEmpty();
+    assertThat(order.chain().account().getProgress().getSpentMicros()).isBetween(1L, 1L << 55);
+  }
+
   @Test
   void aLongTasksTimeShowsWhileItRuns() {
     Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
@@ -123,6 +150,15 @@ class SpentTimeTest {
         .filteredOn(it -> words.isEmpty() ? it.isEmpty() : it.contains(words) && !it.contains(";"))
         .as("%s", reasons)
         .hasSizeGreaterThanOrEqualTo(18);
+  }
+
+  private static Message withCounts(Message truth, long micros) {
+    Message.Builder told = truth.toBuilder();
+    if (truth.hasWork()) {
+      told.getWorkBuilder().getSpentBuilderList().forEach(it -> it.setMicros(micros));
+      told.getWorkBuilder().getTotalsBuilderList().forEach(it -> it.setMicros(micros));
+    }
+    return told.build();
   }
 
   private static void assertTrueTotal(Grid grid, Order order) {
