@@ -3,14 +3,14 @@
 A model that wrote none of these changes read every test, test helper, simulated liar, audit file and scenario that lost or changed a line after d606c8d3, and some older changes that
 [the first](changed-tests-0.6.md) and [the second review](changed-tests-after-warrants.md) had not named. It then read the riskiest new code. Verdicts come from reading, unless a row gives a figure.
 
-It passed over files that only gained lines, and over 65 in which only a package or an import changed when `keepers` was split.
+It skipped files that only gained lines, and 65 in which only a package or an import changed when `keepers` was split.
 
 ## Weaker
 
 | File | What was lost | Restored |
 |---|---|---|
 | `FewStartsTest` | `sharesAreEvenedOut...` allows 80 starts of workers where it allowed 64, since 54b46ed8 gave paused steps their old turns back. It gained two seeds. The three now take 75, 61 and 64, so the old seed misses the old limit by 11 | No. The product starts more workers than it did. The test's later changes only share a helper |
-| `Liar` | It takes the counts of CPU time off a liar's messages, so no simulated lie, and no garbling, reached `CpuMeter` | For overflows, by `SpentTimeTest.falseCountsOverflowNoTotal` |
+| `Liar` | It takes the counts of CPU time off a liar's messages, so no simulated lie, and no garbling, reached `CpuMeter` | For overflows, by `SpentTimeTest.falseCountsOverflowNoTotal`. Two of its three cases fail without the bounds |
 | `CaughtCheatTest` (0e71fd51) | Its expected failure now has a liar that spoils a few tasks, where it spoilt some dozen. Nothing watches the larger case, which escaped about once in a hundred seeds | No. Neither case was enforced, and the test that passes is unchanged |
 | `TeamTest` | `anAuditFinds...` counted the terms of all notes to a hand, where it had counted those of briefs | Yes. Its other changes are below |
 | `sweeps.py`, against 4aa4c998 | An unfinished rerun is judged by its new rows, and nothing checks that the earlier output is still whole. Status 1 counts as done only with a report that says so | No |
