@@ -12,6 +12,7 @@ Every run since `audit local` failed in CI. Each had eight cores of a busy virtu
 | default, beside builds and tests | 4f6a402b | 17516 | **Failed,** in six ways that are listed below. 1,830 of 1,831 jobs ended rightly |
 | `--mix programs workers blackout`, on 8 peers | ed5e26d2 | 8432 | **Failed.** All 59 jobs ended rightly. Six answers were late. It shared its cores with the next row and two builds |
 | `--mix python workers blackout`, on 8 peers | ed5e26d2 | 17585 | **Failed.** 38 of 42 jobs ended rightly, and the rest were still making progress. Nine answers were late |
+| liar | 56836468 | 28637 | **Failed.** All 996 jobs ended rightly. A damaged peer refused four connections, and 2 MiB of inputs got "no answer" after 14.0 s in `shutdown`, with six of seven receipts. That was not traced. The liar was weaker than it has been since 68c5f176 |
 
 No run gave a wrong value.
 
