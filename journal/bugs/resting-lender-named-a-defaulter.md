@@ -1,4 +1,4 @@
-# An honest lender was named a defaulter
+# An honest lender was named a defaulter (open)
 
 **How it showed.** `WarrantsTest.aMembersMachinesPassDemandsOn` expects no overdue warrant among honest peers. It held on its own seed, and failed on three of seven others.
 
@@ -6,6 +6,7 @@
 
 **Cause,** on the one seed that was traced. For 1.3 s a lender had no lender of its own that waited, so it could not pass a demand on, and rested. Its holder took the silence for a default. The cost is small: two round trips for each of that member's loans, until the warrant comes.
 
-**Fix.** A lender that rests gets the lesser mark of an evasion, and is asked afresh once it wakes. The loan rests meanwhile, as before. A liar gains nothing new, since it already got that treatment by resting and blaming any other member.
+**Fix.** Taken back. In eddf4b7d and 8c6c6894, a lender that rests got the lesser mark of an evasion, and was asked afresh once it woke. That mended the traced case.
+But on seed 11 of `WaitReasonsTest.noFaultLeavesAWaitUnexplained` a job then stood still for 7.7 s with no reason given, which was not traced.
 
-**Test.** That case failed before the fix and passes with it. Its trigger still comes from its seed.
+The first test also fails in a second way, with or without that change: a root that only one keeper claims after it has spawned counts as unwarranted.

@@ -263,8 +263,6 @@ final class Warrant {
       timer = env.clock().after(RETRY_MS, this::review);
     } else if (isOverdue && start == null) {
       lapse(open.lender);
-      // A lender that rests is asked afresh once it wakes. The loan rests until it has answered.
-      demand = lenders.isEmpty() ? null : open;
     }
   }
 
@@ -302,14 +300,13 @@ final class Warrant {
   }
 
   private void lapse(long lender) {
-    // An honest lender rests while it blames another, or has no lender of its own. One that does
-    // so early is still marked.
-    boolean lenderRests = holding.claims.awaiting().isEmpty();
-    if (lenderRests && !isLacking()) {
+    // An honest lender rests while it blames another. One that does so early is still marked.
+    boolean blamesAnother = heardDefaulter != 0 && holding.claims.awaiting().isEmpty();
+    if (blamesAnother && !isLacking()) {
       records.evaded(lender);
     }
     lackingMs = Math.min(lackingMs, env.clock().nowMs());
-    if (defaulter == 0 && !lenderRests) {
+    if (defaulter == 0 && !blamesAnother) {
       env.monitor().count("loans_unwarranted", 1);
       defaulter = lender;
       records.defaulted(lender);
