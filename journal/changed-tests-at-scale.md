@@ -40,7 +40,8 @@ It skipped files that only gained lines, and 65 in which only a package or an im
 | `LabPeer` | Stricter | Its liars now announce their protocol, and so draw coworkers. Earlier audits with `--liars` had weaker ones than was meant |
 | `Share` | No measure changed | A share that is done can be told to leave early. If that is done too soon, other shares lose its peers |
 | `FleetFigures`, `FleetRun`, `JobFates`, `Progress` | No measure changed | They also print figures on the way. The last report is made as before |
-| `SimDisk`, `Glossary` | As strict | Rows are shared in another way. Signatures are metered at their full size |
+| `Glossary`, `Link` | Follow the product | They take off what `Echoes` saves, with signatures at their full size |
+| `SimDisk`, `SimHeap`, `SimWorkers`, `Machine`, `World`, `Links`, `TrafficKinds` | As strict | They share rows in another way, or do the same faster |
 
 ## As strict, or stricter: older changes
 
@@ -81,6 +82,5 @@ Reading found no wrong value and no loss.
 - **Results in Python.** The decoder gives only numbers, texts, lists and ordered maps, so the text is the same on every peer.
 - **`Echoes`.** A packet is restored to at most 16 KiB, and copies only what it has had. Only a link that has agreed on protocol 6 sends one. No peer of 0.5.0 was run.
 - **`FoldedItems`** inflates only what it deflated, and charges an asker for the whole size. **A specimen's refund** is at most what that trial was charged.
-- **A lender that rests** at a warrant's deadline gets a mark in place of a default. A liar had the same by naming any defaulter.
 
 Not read: the rewritten limits of an upload beyond their diff, pledges by speed, the bulletins' new field, and the page.
