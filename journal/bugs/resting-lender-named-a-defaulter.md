@@ -9,4 +9,5 @@
 **Fix.** Taken back. In eddf4b7d and 8c6c6894, a lender that rests got the lesser mark of an evasion, and was asked afresh once it woke. That mended the traced case.
 But on seed 11 of `WaitReasonsTest.noFaultLeavesAWaitUnexplained` a job then stood still for 7.7 s with no reason given, which was not traced.
 
-The first test also fails in a second way, with or without that change: a root that only one keeper claims after it has spawned counts as unwarranted.
+**A second cause is mended.** A root waited a minute for its checks, and so got backups until each keeper had three loans. One keeper lent a fourth, which the others had no room to follow.
+Its holder had only one keeper's claim, and named that keeper a defaulter. A keeper now offers idle cores no such fourth loan. The same test failed without that, on its own seed.

@@ -405,6 +405,11 @@ final class KeptRoot implements LendableTask, Offering {
         now == BackupDeadline.Due.AN_IDLE_CORE
             && 1000 * pace(0).stepMs() >= Timings.LONG_CHECK_MICROS
             && rank() > 0;
+    // The other keepers have no room to follow one more backup, so it would get no warrant.
+    leavesIt |=
+        now == BackupDeadline.Due.AN_IDLE_CORE
+            && lending.isFull()
+            && lending.loans().stream().anyMatch(it -> it.hasSpawned() || it.isChecking());
     due = holders.review() || leavesIt ? BackupDeadline.Due.NOTHING : now;
     if (hasHolderOnTime()) {
       turn.end();
