@@ -426,7 +426,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A name gave an older job's value if two machines' clocks differed](names-and-two-clocks.md)
 - [Joins with a function nested only 50,000 deep](narrow-joins-count-twice.md)
 - [Needless loans slowed a job to the pace of one peer](needless-loans-crowd-a-job-out.md)
-- [A needless loop or tree holds up the failure to its left (open)](needless-loop-holds-up-a-failure.md)
+- [A needless loop or tree holds up the failure to its left](needless-loop-holds-up-a-failure.md)
 - [Newcomers took no copy of a result that ended while dates were behind](newcomers-refuse-backdated-results.md)
 - [Seconds at the limit of processes broke a peer until it restarted](no-new-thread.md)
 - [A grid of one member showed no finished parts](no-parts-on-a-grid-of-one.md)
@@ -560,3 +560,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Submissions queued for the one process that starts jobs](submissions-queue-to-start.md)
 - [A result in doubt came with status 0](suspect-results-passed-for-good.md)
 - [A sweep misread and emptied its own output](sweep-spoils-its-own-output.md)
+- [A reading of homes never ended](a-reading-never-ends.md)
+- [Python said "busy" of a job that ran](python-says-busy-after-a-broken-try.md)
+- [An honest lender was named a defaulter (open)](resting-lender-named-a-defaulter.md)
+- [A holder sat on the task left of a needless tree](sitter-beside-a-needless-tree.md)
+- [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
+- [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
