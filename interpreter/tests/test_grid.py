@@ -133,7 +133,7 @@ class GridTest(JobCase):
         def second():
             return input_result("first"), input_result("java")
 
-        java = Path(self.enterContext(tempfile.TemporaryDirectory())) / "J.java"
+        java = self.folder({}) / "J.java"
         java.write_text(
             "import quarry.api.*; import java.util.*; public record J() implements Task<Object> {"
             " public Step<Object> run() { return Step.done(Arrays.asList(new double[] {1e-9, -0.0},"
