@@ -248,7 +248,7 @@ final class FirstCommitteeSearch {
             .toList();
     return busy.toBuilder()
         .setReason(
-            "the job needs keepers of %d different members, and only %d have room for it. The machine of %s has none: ask its volunteer for more disk, or the operator for more members"
+            "the job needs keepers of %d different members, and only %d have room for it. The disk is full on the machine of %s: ask for more disk there, or the operator for more members"
                 .formatted(
                     faultTolerance.size(),
                     candidates.size() - refusals.size(),
