@@ -12,7 +12,7 @@ Every run since `audit local` failed in CI. Each had eight cores of a busy virtu
 | default, beside builds and tests | 4f6a402b | 17516 | **Failed,** in six ways that are listed below. 1,830 of 1,831 jobs ended rightly |
 | `--mix programs workers blackout`, on 8 peers | ed5e26d2 | 8432 | **Failed.** All 59 jobs ended rightly. Six answers were late. It shared its cores with the next row and two builds |
 | `--mix python workers blackout`, on 8 peers | ed5e26d2 | 17585 | **Failed.** 38 of 42 jobs ended rightly, and the rest were still making progress. Nine answers were late |
-| liar | 56836468 | 28637 | **Failed.** All 996 jobs ended rightly. A damaged peer refused four connections, and 2 MiB of inputs got "no answer" after 14.0 s in `shutdown`, with six of seven receipts. That was not traced. The liar was weaker than it has been since 68c5f176 |
+| liar | 56836468 | 28637 | **Failed.** All 996 jobs ended rightly. A damaged peer refused four connections, and 2 MiB of inputs got "no answer" after 14.0 s in `shutdown`, with six of seven receipts, [just after all peers had restarted](bugs/waiting-counted-as-carrying.md#after-a-restart-of-the-whole-grid). The liar was weaker than it has been since 68c5f176 |
 
 No run gave a wrong value.
 
@@ -25,7 +25,7 @@ No run gave a wrong value.
 | `late`, 13.7 s | [Waiting counted as carrying](bugs/waiting-counted-as-carrying.md) | Fixed |
 | `late`, 10.0 and 11.0 s | A command while twelve peers started, and 3 MiB while two keepers were replaced | Open |
 | `silence`, six calls | A peer found damage in its database half a minute after its start, and closed its HTTP port for 2 s while it reopened | Open, as in 0.5.0 |
-| `lost` | A job at f = 2 had eleven keepers among twelve peers. It was saved as two were destroyed, and two more pairs went 16 and 41 s later. It is stranded, and gives the right value as not final | Open, and not traced |
+| `lost` | A job at f = 2 had eleven keepers among twelve peers. It was saved as two were destroyed, and two more pairs went 16 and 41 s later. It is stranded, and gives the right value as not final | Open. [Five of its seats were lost before any heir came](bugs/stranded-on-starved-cores.md) |
 | `unmet`, P58 | A job with 40 MiB of inputs was still making progress after its 90 s | Open. Tests ran beside it |
 
 ## Small jobs under every fault

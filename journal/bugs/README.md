@@ -566,3 +566,5 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A holder sat on the task left of a needless tree](sitter-beside-a-needless-tree.md)
 - [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
+- [One false hint cancels finished parts of a round (open)](false-hint-cancels-a-round.md)
+- [A job's keepers were not replaced on starved cores (open)](stranded-on-starved-cores.md)

@@ -23,3 +23,14 @@
 **What failed.** Taking the time back whenever receipts were lacking gave 8.5 s in nearly every case, but "no answer" where two lost keepers were about to be replaced. Counting copying only when bytes are seen to move broke a rush of uploads on quick links.
 
 **What stays.** While a quorum replaces lost keepers, the answer may take the time of the upload on top of the ten seconds. The promise allows that, and the audit does not for its clients' inputs of up to 9 MiB.
+
+## After a restart of the whole grid
+
+With those fixes, 2 MiB still got "no answer" after 14.0 s, with six of seven receipts (the liar line, seed 28637). It was a retry, sent within 2 s of the start of all twelve honest peers, on full cores.
+In those seconds other submissions reached only four to six members. The next retry, 3 s after the answer, was saved in 0.3 s.
+
+The replies were not recorded, so the cause is by reading. Six receipts are a quorum, so the client takes no time back. `SaveInquiry.isCopying` counts every keeper that has the record and has given no receipt as copying, whether or not it lacks any bytes.
+That includes a slow one, a liar, and one that is catching up after its restart. The client then allows up to 4.1 s for the second MiB, on top of its 8.5 s and up to 1 s for starting.
+That makes 13.6 s, and slow requests add to it. The promise allows only the time of carrying, so this is open.
+
+The proposed fix is that a keeper's answer says whether it still lacks bytes, and that only such keepers count as copying. Its test would withhold two keepers' receipts once they have all of 2 MiB, and expect an answer in ten seconds.
