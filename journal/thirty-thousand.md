@@ -31,6 +31,9 @@ While 10,000 filled, there were two offers to idle peers for three dials, and ni
 | Full threads: 1,024 links; 4,096 | 140; 45 | 121; 33 | 31; 26 |
 | Goodput | 0.27; 0.31 | 0.28; 0.35 | 0.28; 0.34 |
 
+**10,000 peers congest without a cut too,** in a run with two minutes of load and seed 2, whose liars therefore begin five times as fast. With 77 convictions and the bell, goodput fell to 0.31 and the dozen were full.
+It was stopped 22 s after the load, with 63 jobs whose cancellation had not yet come through. That was not traced.
+
 **The drain at 3,000 waits for the keepers.** In a run of `fae220a6`, the trees had done all their work about 85 s after the load. 165 s later, twelve were still [held for disputes](quarantine.md), most of them far into the limit of eight steps, or 320 s.
 All 272 open disputes were notices of late checks that nobody had dropped, a quarter of them from liars. The keepers were running those items themselves, on their own few cores. Why the honest notices stayed was not traced.
 Recalls and repairs follow that wait. In the later run, one laptop that held the top of a repaired job was sent recalls over and over, and verified each anew, and its ready tasks waited 13 s.
