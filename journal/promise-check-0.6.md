@@ -40,3 +40,5 @@ Eleven peers, of which one lies, get three to six jobs a second from five resear
 | 16 faults in pairs, and the liar | 0.96 s | 0.21 s, 3.8 s | 1.3 s, 48 s |
 
 The aim was 5 s. The slowest jobs were not profiled. The peers themselves used 360 s of CPU in the last phase, and their workers 170 s.
+
+A later `audit local`, on 32 cores at 3b902f14, failed: [a deep value could not be read over HTTP](bugs/deep-value-overflows-the-peer.md).

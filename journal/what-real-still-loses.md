@@ -59,7 +59,7 @@ Separate runs differ by a tenth, which hid these gains before. Here two peers of
 | A peer's JVM | Like events | Compiling in a minute, s | Kept |
 |---|---|---|---|
 | inlines methods of 10 bytes | 1.00 | 3.0 | |
-| **inlines 35, as is usual** | 0.86 | 4.3 | yes |
+| **inlines 35, as is usual** | 0.86 | 4.3 | at first. [It overflowed the stack](bugs/deep-value-overflows-the-peer.md), and was taken back |
 | 22 | 0.91 | 3.5 | |
 | 35, and compiles 3 times sooner | 0.84 | 4.9 | |
 | 35, and 5 times later; 20 times later | 1.01; 1.18 | 2.9; 1.8 | |

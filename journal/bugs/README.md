@@ -568,3 +568,4 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
 - [One false hint cancels finished parts of a round (open)](false-hint-cancels-a-round.md)
 - [A job's keepers were not replaced on starved cores (open)](stranded-on-starved-cores.md)
+- [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)

@@ -150,6 +150,20 @@ class ClientTest(GridCase):
         self.assertEqual(n, 99)
         self.assertLess(tracemalloc.get_traced_memory()[1], 16 << 20)
 
+    def test_the_deepest_value_is_read_once_the_peer_has_compiled_its_reader(self):
+        source = self.scratch / "Deep.java"
+        source.write_text("""import quarry.api.*; import java.util.*;
+            public record Deep(int n) implements Task<Object> {
+              public Step<Object> run() {
+                Object value = 1;
+                for (int i = 0; i < n; i++) value = new ArrayList<>(List.of(value));
+                return Step.done(value);
+              }
+            }""")
+        saved = self.client.submit(source, 398).id
+        for _ in range(20):
+            self.assertEqual(str(value_of(self.client.job(saved))), "[" * 398 + "1" + "]" * 398)
+
     def test_map_names_a_bad_row_and_raises_a_failed_one(self):
         with self.assertRaisesRegex(quarry.Refused, "row 1: Logistic's parameter rate"):
             self.client.map(LOGISTIC, [(2, 9), ("x", 9)])
