@@ -178,24 +178,24 @@ public final class Certifier {
   }
 
   /** A small job is not held up by the checks of large ones. */
-  public boolean isFarAhead(JobQueue account) {
-    return isSmall(account) ? isFull(account) : isFarAheadFor(account);
+  public boolean isFarAhead(JobQueue jobQueue) {
+    return isSmall(jobQueue) ? isFull(jobQueue) : isFarAheadFor(jobQueue);
   }
 
   /** Whether the job's next batch must wait for earlier ones. */
-  public boolean isFull(JobQueue account) {
-    return isOver(isSmall(account) ? 2 * MAX_BATCHES : MAX_BATCHES, account);
+  public boolean isFull(JobQueue jobQueue) {
+    return isOver(isSmall(jobQueue) ? 2 * MAX_BATCHES : MAX_BATCHES, jobQueue);
   }
 
-  public boolean isChecking(JobQueue account) {
-    return inquiries.values().stream().anyMatch(inquiry -> inquiry.account == account);
+  public boolean isChecking(JobQueue jobQueue) {
+    return inquiries.values().stream().anyMatch(inquiry -> inquiry.jobQueue == jobQueue);
   }
 
   /** Why one of the job's batches has waited far longer than it takes, or empty. */
-  public String waitReason(JobQueue account) {
+  public String waitReason(JobQueue jobQueue) {
     for (VoteCollector inquiry : inquiries.values()) {
       long waitedMs = env.clock().nowMs() - inquiry.sinceMs;
-      if (inquiry.account == account
+      if (inquiry.jobQueue == jobQueue
           && inquiry.purpose != VoteCollector.Purpose.DISPUTE
           && waitedMs > Timings.EXPLAIN_MS + (inquiry.hasChecker() ? inquiry.micros / 1000 : 0)) {
         if (inquiry.isUnfetched()) {
@@ -205,8 +205,8 @@ public final class Certifier {
             ? "finished work has waited %d s for its check".formatted(waitedMs / 1000)
             : "finished work needs checks by %d other %s, and too few have a core to give"
                 .formatted(
-                    Math.max(1, account.job().collusion()),
-                    account.job().collusion() > 1 ? "members" : "member");
+                    Math.max(1, jobQueue.job().collusion()),
+                    jobQueue.job().collusion() > 1 ? "members" : "member");
       }
     }
     return "";
@@ -227,7 +227,7 @@ public final class Certifier {
   public void doubt() {
     dissents.dropSettled();
     inquiries.values().stream()
-        .map(inquiry -> inquiry.account)
+        .map(inquiry -> inquiry.jobQueue)
         .distinct()
         .map(JobQueue::job)
         .filter(this::hasConvictedMost)
@@ -387,8 +387,8 @@ public final class Certifier {
     env.monitor().count("checks_batches", 1);
     env.monitor().count("checks_batches_ms", env.clock().nowMs() - inquiry.sinceMs);
     tally(inquiry, -1);
-    library.close(inquiry.account.job());
-    scheduler.close(inquiry.account);
+    library.close(inquiry.jobQueue.job());
+    scheduler.close(inquiry.jobQueue);
   }
 
   void start(Job job, List<PendingClaim> questions, VoteCollector.Purpose purpose, Identity party) {
@@ -408,28 +408,28 @@ public final class Certifier {
     return scheduler.idleSlots() == 0;
   }
 
-  private boolean isFarAheadFor(@Nullable JobQueue account) {
-    return isOver(MAX_BATCHES, account)
-        || (isOver(AHEAD_BATCHES, account)
-            && (isOver(AHEAD_BATCHES_IF_DIVIDED, account) || !decks.matcher().isGridDivided())
-            && inTheWayOf(account).mapToLong(inquiry -> inquiry.micros).sum()
+  private boolean isFarAheadFor(@Nullable JobQueue jobQueue) {
+    return isOver(MAX_BATCHES, jobQueue)
+        || (isOver(AHEAD_BATCHES, jobQueue)
+            && (isOver(AHEAD_BATCHES_IF_DIVIDED, jobQueue) || !decks.matcher().isGridDivided())
+            && inTheWayOf(jobQueue).mapToLong(inquiry -> inquiry.micros).sum()
                 > AHEAD_MICROS * scheduler.slots().count());
   }
 
-  private boolean isOver(int batchesPerSlot, @Nullable JobQueue account) {
+  private boolean isOver(int batchesPerSlot, @Nullable JobQueue jobQueue) {
     long most = (long) batchesPerSlot * Math.max(1, scheduler.slots().count());
-    return inquiries.size() > most && inTheWayOf(account).count() > most;
+    return inquiries.size() > most && inTheWayOf(jobQueue).count() > most;
   }
 
   /** A job that finds no checkers holds only itself back. */
-  private Stream<VoteCollector> inTheWayOf(@Nullable JobQueue account) {
+  private Stream<VoteCollector> inTheWayOf(@Nullable JobQueue jobQueue) {
     return inquiries.values().stream()
         .filter(it -> it.purpose != VoteCollector.Purpose.DISPUTE)
-        .filter(it -> it.account == account || !it.isStranded());
+        .filter(it -> it.jobQueue == jobQueue || !it.isStranded());
   }
 
-  private boolean isSmall(JobQueue account) {
-    return scheduler.slots().hasHeadStart(account.job().owner(), account.attainedMicros());
+  private boolean isSmall(JobQueue jobQueue) {
+    return scheduler.slots().hasHeadStart(jobQueue.job().owner(), jobQueue.attainedMicros());
   }
 
   private void checkInvariants() {

@@ -166,7 +166,7 @@ public final class Checker {
     long nowMs = env.clock().nowMs();
     for (Batch batch : List.copyOf(batches.values())) {
       if (batch.evaluations.stream()
-          .noneMatch(it -> it.turn != null && it.turn.ranMs(nowMs) >= ranMs)) {
+          .noneMatch(it -> it.queuedStep != null && it.queuedStep.ranMs(nowMs) >= ranMs)) {
         batch.refuse();
       }
     }
@@ -313,7 +313,7 @@ public final class Checker {
 
   /** The same, with those that are queued. */
   private long turnsOf(OwnerId owner) {
-    return evaluationsOf(owner).filter(it -> it.turn != null).count();
+    return evaluationsOf(owner).filter(it -> it.queuedStep != null).count();
   }
 
   private Stream<Evaluation> evaluationsOf(OwnerId owner) {
@@ -361,7 +361,7 @@ public final class Checker {
     final Map<Evaluation, Optional<Fact>> found = new HashMap<>();
     final Map<Evaluation, Clock.Timer> held = new LinkedHashMap<>(0);
     final Set<Evaluation> followers = new HashSet<>(0);
-    final JobQueue account;
+    final JobQueue jobQueue;
     final long bytes;
 
     /**
@@ -406,8 +406,8 @@ public final class Checker {
             job, Items.payloads(entry.getItem()), from.peer(), request.getStockList());
       }
       order = env.clock().nowMs() + microsLeft / 1000;
-      account = scheduler.open(job);
-      account.attained(request.getAttainedMicros());
+      jobQueue = scheduler.open(job);
+      jobQueue.attained(request.getAttainedMicros());
     }
 
     @Override
@@ -464,11 +464,11 @@ public final class Checker {
         return;
       }
       for (Evaluation evaluation : evaluations) {
-        if (evaluation.turn != null) {
-          spareCheckCapacity.review(owner, evaluation.turn);
-          prepaidMicros += longCheckSteps.review(owner, evaluation.turn);
+        if (evaluation.queuedStep != null) {
+          spareCheckCapacity.review(owner, evaluation.queuedStep);
+          prepaidMicros += longCheckSteps.review(owner, evaluation.queuedStep);
           memoryHeavyChecks.review(
-              owner, job, evaluation.turn, evictions, micros -> evicted(evaluation, micros));
+              owner, job, evaluation.queuedStep, evictions, micros -> evicted(evaluation, micros));
         }
       }
       if (longCheckSteps.has(owner)) {
@@ -521,20 +521,20 @@ public final class Checker {
       }
       // Many short items are a long check, which has no claim to the express lane.
       long expectedMicros = Math.max(micros, microsLeft - evaluation.cpuMicros);
-      QueuedStep turn =
+      QueuedStep queuedStep =
           new QueuedStep(
-              account, QueuedStep.Kind.CHECK, order, expectedMicros, payloads, evaluation);
+              jobQueue, QueuedStep.Kind.CHECK, order, expectedMicros, payloads, evaluation);
       if (delayMs > 0) {
         hasUsedLeftovers = true;
         spareCheckCapacity.confine(
             job,
-            turn,
+            queuedStep,
             () -> {
               hasLostLeftovers = true;
               evaluation.queue();
             });
       }
-      evaluation.turn = scheduler.queue(turn);
+      evaluation.queuedStep = scheduler.queue(queuedStep);
     }
 
     /** A step that was queued with no room for it would evict the one before. */
@@ -643,9 +643,9 @@ public final class Checker {
 
     /** Takes a step that has not started out of the queue, until its owner has time again. */
     void holdBack(Evaluation evaluation) {
-      QueuedStep turn = evaluation.turn;
-      if (turn != null && !turn.isRunning()) {
-        scheduler.cancel(turn);
+      QueuedStep queuedStep = evaluation.queuedStep;
+      if (queuedStep != null && !queuedStep.isRunning()) {
+        scheduler.cancel(queuedStep);
         evaluation.queue();
       }
     }
@@ -674,13 +674,13 @@ public final class Checker {
       if (batches.remove(key, this)) {
         asking.cancel();
         for (Evaluation evaluation : evaluations) {
-          QueuedStep turn = evaluation.turn;
-          if (turn != null) {
+          QueuedStep queuedStep = evaluation.queuedStep;
+          if (queuedStep != null) {
             // Or an owner could have every core for nothing, by withdrawing just before the end.
-            long micros = 1000 * turn.ranMs(env.clock().nowMs());
+            long micros = 1000 * queuedStep.ranMs(env.clock().nowMs());
             charge(micros);
             longestMicros = Math.max(longestMicros, micros);
-            scheduler.cancel(turn);
+            scheduler.cancel(queuedStep);
           }
         }
         if (agreed < evaluations.size() && longestMicros >= Timings.LONG_CHECK_MICROS) {
@@ -693,7 +693,7 @@ public final class Checker {
         } else {
           loadedJobs.close(job);
         }
-        scheduler.close(account);
+        scheduler.close(jobQueue);
         if (!hasCalledPanel) {
           key.over(false);
         }

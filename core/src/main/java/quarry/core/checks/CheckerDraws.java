@@ -63,22 +63,22 @@ final class CheckerDraws {
    * The first of the three in which a wanted peer has room. It is null if the batch {@code
    * mayWait}, and there are hosts to wait for.
    */
-  @Nullable CheckerDraw forCheck(JobQueue account, Predicate<Identity> wanted, boolean mayWait) {
-    Job job = account.job();
+  @Nullable CheckerDraw forCheck(JobQueue jobQueue, Predicate<Identity> wanted, boolean mayWait) {
+    Job job = jobQueue.job();
     if (!areStrangersCostly()) {
       return ofGrid(job);
     }
     int known = matcher().warmFor(job.owner()).size();
     CheckerDraw hosts = deck(job.owner().key(), job, () -> matcher().warmFor(job.owner()));
-    if (account.attainedMicros() >= strangerDueMicros.getOrDefault(job.id(), FEW_VOTERS_MICROS)
+    if (jobQueue.attainedMicros() >= strangerDueMicros.getOrDefault(job.id(), FEW_VOTERS_MICROS)
         && !(mayWait && known > job.collusion())
         && hosts.count(job.collusion() + 1, _ -> true) <= job.collusion()) {
-      strangerDueMicros.put(job.id(), 2 * account.attainedMicros());
+      strangerDueMicros.put(job.id(), 2 * jobQueue.attainedMicros());
       return ofGrid(job);
     }
     CheckerDraw own = deck(job.id(), job, () -> matcher().loadedFor(job));
     int doublings =
-        Long.SIZE - Long.numberOfLeadingZeros(account.attainedMicros() / FEW_VOTERS_MICROS);
+        Long.SIZE - Long.numberOfLeadingZeros(jobQueue.attainedMicros() / FEW_VOTERS_MICROS);
     int enough = Math.min(job.collusion() + doublings, ENOUGH_OF_A_JOB);
     if (matcher().loadedFor(job).size() >= enough && own.count(1, wanted) > 0) {
       return own;

@@ -64,7 +64,7 @@ final class Evaluation implements QueuedStep.Errand {
 
   long cpuMicros;
   long bytesFetched;
-  @Nullable QueuedStep turn;
+  @Nullable QueuedStep queuedStep;
 
   /** What this machine could not get, if that is why nothing was found. */
   @Nullable Payload lacks;
@@ -115,7 +115,7 @@ final class Evaluation implements QueuedStep.Errand {
   }
 
   void advance() {
-    turn = null;
+    queuedStep = null;
     StepOrder.Builder next;
     try {
       next = derivation.advance();
@@ -143,7 +143,7 @@ final class Evaluation implements QueuedStep.Errand {
   }
 
   void queue() {
-    turn = null;
+    queuedStep = null;
     // A host that claims too little time gets the express lane only until that is used up.
     long leftMicros = claimedMicros - cpuMicros;
     batch.queue(
@@ -170,7 +170,7 @@ final class Evaluation implements QueuedStep.Errand {
   }
 
   boolean isRunning() {
-    return turn != null && turn.isRunning();
+    return queuedStep != null && queuedStep.isRunning();
   }
 
   @Override
@@ -178,7 +178,7 @@ final class Evaluation implements QueuedStep.Errand {
     bytesFetched += fetched.bytes();
     if (!fetched.missing().isEmpty()) {
       lacks = fetched.missing().getFirst();
-      turn = null;
+      queuedStep = null;
       batch.found(this, null);
     }
   }
@@ -190,7 +190,7 @@ final class Evaluation implements QueuedStep.Errand {
 
   @Override
   public void done(StepReport report) {
-    turn = null;
+    queuedStep = null;
     cpuMicros += report.getCpuMicros();
     fuelLeft -= report.getFuel();
     fuelUsed += report.getFuel();

@@ -98,25 +98,26 @@ final class SpecimenRun implements Evaluation.Within {
   }
 
   private long ranMs() {
-    QueuedStep turn = evaluation.turn;
-    return evaluation.cpuMicros / 1000 + (turn == null ? 0 : turn.ranMs(env.clock().nowMs()));
+    QueuedStep queuedStep = evaluation.queuedStep;
+    return evaluation.cpuMicros / 1000
+        + (queuedStep == null ? 0 : queuedStep.ranMs(env.clock().nowMs()));
   }
 
   private void watch() {
-    QueuedStep turn = evaluation.turn;
+    QueuedStep queuedStep = evaluation.queuedStep;
     long nowMs = env.clock().nowMs();
-    long micros = turn == null ? 0 : 1000 * turn.ranMs(nowMs);
+    long micros = queuedStep == null ? 0 : 1000 * queuedStep.ranMs(nowMs);
     if (evaluation.cpuMicros + micros > 1000 * maxMs || nowMs - startedMs > PATIENCE * maxMs) {
-      if (turn != null) {
-        scheduler.cancel(turn);
+      if (queuedStep != null) {
+        scheduler.cancel(queuedStep);
       }
       evaluation.cpuMicros += micros;
       found(evaluation, null);
     } else {
       long leftMs = dueMs - (evaluation.cpuMicros + micros) / 1000;
       boolean yields = leftMs <= 0 || nowMs < yieldsUntilMs;
-      if (turn != null) {
-        scheduler.setSpare(turn, yields && turn.isRunning());
+      if (queuedStep != null) {
+        scheduler.setSpare(queuedStep, yields && queuedStep.isRunning());
       }
       long delayMs = Math.min(Math.clamp(leftMs, dueMs / 4, dueMs), Timings.SPECIMEN_POLL_MS);
       watch = yields ? env.clock().atTick(this::watch) : env.clock().after(delayMs, this::watch);
@@ -127,7 +128,7 @@ final class SpecimenRun implements Evaluation.Within {
   @Override
   public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
     long order = startedMs + Math.min(micros / 1000, maxMs);
-    evaluation.turn =
+    evaluation.queuedStep =
         scheduler.queue(
             new QueuedStep(jobQueue, QueuedStep.Kind.CHECK, order, micros, payloads, evaluation));
   }

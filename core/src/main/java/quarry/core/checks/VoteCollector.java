@@ -105,7 +105,7 @@ final class VoteCollector {
   }
 
   final long id;
-  final JobQueue account;
+  final JobQueue jobQueue;
   final Purpose purpose;
   final long sinceMs;
   final long micros;
@@ -141,13 +141,13 @@ final class VoteCollector {
   private int unfetched;
 
   VoteCollector(
-      Certifier certifier, JobQueue account, List<PendingClaim> questions, Purpose purpose) {
+      Certifier certifier, JobQueue jobQueue, List<PendingClaim> questions, Purpose purpose) {
     this.certifier = certifier;
-    this.account = account;
+    this.jobQueue = jobQueue;
     this.questions = new ArrayList<>(questions);
     this.purpose = purpose;
     env = certifier.env;
-    job = account.job();
+    job = jobQueue.job();
     id = env.random().nextLong();
     sinceMs = env.clock().nowMs();
     micros = micros(questions);
@@ -552,7 +552,7 @@ final class VoteCollector {
       next = certifier.decks.ofGrid(job);
     } else {
       boolean mayWait = isUnhurried() && env.clock().nowMs() < sinceMs + Timings.HOSTS_FIRST_MS;
-      next = certifier.decks.forCheck(account, this::isWanted, mayWait);
+      next = certifier.decks.forCheck(jobQueue, this::isWanted, mayWait);
     }
     if (next != null) {
       checkerDraw = next;
@@ -596,7 +596,7 @@ final class VoteCollector {
         .setMicros(openMicros)
         .setResearcher(job.owner().bytes())
         .setCollusion(job.collusion())
-        .setAttainedMicros(account.attainedMicros())
+        .setAttainedMicros(jobQueue.attainedMicros())
         .addAllLongSteps(Items.longSteps(open().stream().map(it -> it.item)));
     if (refusals >= FEW_REFUSALS && isStranger) {
       // No more than have refused, so a quick liar's odds at most double.
@@ -653,7 +653,7 @@ final class VoteCollector {
             .setSpareMs(pace().spareMs())
             .setSubmission(job.submission())
             .setDispute(purpose == Purpose.DISPUTE)
-            .setAttainedMicros(account.attainedMicros())
+            .setAttainedMicros(jobQueue.attainedMicros())
             .addAllStock(
                 certifier.payloads.stock(open.stream().flatMap(q -> q.payloads.stream()).toList()));
     if (bid.isOffer() && micros(open) >= Timings.LONG_CHECK_MICROS) {
@@ -687,7 +687,7 @@ final class VoteCollector {
   /** Whether a second checker would have little to run, and no data or large code to fetch. */
   private boolean isTiny() {
     return micros <= Timings.SMALL_BATCH_MICROS
-        && account.attainedMicros() <= Timings.BATCH_MICROS
+        && jobQueue.attainedMicros() <= Timings.BATCH_MICROS
         && job.collusion() > 0
         && purpose != Purpose.DISPUTE
         && (env.workers().tenants().startMs() == 0
@@ -698,7 +698,7 @@ final class VoteCollector {
 
   /** An audit holds its job's end up, and a panel's silence may be the first sign of a split. */
   private JobPace pace() {
-    return witnessed || purpose == Purpose.DISPUTE ? new JobPace(0) : account.pace();
+    return witnessed || purpose == Purpose.DISPUTE ? new JobPace(0) : jobQueue.pace();
   }
 
   private void wakeLater(long nowMs) {

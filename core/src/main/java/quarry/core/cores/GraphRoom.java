@@ -23,15 +23,15 @@ final class GraphRoom implements ValueRoom {
   /** A researcher leaves one byte free for the others, for so many that they hold. */
   private static final int HELD_PER_LEFT = 4;
 
-  private final Collection<JobQueue> accounts;
+  private final Collection<JobQueue> jobQueues;
   private final Heap heap;
   private final Standoffs standoffs;
   private final JobQueue asker;
 
-  /** {@code accounts} is a live view. */
-  GraphRoom(Collection<JobQueue> accounts, Heap heap, Standoffs standoffs, JobQueue asker) {
+  /** {@code jobQueues} is a live view. */
+  GraphRoom(Collection<JobQueue> jobQueues, Heap heap, Standoffs standoffs, JobQueue asker) {
     this.standoffs = standoffs;
-    this.accounts = accounts;
+    this.jobQueues = jobQueues;
     this.heap = heap;
     this.asker = asker;
   }
@@ -86,9 +86,9 @@ final class GraphRoom implements ValueRoom {
 
   private long sum(boolean isOwn, Function<JobQueue, LongSupplier> measure) {
     long bytes = 0;
-    for (JobQueue account : accounts) {
-      if (account.job.owner().equals(asker.job.owner()) == isOwn) {
-        bytes += measure.apply(account).getAsLong();
+    for (JobQueue jobQueue : jobQueues) {
+      if (jobQueue.job.owner().equals(asker.job.owner()) == isOwn) {
+        bytes += measure.apply(jobQueue).getAsLong();
       }
     }
     return bytes;

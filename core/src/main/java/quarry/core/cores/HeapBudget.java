@@ -50,21 +50,21 @@ final class HeapBudget {
   /**
    * Looks who waits for room.
    *
-   * @param next the turn that an account would start next, if any
+   * @param next the step that a job would start next, if any
    */
   void review(
-      Collection<JobQueue> accounts,
+      Collection<JobQueue> jobQueues,
       Function<JobQueue, @Nullable QueuedStep> next,
       Function<List<QueuedStep>, @Nullable QueuedStep> firstOf) {
     List<QueuedStep> takingRoom = new ArrayList<>(0);
     boolean isShort = false;
     isTurnInUse = false;
-    for (JobQueue account : accounts) {
-      QueuedStep queuedStep = account.queue.isEmpty() ? null : next.apply(account);
+    for (JobQueue jobQueue : jobQueues) {
+      QueuedStep queuedStep = jobQueue.queue.isEmpty() ? null : next.apply(jobQueue);
       if (queuedStep != null) {
-        isShort |= !workers.hasRoom(account.job);
-        isTurnInUse |= workers.hasTurn(account.job) && workers.hasRoom(account.job);
-        if (workers.takesRoom(account.job)) {
+        isShort |= !workers.hasRoom(jobQueue.job);
+        isTurnInUse |= workers.hasTurn(jobQueue.job) && workers.hasRoom(jobQueue.job);
+        if (workers.takesRoom(jobQueue.job)) {
           takingRoom.add(queuedStep);
         }
       }
@@ -87,9 +87,9 @@ final class HeapBudget {
     // A step of its own leaves just the room that the next needs.
     if (awaited == null
         && first != null
-        && !workers.hasRoom(first.account.job)
-        && !slots.isFullOf(first.account)) {
-      awaited = first.account;
+        && !workers.hasRoom(first.jobQueue.job)
+        && !slots.isFullOf(first.jobQueue)) {
+      awaited = first.jobQueue;
       awaitedSinceMs = clock.nowMs();
       isDraining = slots.takingRoom() > 1;
     }
@@ -97,72 +97,72 @@ final class HeapBudget {
 
   /** A step that has to give up its memory now, if any. */
   @Nullable QueuedStep toEvict(
-      Collection<JobQueue> accounts, Function<JobQueue, @Nullable QueuedStep> next) {
+      Collection<JobQueue> jobQueues, Function<JobQueue, @Nullable QueuedStep> next) {
     QueuedStep step = slots.evictable();
     return step != null
-            && accounts.stream()
+            && jobQueues.stream()
                 .anyMatch(
                     it -> !it.queue.isEmpty() && next.apply(it) != null && !workers.hasRoom(it.job))
         ? step
         : null;
   }
 
-  void started(JobQueue account) {
-    if (isKeptFor(account)) {
+  void started(JobQueue jobQueue) {
+    if (isKeptFor(jobQueue)) {
       awaited = null;
       if (isDraining) {
-        tenant = account;
+        tenant = jobQueue;
         tenancyEndMs = 2 * clock.nowMs() - awaitedSinceMs;
       }
     }
   }
 
-  boolean isKeptFor(JobQueue account) {
-    return account.equals(awaited);
+  boolean isKeptFor(JobQueue jobQueue) {
+    return jobQueue.equals(awaited);
   }
 
   /** Whether the room that the job would take is another's. A small job passes a large one. */
-  boolean isKeptFrom(JobQueue account) {
+  boolean isKeptFrom(JobQueue jobQueue) {
     boolean isAnothers =
         isTurnInUse
             || (awaited != null
-                && !isKeptFor(account)
-                && (slots.isSmall(awaited) || !slots.isSmall(account)));
-    return isAnothers && workers.takesRoom(account.job) && !workers.hasTurn(account.job);
+                && !isKeptFor(jobQueue)
+                && (slots.isSmall(awaited) || !slots.isSmall(jobQueue)));
+    return isAnothers && workers.takesRoom(jobQueue.job) && !workers.hasTurn(jobQueue.job);
   }
 
-  boolean admits(JobQueue account) {
-    return workers.hasRoom(account.job) && !isKeptFrom(account) && !slots.isStarved(account);
+  boolean admits(JobQueue jobQueue) {
+    return workers.hasRoom(jobQueue.job) && !isKeptFrom(jobQueue) && !slots.isStarved(jobQueue);
   }
 
   /** This machine could not do a task of the job, so for a while it leaves them to others. */
-  void cramp(JobQueue account) {
-    account.crampedUntilMs = clock.nowMs() + Timings.NO_ROOM_MS;
+  void cramp(JobQueue jobQueue) {
+    jobQueue.crampedUntilMs = clock.nowMs() + Timings.NO_ROOM_MS;
   }
 
-  boolean isCramped(JobQueue account) {
-    return clock.nowMs() < account.crampedUntilMs;
+  boolean isCramped(JobQueue jobQueue) {
+    return clock.nowMs() < jobQueue.crampedUntilMs;
   }
 
-  private boolean wantsMore(JobQueue account) {
-    return (admits(account) || slots.evictable() != null) && !isCramped(account);
+  private boolean wantsMore(JobQueue jobQueue) {
+    return (admits(jobQueue) || slots.evictable() != null) && !isCramped(jobQueue);
   }
 
-  void closed(JobQueue account) {
-    if (!wantsMore(account)) {
-      turnedAway.put(account.job.id(), account);
+  void closed(JobQueue jobQueue) {
+    if (!wantsMore(jobQueue)) {
+      turnedAway.put(jobQueue.job.id(), jobQueue);
     }
   }
 
-  List<Job> withoutRoom(Collection<JobQueue> accounts) {
+  List<Job> withoutRoom(Collection<JobQueue> jobQueues) {
     turnedAway.values().removeIf(this::wantsMore);
     List<Job> jobs = new ArrayList<>(0);
-    for (JobQueue account : accounts) {
-      if (!wantsMore(account)) {
-        jobs.add(account.job);
+    for (JobQueue jobQueue : jobQueues) {
+      if (!wantsMore(jobQueue)) {
+        jobs.add(jobQueue.job);
       }
     }
-    turnedAway.values().forEach(account -> jobs.add(account.job));
+    turnedAway.values().forEach(jobQueue -> jobs.add(jobQueue.job));
     return jobs;
   }
 

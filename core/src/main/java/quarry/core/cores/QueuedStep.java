@@ -74,9 +74,9 @@ public final class QueuedStep {
   }
 
   static final Comparator<QueuedStep> IN_ORDER =
-      Comparator.<QueuedStep, Kind>comparing(turn -> turn.kind)
-          .thenComparingLong(turn -> turn.order)
-          .thenComparingLong(turn -> turn.serial);
+      Comparator.<QueuedStep, Kind>comparing(queuedStep -> queuedStep.kind)
+          .thenComparingLong(queuedStep -> queuedStep.order)
+          .thenComparingLong(queuedStep -> queuedStep.serial);
 
   /** A longer check never pauses for its job's steps: it would end too late if they are as long. */
   private static final long YIELDING_CHECK_MICROS = 1_000_000;
@@ -84,7 +84,7 @@ public final class QueuedStep {
   /** Nor does one that is this far behind. Its host would soon engage a second checker. */
   private static final long CHECK_DELAY_MS = 300;
 
-  final JobQueue account;
+  final JobQueue jobQueue;
   final Kind kind;
   final long order;
   final long expectedMicros;
@@ -128,17 +128,17 @@ public final class QueuedStep {
   private long ranBeforeMs;
 
   /**
-   * @param order its place among its account's turns of the same kind; for a check, among all
+   * @param order its place among its job's steps of the same kind; for a check, among all
    * @param expectedMicros how long it will take, if that is known
    */
   public QueuedStep(
-      JobQueue account,
+      JobQueue jobQueue,
       Kind kind,
       long order,
       long expectedMicros,
       List<Payload> payloads,
       Errand errand) {
-    this.account = account;
+    this.jobQueue = jobQueue;
     this.kind = kind;
     this.order = order;
     this.expectedMicros = expectedMicros;
@@ -162,7 +162,7 @@ public final class QueuedStep {
 
   /** Of the steps that this peer has ended as their host. */
   public long longestOfItsJobMs() {
-    return account.longestStepMs;
+    return jobQueue.longestStepMs;
   }
 
   /** Has a running step cut as soon as that frees a task. */
@@ -181,9 +181,9 @@ public final class QueuedStep {
 
   CoreClaim.Running asRunning(long nowMs) {
     return new CoreClaim.Running(
-        account.job.owner(),
-        account.serial,
-        account.priority(),
+        jobQueue.job.owner(),
+        jobQueue.serial,
+        jobQueue.priority(),
         ranMs(nowMs),
         sizeMicros(nowMs),
         slackMs(nowMs));
@@ -200,7 +200,7 @@ public final class QueuedStep {
 
   /** How much its job has had, with this step. */
   long sizeMicros(long nowMs) {
-    return account.attainedMicros() + 1000 * ranMs(nowMs);
+    return jobQueue.attainedMicros() + 1000 * ranMs(nowMs);
   }
 
   /** Steps that are owed turns come first, and then the smallest. */

@@ -42,7 +42,7 @@ public final class Scheduler {
   private final NoCoreReasons obstacles;
   private final TroubledTasks troubled;
   private final Standoffs standoffs;
-  private final Map<Hash, JobQueue> accounts = new LinkedHashMap<>();
+  private final Map<Hash, JobQueue> jobQueues = new LinkedHashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<JobQueue> isThrottled = _ -> false;
   private InputFetcher inputFetcher;
@@ -59,11 +59,11 @@ public final class Scheduler {
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
     tenancy =
         new Tenancy(
-            env.clock(), env.workers().tenants(), slots, accounts.values(), this::wantsCore);
-    standoffs = new Standoffs(accounts, env.clock());
+            env.clock(), env.workers().tenants(), slots, jobQueues.values(), this::wantsCore);
+    standoffs = new Standoffs(jobQueues, env.clock());
     troubled = new TroubledTasks(env.clock());
     obstacles =
-        new NoCoreReasons(slots, heapBudget, env.workers(), account -> isThrottled.test(account));
+        new NoCoreReasons(slots, heapBudget, env.workers(), jobQueue -> isThrottled.test(jobQueue));
   }
 
   public NoCoreReasons obstacles() {
@@ -91,39 +91,39 @@ public final class Scheduler {
     inputFetcher = fetcher;
   }
 
-  /** Holds back the ordinary turns of the accounts that pass the test. */
+  /** Holds back the ordinary steps of the jobs that pass the test. */
   public void throttleBy(Predicate<JobQueue> isThrottled) {
     this.isThrottled = isThrottled;
   }
 
-  /** Pair it with {@link #close}, once the account has no turns. */
+  /** Pair it with {@link #close}, once the queue has no steps. */
   public JobQueue open(Job job) {
-    JobQueue account = accounts.computeIfAbsent(job.id(), _ -> newAccount(job));
-    account.users++;
-    return account;
+    JobQueue jobQueue = jobQueues.computeIfAbsent(job.id(), _ -> newJobQueue(job));
+    jobQueue.users++;
+    return jobQueue;
   }
 
-  private JobQueue newAccount(Job job) {
-    JobQueue account = new JobQueue(job, serial++, env.clock());
-    for (JobQueue other : accounts.values()) {
+  private JobQueue newJobQueue(Job job) {
+    JobQueue jobQueue = new JobQueue(job, serial++, env.clock());
+    for (JobQueue other : jobQueues.values()) {
       if (other.job.owner().equals(job.owner())) {
-        account.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
+        jobQueue.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
         other.isLatest &= other.job.body().getCreatedMs() >= job.body().getCreatedMs();
       }
     }
-    return account;
+    return jobQueue;
   }
 
-  public void close(JobQueue account) {
-    if (--account.users == 0) {
-      accounts.remove(account.job.id());
-      heapBudget.closed(account);
+  public void close(JobQueue jobQueue) {
+    if (--jobQueue.users == 0) {
+      jobQueues.remove(jobQueue.job.id());
+      heapBudget.closed(jobQueue);
     }
   }
 
   /** Whether another job of the same researcher is run, checked or kept here. */
   public boolean hasSibling(Job job) {
-    return accounts.values().stream()
+    return jobQueues.values().stream()
         .anyMatch(it -> it.job.owner().equals(job.owner()) && !it.job.id().equals(job.id()));
   }
 
@@ -134,19 +134,19 @@ public final class Scheduler {
 
   /** See {@link JobQueue#speed}. */
   public long speedOn(Hash job) {
-    JobQueue jobQueue = accounts.get(job);
+    JobQueue jobQueue = jobQueues.get(job);
     return jobQueue == null ? 0 : jobQueue.speed;
   }
 
   /** The busy slots that a loan of the job would get at once. None if another job's step waits. */
   public int slotsYieldingTo(Hash job) {
-    for (JobQueue other : accounts.values()) {
+    for (JobQueue other : jobQueues.values()) {
       if (!other.queue.isEmpty() && (other.hasOwnTurns() || !other.job.id().equals(job))) {
         return 0;
       }
     }
-    JobQueue account = accounts.get(job);
-    return account == null ? 0 : slots.checksYieldingTo(account);
+    JobQueue jobQueue = jobQueues.get(job);
+    return jobQueue == null ? 0 : slots.checksYieldingTo(jobQueue);
   }
 
   /** Whether a job that has had so much has a worker here, or may have one now. */
@@ -165,32 +165,32 @@ public final class Scheduler {
   }
 
   /** Whether the job may open a graph that takes so much of this peer's own heap. */
-  public boolean hasRoomForGraph(JobQueue account, long bytes) {
-    return new GraphRoom(accounts.values(), env.heap(), standoffs, account).fitsGraph(bytes);
+  public boolean hasRoomForGraph(JobQueue jobQueue, long bytes) {
+    return new GraphRoom(jobQueues.values(), env.heap(), standoffs, jobQueue).fitsGraph(bytes);
   }
 
-  public ValueRoom valueRoomOf(JobQueue account) {
-    return new GraphRoom(accounts.values(), env.heap(), standoffs, account);
+  public ValueRoom valueRoomOf(JobQueue jobQueue) {
+    return new GraphRoom(jobQueues.values(), env.heap(), standoffs, jobQueue);
   }
 
   /** This machine could not do a task of the job, and asks for no more for a while. */
-  public void cramp(JobQueue account) {
-    heapBudget.cramp(account);
+  public void cramp(JobQueue jobQueue) {
+    heapBudget.cramp(jobQueue);
   }
 
   /** Those of the jobs here that have no room for another step. */
   public List<Job> withoutRoom() {
-    return heapBudget.withoutRoom(accounts.values());
+    return heapBudget.withoutRoom(jobQueues.values());
   }
 
   /** Whether the job's next step waits for memory, and is the first to get it. */
-  public boolean isMakingRoomFor(JobQueue account) {
-    return heapBudget.isKeptFor(account);
+  public boolean isMakingRoomFor(JobQueue jobQueue) {
+    return heapBudget.isKeptFor(jobQueue);
   }
 
   /** Whether the job's next step waits for memory, and is not. */
-  public boolean isCrowdedOut(JobQueue account) {
-    return !heapBudget.admits(account) && !heapBudget.isKeptFor(account);
+  public boolean isCrowdedOut(JobQueue jobQueue) {
+    return !heapBudget.admits(jobQueue) && !heapBudget.isKeptFor(jobQueue);
   }
 
   public QueuedStep queue(QueuedStep queuedStep) {
@@ -198,28 +198,28 @@ public final class Scheduler {
     if (!queuedStep.errand.isMovable() && lacksPayloads(queuedStep)) {
       fetch(queuedStep);
     } else {
-      queuedStep.account.queue.add(queuedStep);
+      queuedStep.jobQueue.queue.add(queuedStep);
     }
     return queuedStep;
   }
 
   /** Starts a queued turn whose step the worker has begun, unless its memory is another's. */
   public void carryOn(QueuedStep queuedStep) {
-    if (queuedStep.account.queue.contains(queuedStep)
+    if (queuedStep.jobQueue.queue.contains(queuedStep)
         && !lacksPayloads(queuedStep)
-        && !heapBudget.isKeptFrom(queuedStep.account)) {
-      queuedStep.account.queue.remove(queuedStep);
+        && !heapBudget.isKeptFrom(queuedStep.jobQueue)) {
+      queuedStep.jobQueue.queue.remove(queuedStep);
       start(queuedStep);
     }
   }
 
   /** Whether a free core would go to this turn. */
-  public boolean isNext(QueuedStep turn) {
-    return turn.account.queue.contains(turn)
-        && firstOf(turn.account) == turn
-        && turn
+  public boolean isNext(QueuedStep queuedStep) {
+    return queuedStep.jobQueue.queue.contains(queuedStep)
+        && firstOf(queuedStep.jobQueue) == queuedStep
+        && queuedStep
             == first(
-                accounts.values().stream()
+                jobQueues.values().stream()
                     .filter(it -> !it.queue.isEmpty())
                     .map(this::firstOf)
                     .filter(Objects::nonNull)
@@ -247,7 +247,7 @@ public final class Scheduler {
   }
 
   public void cancel(QueuedStep queuedStep) {
-    queuedStep.account.queue.remove(queuedStep);
+    queuedStep.jobQueue.queue.remove(queuedStep);
     if (queuedStep.step != null) {
       queuedStep.step.cancel();
     }
@@ -258,15 +258,15 @@ public final class Scheduler {
   public void fill() {
     evict();
     for (QueuedStep next = next(); next != null; next = next()) {
-      next.account.queue.remove(next);
+      next.jobQueue.queue.remove(next);
       if (lacksPayloads(next)) {
         fetch(next);
       } else {
         if (slots.free() == 0) {
           next.express = fitsExpress(next);
-          next.favoured = next.kind == QueuedStep.Kind.CHECK || slots.outranksAny(next.account);
+          next.favoured = next.kind == QueuedStep.Kind.CHECK || slots.outranksAny(next.jobQueue);
           if (!next.express && next.errand.isAwaited()) {
-            slots.pauseCheckOf(next.account);
+            slots.pauseCheckOf(next.jobQueue);
           }
         }
         start(next);
@@ -277,7 +277,8 @@ public final class Scheduler {
   }
 
   private void evict() {
-    for (QueuedStep step; (step = heapBudget.toEvict(accounts.values(), this::firstOf)) != null; ) {
+    for (QueuedStep step;
+        (step = heapBudget.toEvict(jobQueues.values(), this::firstOf)) != null; ) {
       long micros = 1000 * step.ranMs(env.clock().nowMs());
       cancel(step);
       Objects.requireNonNull(step.evicted).accept(micros);
@@ -285,11 +286,11 @@ public final class Scheduler {
   }
 
   private @Nullable QueuedStep next() {
-    heapBudget.review(accounts.values(), this::firstOf, this::first);
+    heapBudget.review(jobQueues.values(), this::firstOf, this::first);
     boolean free = slots.free() > 0;
     List<QueuedStep> startable = new ArrayList<>(0);
-    for (JobQueue account : accounts.values()) {
-      QueuedStep queuedStep = account.queue.isEmpty() ? null : next(account, free);
+    for (JobQueue jobQueue : jobQueues.values()) {
+      QueuedStep queuedStep = jobQueue.queue.isEmpty() ? null : next(jobQueue, free);
       if (queuedStep != null) {
         startable.add(queuedStep);
       }
@@ -298,38 +299,38 @@ public final class Scheduler {
   }
 
   /** The queue is not empty. */
-  private @Nullable QueuedStep firstOf(JobQueue account) {
-    QueuedStep queuedStep = account.queue.first();
-    return queuedStep.kind == QueuedStep.Kind.ORDINARY && isThrottled.test(account)
+  private @Nullable QueuedStep firstOf(JobQueue jobQueue) {
+    QueuedStep queuedStep = jobQueue.queue.first();
+    return queuedStep.kind == QueuedStep.Kind.ORDINARY && isThrottled.test(jobQueue)
         ? null
         : queuedStep;
   }
 
-  private @Nullable QueuedStep next(JobQueue account, boolean free) {
-    if (!heapBudget.admits(account)
-        || !tenancy.admits(account.job.owner(), account.attainedMicros())) {
+  private @Nullable QueuedStep next(JobQueue jobQueue, boolean free) {
+    if (!heapBudget.admits(jobQueue)
+        || !tenancy.admits(jobQueue.job.owner(), jobQueue.attainedMicros())) {
       return null;
     }
-    boolean hasSlot = free || slots.yieldsTo(account);
+    boolean hasSlot = free || slots.yieldsTo(jobQueue);
     int looked = 0;
-    for (QueuedStep queuedStep : account.queue) {
+    for (QueuedStep queuedStep : jobQueue.queue) {
       if (looked++ == LOOKAHEAD
           || (queuedStep.kind == QueuedStep.Kind.ORDINARY
-              && (!hasSlot || isThrottled.test(account)))) {
+              && (!hasSlot || isThrottled.test(jobQueue)))) {
         break;
       }
       boolean hasCore =
           free
-              || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(account) > 0)
+              || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(jobQueue) > 0)
               || (queuedStep.errand.overtakes()
-                  && slots.yieldsTo(new CoreClaim.OfNeededTask(account.serial)))
+                  && slots.yieldsTo(new CoreClaim.OfNeededTask(jobQueue.serial)))
               || (fitsExpress(queuedStep) && queuedStep.errand.mayRunBeside())
               || ((hasSlot
                       || (queuedStep.kind == QueuedStep.Kind.CHECK
                           && slots.yieldsToCheck(queuedStep.expectedMicros)))
                   && (queuedStep.spare || queuedStep.errand.mayDisplace()));
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
-      boolean mayFetch = account.fetching < slots.count() && !heapBudget.isCramped(account);
+      boolean mayFetch = jobQueue.fetching < slots.count() && !heapBudget.isCramped(jobQueue);
       if (hasCore && queuedStep.errand.mayStart() && (mayFetch || !lacksPayloads(queuedStep))) {
         return queuedStep;
       }
@@ -337,12 +338,12 @@ public final class Scheduler {
     return null;
   }
 
-  private boolean wantsCore(JobQueue account) {
-    return !account.queue.isEmpty() && firstOf(account) != null && heapBudget.admits(account);
+  private boolean wantsCore(JobQueue jobQueue) {
+    return !jobQueue.queue.isEmpty() && firstOf(jobQueue) != null && heapBudget.admits(jobQueue);
   }
 
   private boolean fitsExpress(QueuedStep step) {
-    return slots.fitsExpress(step.expectedMicros) && tenancy.isWarm(step.account.job.owner());
+    return slots.fitsExpress(step.expectedMicros) && tenancy.isWarm(step.jobQueue.job.owner());
   }
 
   /** Of the steps, each of another job, the one that comes first in the {@link RunOrder}. */
@@ -355,19 +356,19 @@ public final class Scheduler {
   }
 
   private RunOrder.Rival asRival(QueuedStep step) {
-    JobQueue account = step.account;
+    JobQueue jobQueue = step.jobQueue;
     return new RunOrder.Rival(
-        account.job.owner(),
-        rank.applyAsLong(account.job.owner()),
-        account.priority(),
-        account.attainedMicros(),
-        account.servedMicros(),
-        slots.isSmall(account),
-        account.isFresh(),
+        jobQueue.job.owner(),
+        rank.applyAsLong(jobQueue.job.owner()),
+        jobQueue.priority(),
+        jobQueue.attainedMicros(),
+        jobQueue.servedMicros(),
+        slots.isSmall(jobQueue),
+        jobQueue.isFresh(),
         step.kind,
         step.order,
         step.serial,
-        account.serial);
+        jobQueue.serial);
   }
 
   private boolean lacksPayloads(QueuedStep queuedStep) {
@@ -381,16 +382,16 @@ public final class Scheduler {
     queuedStep.errand.fetching();
     queuedStep.hold =
         payloads.fetch(
-            queuedStep.account.job,
+            queuedStep.jobQueue.job,
             queuedStep.payloads,
             fetched -> {
               setFetching(queuedStep, false);
               if (fetched.missing().isEmpty()) {
-                queuedStep.account.queue.add(queuedStep);
+                queuedStep.jobQueue.queue.add(queuedStep);
               } else {
                 end(queuedStep);
                 if (payloads.lackedRoomFor(fetched.missing())) {
-                  heapBudget.cramp(queuedStep.account);
+                  heapBudget.cramp(queuedStep.jobQueue);
                 }
               }
               queuedStep.errand.fetched(fetched);
@@ -399,15 +400,15 @@ public final class Scheduler {
   }
 
   private void start(QueuedStep queuedStep) {
-    Job job = queuedStep.account.job;
+    Job job = queuedStep.jobQueue.job;
     if (queuedStep.hold == null && !queuedStep.payloads.isEmpty()) {
       queuedStep.hold = payloads.hold(job, queuedStep.payloads);
     }
     tenancy.makeRoomFor(job.owner());
-    queuedStep.account.hasRunHere = true;
+    queuedStep.jobQueue.hasRunHere = true;
     slots.add(queuedStep);
-    heapBudget.started(queuedStep.account);
-    StepOrder order = queuedStep.account.leads().addTo(queuedStep.errand.start());
+    heapBudget.started(queuedStep.jobQueue);
+    StepOrder order = queuedStep.jobQueue.leads().addTo(queuedStep.errand.start());
     queuedStep.started(
         env.workers()
             .run(job, order, report -> stepped(queuedStep, order, timed(queuedStep, report))),
@@ -446,7 +447,7 @@ public final class Scheduler {
             env,
             payloads,
             inputFetcher,
-            queuedStep.account.job.id(),
+            queuedStep.jobQueue.job.id(),
             queuedStep.errand.readers(),
             listener);
     step.supplyFrom(queuedStep.inputs);
@@ -459,27 +460,27 @@ public final class Scheduler {
   }
 
   private void stepped(QueuedStep queuedStep, StepOrder order, StepReport report) {
-    queuedStep.account.leads().stepped(order, report);
-    queuedStep.account.burnt(
+    queuedStep.jobQueue.leads().stepped(order, report);
+    queuedStep.jobQueue.burnt(
         report.getFuel(),
         Math.max(report.getCpuMicros() / 1000, queuedStep.ranMs(env.clock().nowMs())));
     if (queuedStep.kind != QueuedStep.Kind.CHECK) {
       if (report.hasGraph() && !order.getTask().getTile()) {
-        queuedStep.account.briefLoansOwed = BRIEF_LOANS;
+        queuedStep.jobQueue.briefLoansOwed = BRIEF_LOANS;
       } else if (report.hasOutcome() && queuedStep.errand.isAwaited()) {
-        queuedStep.account.briefLoansOwed = Math.max(0, queuedStep.account.briefLoansOwed - 1);
+        queuedStep.jobQueue.briefLoansOwed = Math.max(0, queuedStep.jobQueue.briefLoansOwed - 1);
       }
-      queuedStep.account.longestStepMs =
-          Math.max(queuedStep.account.longestStepMs, report.getCpuMicros() / 1000);
+      queuedStep.jobQueue.longestStepMs =
+          Math.max(queuedStep.jobQueue.longestStepMs, report.getCpuMicros() / 1000);
     }
     List<Payload> made = Facts.payloads(report.getOutcome(), report.getGraph());
     // Until those who need them have said so.
-    Payloads.Hold hold = payloads.hold(queuedStep.account.job, made);
+    Payloads.Hold hold = payloads.hold(queuedStep.jobQueue.job, made);
     end(queuedStep);
     if (report.hasTrouble()) {
-      heapBudget.cramp(queuedStep.account);
+      heapBudget.cramp(queuedStep.jobQueue);
     }
-    slots.charge(queuedStep.account, report.getCpuMicros());
+    slots.charge(queuedStep.jobQueue, report.getCpuMicros());
     try {
       queuedStep.errand.done(report);
       settle.run();
@@ -505,7 +506,7 @@ public final class Scheduler {
   private void setFetching(QueuedStep queuedStep, boolean now) {
     int change = Boolean.compare(now, queuedStep.fetching);
     queuedStep.fetching = now;
-    queuedStep.account.fetching += change;
+    queuedStep.jobQueue.fetching += change;
     fetching += change;
   }
 }

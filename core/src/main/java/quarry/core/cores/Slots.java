@@ -94,7 +94,7 @@ public final class Slots {
     List<JobQueue> running = new ArrayList<>();
     for (QueuedStep step : steps) {
       if (!step.paused && running.size() < count) {
-        running.add(step.account);
+        running.add(step.jobQueue);
       }
     }
     return running;
@@ -126,13 +126,13 @@ public final class Slots {
     return yieldsTo(new CoreClaim.OfJob(researcher, priority, attainedMicros, isSmall, isRich));
   }
 
-  public boolean yieldsTo(JobQueue account) {
-    if (isFullOf(account)) {
+  public boolean yieldsTo(JobQueue jobQueue) {
+    if (isFullOf(jobQueue)) {
       return false;
     }
     // Its running steps count, or a job of long steps would interrupt itself.
-    long micros = account.attainedMicros() + 1000 * longestRunMs(account);
-    return yieldsTo(account.job.owner(), account.priority(), micros);
+    long micros = jobQueue.attainedMicros() + 1000 * longestRunMs(jobQueue);
+    return yieldsTo(jobQueue.job.owner(), jobQueue.priority(), micros);
   }
 
   /** Whether a check this short starts at once, beside the slots or in place of a long step. */
@@ -141,39 +141,39 @@ public final class Slots {
   }
 
   /** For how long the oldest of the job's steps here has had a core; 0 if there is none. */
-  public long longestRunMs(JobQueue account) {
+  public long longestRunMs(JobQueue jobQueue) {
     long longestMs = 0;
     for (QueuedStep step : steps) {
-      longestMs = Math.max(longestMs, step.account == account ? step.ranMs(clock.nowMs()) : 0);
+      longestMs = Math.max(longestMs, step.jobQueue == jobQueue ? step.ranMs(clock.nowMs()) : 0);
     }
     return longestMs;
   }
 
   /** How many busy slots an awaited step of the job would get at once. */
-  public int checksYieldingTo(JobQueue account) {
+  public int checksYieldingTo(JobQueue jobQueue) {
     int checks = 0;
     for (QueuedStep step : steps) {
-      checks += givesWay(step, account) ? 1 : 0;
+      checks += givesWay(step, jobQueue) ? 1 : 0;
     }
     return Math.clamp(MAX_STEPS_PER_SLOT * count - steps.size(), 0, checks);
   }
 
-  void pauseCheckOf(JobQueue account) {
+  void pauseCheckOf(JobQueue jobQueue) {
     steps.stream()
-        .filter(step -> givesWay(step, account))
+        .filter(step -> givesWay(step, jobQueue))
         .max(Comparator.comparingLong(step -> step.slackMs(clock.nowMs())))
         .ifPresent(check -> check.gaveWay = true);
   }
 
-  private boolean givesWay(QueuedStep step, JobQueue account) {
-    return account.briefLoansOwed == 0
-        && new CoreClaim.OfLoan(account.serial).pauses(step.asRunning(clock.nowMs()))
+  private boolean givesWay(QueuedStep step, JobQueue jobQueue) {
+    return jobQueue.briefLoansOwed == 0
+        && new CoreClaim.OfLoan(jobQueue.serial).pauses(step.asRunning(clock.nowMs()))
         && !((step.paused && steps.size() > count)
             || step.gaveWay
             || rests(step)
             || step.express
             || step.spare)
-        && !workers.takesRoom(account.job);
+        && !workers.takesRoom(jobQueue.job);
   }
 
   boolean fitsExpress(long micros) {
@@ -198,29 +198,29 @@ public final class Slots {
     return yieldsTo(new CoreClaim.OfCheck(micros, isOwed));
   }
 
-  /** Whether a running step is of a lower priority than the account's job, and its researcher's. */
-  boolean outranksAny(JobQueue account) {
+  /** Whether a running step is of a lower priority than the queue's job, and its researcher's. */
+  boolean outranksAny(JobQueue jobQueue) {
     return steps.stream()
-        .map(step -> step.account)
-        .anyMatch(
-            it -> it.job.owner().equals(account.job.owner()) && it.priority() < account.priority());
+        .map(step -> step.jobQueue)
+        .anyMatch(it ->
+            it.job.owner().equals(jobQueue.job.owner()) && it.priority() < jobQueue.priority());
   }
 
   /** Whether the job's next step must wait for the memory of one of its own. */
-  boolean isFullOf(JobQueue account) {
-    return !workers.hasRoom(account.job)
-        && steps.stream().anyMatch(step -> step.account == account);
+  boolean isFullOf(JobQueue jobQueue) {
+    return !workers.hasRoom(jobQueue.job)
+        && steps.stream().anyMatch(step -> step.jobQueue == jobQueue);
   }
 
   /** Whether so many of the job's steps wait for inputs that more would only share their link. */
-  boolean isStarved(JobQueue account) {
-    return account.job.inputBytes() > 0 && awaitingInput(account::equals) > count;
+  boolean isStarved(JobQueue jobQueue) {
+    return jobQueue.job.inputBytes() > 0 && awaitingInput(jobQueue::equals) > count;
   }
 
   private int awaitingInput(Predicate<JobQueue> whose) {
     int waiting = 0;
     for (QueuedStep step : steps) {
-      waiting += step.awaitsInput && whose.test(step.account) ? 1 : 0;
+      waiting += step.awaitsInput && whose.test(step.jobQueue) ? 1 : 0;
     }
     return waiting;
   }
@@ -230,12 +230,12 @@ public final class Slots {
   }
 
   boolean hasStepOf(OwnerId researcher) {
-    return steps.stream().anyMatch(step -> step.account.job.owner().equals(researcher));
+    return steps.stream().anyMatch(step -> step.jobQueue.job.owner().equals(researcher));
   }
 
   /** How many of its steps hold a part of the heap that counts. */
   long takingRoom() {
-    return steps.stream().filter(step -> workers.takesRoom(step.account.job)).count();
+    return steps.stream().filter(step -> workers.takesRoom(step.jobQueue.job)).count();
   }
 
   /** One of the steps that keep their memory only until another needs it. */
@@ -269,7 +269,7 @@ public final class Slots {
       steps.stream().filter(it -> it.gaveWay).findFirst().ifPresent(check -> check.gaveWay = false);
     }
     leaveExpress(step);
-    if (steps.remove(step) && steps.size() >= count && isSmall(step.account)) {
+    if (steps.remove(step) && steps.size() >= count && isSmall(step.jobQueue)) {
       long nowMs = clock.nowMs();
       long costMs =
           FIRST_TURN_COST * Math.min(step.ranMs(nowMs), Timings.TURN_MS) / Math.max(1, count);
@@ -286,10 +286,10 @@ public final class Slots {
     return lastStepMs;
   }
 
-  void charge(JobQueue account, long micros) {
+  void charge(JobQueue jobQueue, long micros) {
     lastStepMs = micros > Timings.EXPRESS_MICROS ? micros / 1000 : lastStepMs;
-    if (hasHeadStart(account.job.owner(), account.attainedMicros())) {
-      headStarts.charge(account.job.owner(), micros);
+    if (hasHeadStart(jobQueue.job.owner(), jobQueue.attainedMicros())) {
+      headStarts.charge(jobQueue.job.owner(), micros);
     }
   }
 
@@ -328,16 +328,16 @@ public final class Slots {
     return isStarting(step)
         || (step.ranMs(nowMs) < Timings.TURN_MS
             && firstTurnsPaidMs < nowMs + FIRST_TURNS_DEBT_MS
-            && isSmall(step.account));
+            && isSmall(step.jobQueue));
   }
 
   /** A worker's start cannot be paused, so the step that waits for it keeps its slot. */
   private boolean isStarting(QueuedStep step) {
-    return workers.tenants().isStarting(step.account.job.owner());
+    return workers.tenants().isStarting(step.jobQueue.job.owner());
   }
 
-  boolean isSmall(JobQueue account) {
-    return hasHeadStart(account.job.owner(), account.attainedMicros());
+  boolean isSmall(JobQueue jobQueue) {
+    return hasHeadStart(jobQueue.job.owner(), jobQueue.attainedMicros());
   }
 
   private boolean rests(QueuedStep step) {

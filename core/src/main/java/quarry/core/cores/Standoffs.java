@@ -19,32 +19,32 @@ public final class Standoffs {
   /** A job that holds no more is in nobody's way. */
   private static final long LITTLE_BYTES = 16 << 20;
 
-  private final Map<Hash, JobQueue> accounts;
+  private final Map<Hash, JobQueue> jobQueues;
   private final Clock clock;
 
   /** To whom each job has given way. It has left this peer, and will be lent here again. */
   private final Lru<Hash, Hash> winners = new Lru<>(256);
 
-  /** {@code accounts} is a live view. */
-  Standoffs(Map<Hash, JobQueue> accounts, Clock clock) {
-    this.accounts = accounts;
+  /** {@code jobQueues} is a live view. */
+  Standoffs(Map<Hash, JobQueue> jobQueues, Clock clock) {
+    this.jobQueues = jobQueues;
     this.clock = clock;
   }
 
   /** Whether the job has been refused memory since its tasks last had a try. */
-  public boolean isShort(JobQueue account) {
-    return account.refusedMs > clock.nowMs() - Timings.LAST_RETRY_MS;
+  public boolean isShort(JobQueue jobQueue) {
+    return jobQueue.refusedMs > clock.nowMs() - Timings.LAST_RETRY_MS;
   }
 
   /** For a job that is short and stands still: says whether it is to drop its graphs here. */
-  public boolean givesWay(JobQueue account) {
+  public boolean givesWay(JobQueue jobQueue) {
     JobQueue winner =
-        accounts.values().stream()
+        jobQueues.values().stream()
             .filter(this::isShort)
             .min(Comparator.comparingLong(this::lot))
-            .orElse(account);
-    if (!winner.equals(account) && account.heapBytes.getAsLong() > LITTLE_BYTES) {
-      winners.put(account.job.id(), winner.job.id());
+            .orElse(jobQueue);
+    if (!winner.equals(jobQueue) && jobQueue.heapBytes.getAsLong() > LITTLE_BYTES) {
+      winners.put(jobQueue.job.id(), winner.job.id());
       winners.remove(winner.job.id());
       return true;
     }
@@ -52,21 +52,21 @@ public final class Standoffs {
   }
 
   /** Whether the job may not take so much more, since the room is for another. */
-  boolean bars(JobQueue account, long bytes) {
-    JobQueue winner = winners.isEmpty() ? null : accounts.get(winners.get(account.job.id()));
+  boolean bars(JobQueue jobQueue, long bytes) {
+    JobQueue winner = winners.isEmpty() ? null : jobQueues.get(winners.get(jobQueue.job.id()));
     return winner != null
         && isShort(winner)
         && winner.heapBytes.getAsLong() > 0
-        && account.heapBytes.getAsLong() + bytes > LITTLE_BYTES;
+        && jobQueue.heapBytes.getAsLong() + bytes > LITTLE_BYTES;
   }
 
-  void refused(JobQueue account) {
-    account.refusedMs = clock.nowMs();
+  void refused(JobQueue jobQueue) {
+    jobQueue.refusedMs = clock.nowMs();
   }
 
-  private long lot(JobQueue account) {
+  private long lot(JobQueue jobQueue) {
     return Hasher.of("standoff 1")
-        .add(account.job.id().bytes())
+        .add(jobQueue.job.id().bytes())
         .add(clock.wallMs() / LOT_MS)
         .hash()
         .a();

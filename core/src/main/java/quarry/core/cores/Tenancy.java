@@ -40,23 +40,23 @@ final class Tenancy {
   private final Clock clock;
   private final Tenants tenants;
   private final Slots slots;
-  private final Collection<JobQueue> accounts;
+  private final Collection<JobQueue> jobQueues;
   private final Predicate<JobQueue> wantsCore;
   private boolean isSpareTimed;
   private long nextTurnMs = Long.MIN_VALUE;
 
-  /** {@code accounts} is a live view. One that {@code wantsCore} would take a free slot. */
+  /** {@code jobQueues} is a live view. One that {@code wantsCore} would take a free slot. */
   Tenancy(
       Clock clock,
       Tenants tenants,
       Slots slots,
-      Collection<JobQueue> accounts,
+      Collection<JobQueue> jobQueues,
       Predicate<JobQueue> wantsCore) {
     this.wantsCore = wantsCore;
     this.clock = clock;
     this.tenants = tenants;
     this.slots = slots;
-    this.accounts = accounts;
+    this.jobQueues = jobQueues;
   }
 
   /** Whether a step of the researcher's would run at once. */
@@ -111,7 +111,7 @@ final class Tenancy {
     if (tenants.startMs() == 0 || slots.free() == 0 || isSpareTimed) {
       return;
     }
-    boolean isInJob = accounts.stream().anyMatch(account -> account.hasRunHere);
+    boolean isInJob = jobQueues.stream().anyMatch(jobQueue -> jobQueue.hasRunHere);
     long dueMs = slots.lastFullMs() + (isInJob ? SPARE_IN_JOB_AFTER_MS : SPARE_AFTER_MS);
     if (clock.nowMs() < dueMs) {
       isSpareTimed = true;
@@ -145,24 +145,24 @@ final class Tenancy {
     long startMicros = 1000 * tenants.startMs();
     return attainedMicros < startMicros
         && slots.hasHeadStart(researcher, attainedMicros)
-        && accounts.stream()
+        && jobQueues.stream()
             .filter(it -> it.hasRunHere && it.job.owner().equals(tenant))
             .allMatch(it -> it.attainedMicros() >= TURN_STARTS * startMicros);
   }
 
   private boolean hasWaitingStep(OwnerId researcher) {
-    return accounts.stream()
+    return jobQueues.stream()
         .anyMatch(it -> it.job.owner().equals(researcher) && wantsCore.test(it));
   }
 
   private Need needOf(OwnerId researcher) {
     Need need = Need.NONE;
-    for (JobQueue account : accounts) {
-      if (account.job.owner().equals(researcher)) {
-        if (!account.queue.isEmpty()) {
+    for (JobQueue jobQueue : jobQueues) {
+      if (jobQueue.job.owner().equals(researcher)) {
+        if (!jobQueue.queue.isEmpty()) {
           return Need.QUEUED;
         }
-        need = account.hasRunHere ? Need.LIKELY : need;
+        need = jobQueue.hasRunHere ? Need.LIKELY : need;
       }
     }
     return need;

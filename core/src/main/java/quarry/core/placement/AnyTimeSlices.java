@@ -55,14 +55,15 @@ final class AnyTimeSlices {
 
   private void review(Place trial, long nowMs) {
     long allowedMs = LONGEST_MS << Math.min(trial.trials - 1, MAX_DOUBLINGS);
-    long ranMs = trial.turn == null ? trial.node.spentMicros() / 1000 : trial.turn.ranMs(nowMs);
-    if (trial.turn == null || ranMs > allowedMs) {
+    long ranMs =
+        trial.queuedStep == null ? trial.node.spentMicros() / 1000 : trial.queuedStep.ranMs(nowMs);
+    if (trial.queuedStep == null || ranMs > allowedMs) {
       current = null;
       count++;
       // A thief may have taken the task, and can claim any time.
       long pauseMs = Math.min(count, PAUSE_PER_TRIAL) * Math.clamp(ranMs, 0, allowedMs);
       nextMs = nowMs + Math.max(count * GAP_MS, pauseMs);
-      if (trial.turn != null && trial.loans.isEmpty()) {
+      if (trial.queuedStep != null && trial.loans.isEmpty()) {
         trial.makeReady();
       }
     }

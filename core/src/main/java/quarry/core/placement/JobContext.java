@@ -21,7 +21,7 @@ import quarry.core.payloads.Payloads;
  * @param store what is known of tasks that the graph has not reached
  */
 public record JobContext(
-    Services services, JobQueue account, FactStore store, Suspects suspects, StepTimes times) {
+    Services services, JobQueue jobQueue, FactStore store, Suspects suspects, StepTimes times) {
   /** The parts of this peer that all jobs share. */
   public record Services(
       Env env,
@@ -37,7 +37,7 @@ public record JobContext(
       Predicate<Job> isOutrun) {}
 
   public Job job() {
-    return account.job();
+    return jobQueue.job();
   }
 
   Env env() {

@@ -44,7 +44,7 @@ public final class Ledgers {
     this.kept = kept;
     this.placement = placement;
     this.root = root;
-    originMs = placement.site.nowMs() - ageMs;
+    originMs = placement.jobContext.nowMs() - ageMs;
     ledger.setAgeMs(ageMs);
   }
 
@@ -76,7 +76,7 @@ public final class Ledgers {
       int first = ledger.getEntriesCount();
       add(node);
       if (isBeingRecovered(node)) {
-        addHeld(node, placement.site.env().self().peer(), node.bornMs(), node.bornMs());
+        addHeld(node, placement.jobContext.env().self().peer(), node.bornMs(), node.bornMs());
       }
       for (int i = first; i < ledger.getEntriesCount(); i++) {
         if (ledger.getEntries(i).getTask() == node.id().a()) {
@@ -90,8 +90,8 @@ public final class Ledgers {
     finished.setReworkCpuMicros(finished.getReworkCpuMicros() + unsavedMicros);
     return ledger
         .setFinished(finished)
-        .addAllLeads(placement.site.account().leads().toKeep())
-        .addAllStock(placement.site.services().payloads().stock(payloads))
+        .addAllLeads(placement.jobContext.jobQueue().leads().toKeep())
+        .addAllStock(placement.jobContext.services().payloads().stock(payloads))
         .build();
   }
 
@@ -111,7 +111,7 @@ public final class Ledgers {
 
   private void add(Node node) {
     Place place = placement.placeOf(node);
-    PeerId self = placement.site.env().self().peer();
+    PeerId self = placement.jobContext.env().self().peer();
     if (node.evidence() instanceof Certified fact) {
       add(fact);
     } else if (node.kind() == Vertex.Kind.CHECK) {
@@ -160,7 +160,7 @@ public final class Ledgers {
               .setPlacedMs(clock(place.sinceMs)));
     } else if (!node.isRoot() && (place.state == Place.State.READING || !place.unread.isEmpty())) {
       // The next host finds that this peer does not hold it, and reads its homes in turn.
-      addHeld(node, placement.site.env().self().peer(), place.sinceMs, place.sinceMs);
+      addHeld(node, placement.jobContext.env().self().peer(), place.sinceMs, place.sinceMs);
     } else if (place.cut != null) {
       ledger.addEntries(entry(node.id()).setCut(place.cut));
     }

@@ -33,7 +33,7 @@ final class Locality {
     if (place.node.kind() == Vertex.Kind.SPAWN) {
       return 0;
     }
-    long bytes = bytesAt(place, place.site.env().self().peer());
+    long bytes = bytesAt(place, place.jobContext.env().self().peer());
     return Math.min(MAX_KEPT_MS, bytes / MOVED_BYTES_PER_MS);
   }
 
@@ -62,7 +62,7 @@ final class Locality {
   }
 
   void lent(Place place, PeerId thief) {
-    if (place.site.job().hasLargeInputs()) {
+    if (place.jobContext.job().hasLargeInputs()) {
       readings.put(new Reading(place.node.position(), thief), ++loans);
     }
   }
@@ -70,7 +70,7 @@ final class Locality {
   /** Little counts as nothing. */
   private static long bytesAt(Place place, PeerId peer) {
     long bytes =
-        place.site.services().payloads().bytesAt(peer, place.node.task().getPayloadsList());
+        place.jobContext.services().payloads().bytesAt(peer, place.node.task().getPayloadsList());
     return bytes > Network.BULK_BYTES ? bytes : 0;
   }
 }

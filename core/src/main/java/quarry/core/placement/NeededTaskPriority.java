@@ -25,10 +25,10 @@ final class NeededTaskPriority {
 
   /** {@code running} are the job's steps here, under any root. */
   void review(Root root, Collection<Place> running) {
-    long nowMs = placement.site.nowMs();
-    long overlongMs = Timings.OVERLONG_MS + 2 * placement.site.times().longestMs();
+    long nowMs = placement.jobContext.nowMs();
+    long overlongMs = Timings.OVERLONG_MS + 2 * placement.jobContext.times().longestMs();
     if (running.stream()
-        .allMatch(it -> Objects.requireNonNull(it.turn).ranMs(nowMs) < overlongMs)) {
+        .allMatch(it -> Objects.requireNonNull(it.queuedStep).ranMs(nowMs) < overlongMs)) {
       starved.clear();
       return;
     }

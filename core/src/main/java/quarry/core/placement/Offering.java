@@ -5,7 +5,7 @@ import quarry.core.identity.Identity;
 
 /** One job's tasks that a thief may have. */
 public interface Offering {
-  JobQueue account();
+  JobQueue jobQueue();
 
   int tasks();
 

@@ -55,7 +55,7 @@ final class Place implements QueuedStep.Errand {
   final PlaceLoans loans;
   State state = State.NOWHERE;
   long sinceMs;
-  @Nullable QueuedStep turn;
+  @Nullable QueuedStep queuedStep;
 
   /** Where an earlier host cut its step. What lies below is known here, so it must run here. */
   @Nullable ByteString cut;
@@ -93,7 +93,7 @@ final class Place implements QueuedStep.Errand {
   boolean overtakes;
 
   private final Placement placement;
-  final JobContext site;
+  final JobContext jobContext;
   private Clock.@Nullable Timer timer;
 
   /** Of a range that is to be split here: the cut that does no more. */
@@ -113,8 +113,8 @@ final class Place implements QueuedStep.Errand {
     this.node = node;
     this.serial = serial;
     queuedAs = node;
-    site = placement.site;
-    sinceMs = site.nowMs();
+    jobContext = placement.jobContext;
+    sinceMs = jobContext.nowMs();
     loans = new PlaceLoans(placement, this);
   }
 
@@ -122,13 +122,14 @@ final class Place implements QueuedStep.Errand {
   void find() {
     if (isToBeUnfolded()) {
       // With no ticket it only has the task read, here or by a thief.
-      var own = LoanMessage.Ticket.newBuilder().setHolder(site.env().self().peer().bytes());
+      var own = LoanMessage.Ticket.newBuilder().setHolder(jobContext.env().self().peer().bytes());
       unread = unread.isEmpty() ? List.of(own.build()) : unread;
 
       makeReady();
       return;
     }
-    FactStore.Known known = node.kind() == Vertex.Kind.CHECK ? null : site.store().take(node.id());
+    FactStore.Known known =
+        node.kind() == Vertex.Kind.CHECK ? null : jobContext.store().take(node.id());
     if (known == null || !use(known)) {
       makeReady();
     }
@@ -136,12 +137,12 @@ final class Place implements QueuedStep.Errand {
 
   /** A holder that it is left to does that. */
   private boolean isToBeUnfolded() {
-    Origin next = node.kind() == Vertex.Kind.CHECK ? null : site.store().originOf(node.id());
+    Origin next = node.kind() == Vertex.Kind.CHECK ? null : jobContext.store().originOf(node.id());
     if (next == null) {
       return false;
     }
     origin = next;
-    FactStore.Known known = Objects.requireNonNull(site.store().peek(node.id()));
+    FactStore.Known known = Objects.requireNonNull(jobContext.store().peek(node.id()));
     // What lies below its graph is known here.
     staysHere |= next.getIsOfGraph() || known.fact() != null || known.cut() != null;
     return known.holders().isEmpty() || node.isRoot();
@@ -157,7 +158,7 @@ final class Place implements QueuedStep.Errand {
       loans.hintedCut = Objects.requireNonNullElse(known.cut(), loans.hintedCut);
       return true;
     } else if (fact != null && !hasRoomFor(fact.fact().getGraph())) {
-      site.store().add(fact, 0);
+      jobContext.store().add(fact, 0);
       retries.note(WaitReasons.NO_ROOM_FOR_GRAPH);
       setAside(Timings.NO_ROOM_MS);
       return true;
@@ -166,8 +167,12 @@ final class Place implements QueuedStep.Errand {
       return true;
     } else if (trouble != null && !node.isRoot() && !retries.any()) {
       // The time already waited counts, because hand-overs can come more often than tries.
-      site.services().scheduler().troubled().note(node.id(), site.nowMs() - trouble.firstMs());
-      setAside(retries.failedBefore(trouble.reason()) - (site.nowMs() - trouble.sinceMs()));
+      jobContext
+          .services()
+          .scheduler()
+          .troubled()
+          .note(node.id(), jobContext.nowMs() - trouble.firstMs());
+      setAside(retries.failedBefore(trouble.reason()) - (jobContext.nowMs() - trouble.sinceMs()));
       sinceMs = trouble.sinceMs();
       return true;
     }
@@ -177,9 +182,10 @@ final class Place implements QueuedStep.Errand {
 
   private boolean hasRoomFor(Graph graph) {
     return graph.getVerticesCount() == 0
-        || site.services()
+        || jobContext
+            .services()
             .scheduler()
-            .hasRoomForGraph(site.account(), TaskGraph.bytesToOpen(graph));
+            .hasRoomForGraph(jobContext.jobQueue(), TaskGraph.bytesToOpen(graph));
   }
 
   void makeReady() {
@@ -193,7 +199,7 @@ final class Place implements QueuedStep.Errand {
       placement.dealer.awaitTilesOf(this);
     }
     if (keptUntilMs == NEVER) {
-      keptUntilMs = site.nowMs() + Locality.keptMs(this);
+      keptUntilMs = jobContext.nowMs() + Locality.keptMs(this);
     }
     boolean movable = isMovable();
     if (movable) {
@@ -201,34 +207,35 @@ final class Place implements QueuedStep.Errand {
     }
     if (!unread.isEmpty()) {
       placement.recovery.readSoon(this);
-    } else if (movable && site.nowMs() < othersFirstUntilMs) {
-      timer = site.env().clock().after(othersFirstUntilMs - site.nowMs(), this::makeReady);
-    } else if (movable && !wasOutrun && site.services().isOutrun().test(site.job())) {
+    } else if (movable && jobContext.nowMs() < othersFirstUntilMs) {
+      timer =
+          jobContext.env().clock().after(othersFirstUntilMs - jobContext.nowMs(), this::makeReady);
+    } else if (movable && !wasOutrun && jobContext.services().isOutrun().test(jobContext.job())) {
       wasOutrun = true;
-      timer = site.env().clock().after(1, this::makeReady);
+      timer = jobContext.env().clock().after(1, this::makeReady);
     } else if (!movable || !node.isSpeculative() || placement.trials.has(this)) {
       if (keptMs() > 0) {
-        timer = site.env().clock().after(keptMs(), this::makeReady);
+        timer = jobContext.env().clock().after(keptMs(), this::makeReady);
       }
       boolean isJoin =
           node.kind() != Vertex.Kind.SPAWN && !node.task().getTile() && !node.isInTile();
       boolean isOwed = overtakes || placement.taskOrder.owes(this) || placement.trials.has(this);
       // A loop whose every step was urgent would never give up its core.
       boolean isUrgent = ((isJoin || !movable) && queuedAs == node && !node.isLink()) || isOwed;
-      turn =
+      queuedStep =
           new QueuedStep(
-              site.account(),
+              jobContext.jobQueue(),
               isUrgent ? QueuedStep.Kind.URGENT : QueuedStep.Kind.ORDINARY,
               isOwed ? -1 : isUrgent ? 0 : TaskOrder.orderOf(this),
-              split != null || (isJoin && !site.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
+              split != null || (isJoin && !jobContext.times().hasHeavyJoins()) ? 0 : Long.MAX_VALUE,
               node.task().getPayloadsList(),
               this);
-      site.services().scheduler().queue(turn);
+      jobContext.services().scheduler().queue(queuedStep);
     }
   }
 
   boolean isQueued() {
-    return state == State.READY && turn != null;
+    return state == State.READY && queuedStep != null;
   }
 
   /** A tail would leave this peer nothing but a loan to renew, round after round. */
@@ -247,17 +254,19 @@ final class Place implements QueuedStep.Errand {
             && keptMs() <= 0
             && (node.kind() == Vertex.Kind.SPAWN
                 || node.task().getTile()
-                || site.times().hasHeavyJoins()));
+                || jobContext.times().hasHeavyJoins()));
   }
 
   private long keptMs() {
-    return Math.max(keptInTileMs(), keptUntilMs == NEVER ? 0 : keptUntilMs - site.nowMs());
+    return Math.max(keptInTileMs(), keptUntilMs == NEVER ? 0 : keptUntilMs - jobContext.nowMs());
   }
 
   /** For how much longer it stays with the other tasks of its tile. */
   long keptInTileMs() {
     return node.isInTile()
-        ? Objects.requireNonNull(node.parent()).openedMs() + Tiler.WHOLE_TILE_MS - site.nowMs()
+        ? Objects.requireNonNull(node.parent()).openedMs()
+            + Tiler.WHOLE_TILE_MS
+            - jobContext.nowMs()
         : 0;
   }
 
@@ -310,7 +319,7 @@ final class Place implements QueuedStep.Errand {
   boolean isWholeAt(PeerId peer) {
     return state == State.LENT
         && node.outcome() == null
-        && site.nowMs() - sinceMs < Tiler.WHOLE_TILE_MS
+        && jobContext.nowMs() - sinceMs < Tiler.WHOLE_TILE_MS
         && loans.lending().isHeldBy(peer);
   }
 
@@ -321,7 +330,7 @@ final class Place implements QueuedStep.Errand {
   /** Holds a task that this machine could not finish. */
   void troubled(String reason) {
     long delayMs = failed(reason);
-    othersFirstUntilMs = site.nowMs() + delayMs + Timings.OTHERS_FIRST_MS;
+    othersFirstUntilMs = jobContext.nowMs() + delayMs + Timings.OTHERS_FIRST_MS;
     hold(delayMs, LoanMessage.GiveBack.newBuilder());
   }
 
@@ -341,7 +350,7 @@ final class Place implements QueuedStep.Errand {
     if (Math.max(inheritedMs, troubledMs()) < LAST_TRY_MS) {
       return false;
     }
-    site.services().scheduler().troubled().note(node.id(), LAST_TRY_MS);
+    jobContext.services().scheduler().troubled().note(node.id(), LAST_TRY_MS);
     retries.note(reason);
     placement.graph.wantInputs(node);
     cut = LastTries.cutAfter(reason);
@@ -352,7 +361,7 @@ final class Place implements QueuedStep.Errand {
   /** Gives the time to wait, which ends when the last try is due. */
   private long failed(String reason) {
     long delayMs = retries.failed(reason);
-    site.services().scheduler().troubled().note(node.id(), troubledMs());
+    jobContext.services().scheduler().troubled().note(node.id(), troubledMs());
     long leftMs = LAST_TRY_MS - troubledMs();
     if (leftMs <= delayMs && !node.isRoot()) {
       // Only then is its next holder told its age.
@@ -370,12 +379,12 @@ final class Place implements QueuedStep.Errand {
 
   /** The next host counts the time until its last try from then. */
   long firstTroubleMs() {
-    return Math.min(sinceMs, site.nowMs() - troubledMs());
+    return Math.min(sinceMs, jobContext.nowMs() - troubledMs());
   }
 
   /** A parent's step may have died of this task, which it ran inline. */
   private long troubledMs() {
-    TroubledTasks troubled = site.services().scheduler().troubled();
+    TroubledTasks troubled = jobContext.services().scheduler().troubled();
     Node parent = node.parent();
     return Math.max(troubled.ageMs(node.id()), parent == null ? 0 : troubled.ageMs(parent.id()));
   }
@@ -386,7 +395,7 @@ final class Place implements QueuedStep.Errand {
     staysHere = false;
     if (here) {
       cut = null;
-      othersFirstUntilMs = site.nowMs() + Timings.NO_ROOM_MS;
+      othersFirstUntilMs = jobContext.nowMs() + Timings.NO_ROOM_MS;
     }
     hold(
         isMovable() ? 0 : Timings.NO_ROOM_MS,
@@ -400,7 +409,10 @@ final class Place implements QueuedStep.Errand {
       cut = null;
       placement.graph.wantInputs(node);
     }
-    site.env().monitor().event("work_troubles", "task " + node.id() + ": " + retries.reason());
+    jobContext
+        .env()
+        .monitor()
+        .event("work_troubles", "task " + node.id() + ": " + retries.reason());
     if (node.isRoot() && node.parent() == null) {
       become(State.NOWHERE);
       placement.giveUp(node, back.setTrouble(retries.reason()));
@@ -413,12 +425,12 @@ final class Place implements QueuedStep.Errand {
 
   void setAside(long delayMs) {
     become(State.ASIDE);
-    timer = site.env().clock().after(Math.max(0, delayMs), this::find);
+    timer = jobContext.env().clock().after(Math.max(0, delayMs), this::find);
   }
 
   /** Leaves the present state, and notes the time that it took. */
   void become(State next) {
-    long tookMs = site.nowMs() - sinceMs;
+    long tookMs = jobContext.nowMs() - sinceMs;
     waiting.add(state, tookMs);
     state = next;
     sinceMs += tookMs;
@@ -427,9 +439,9 @@ final class Place implements QueuedStep.Errand {
       timer.cancel();
       timer = null;
     }
-    if (turn != null && next != State.FETCHING && next != State.RUNNING) {
-      site.services().scheduler().cancel(turn);
-      turn = null;
+    if (queuedStep != null && next != State.FETCHING && next != State.RUNNING) {
+      jobContext.services().scheduler().cancel(queuedStep);
+      queuedStep = null;
     }
     placement.setRunning(this, next == State.RUNNING);
   }
@@ -441,7 +453,7 @@ final class Place implements QueuedStep.Errand {
 
   @Override
   public void fetched(Payloads.Fetched fetched) {
-    node.root().add(Progress.newBuilder().setBytesMoved(fetched.bytes()), site.nowMs());
+    node.root().add(Progress.newBuilder().setBytesMoved(fetched.bytes()), jobContext.nowMs());
     if (!fetched.missing().isEmpty()) {
       placement.recovery.lacks(this, fetched.missing());
     }
@@ -451,14 +463,14 @@ final class Place implements QueuedStep.Errand {
   public StepOrder start() {
     become(State.RUNNING);
     placement.taskOrder.started(this);
-    if (node.kind() == Vertex.Kind.THEN && !node.isTail() && !site.times().hasHeavyJoins()) {
+    if (node.kind() == Vertex.Kind.THEN && !node.isTail() && !jobContext.times().hasHeavyJoins()) {
       long heavyMs = StepTimes.HEAVY_JOIN_MS;
-      timer = site.env().clock().after(heavyMs, () -> placement.timed(node, 1000 * heavyMs));
+      timer = jobContext.env().clock().after(heavyMs, () -> placement.timed(node, 1000 * heavyMs));
     }
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
-    int stretch = node.isWanted() ? site.account().pace().stretch() : 1;
+    int stretch = node.isWanted() ? jobContext.jobQueue().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
-    order.setHost(site.env().self().peer().bytes());
+    order.setHost(jobContext.env().self().peer().bytes());
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
   }

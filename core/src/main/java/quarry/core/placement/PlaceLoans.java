@@ -38,7 +38,7 @@ final class PlaceLoans implements LendableTask {
 
   private final Placement placement;
   private final Place place;
-  private final JobContext site;
+  private final JobContext jobContext;
   private final Node node;
   private @Nullable TaskLoans lending;
 
@@ -57,7 +57,7 @@ final class PlaceLoans implements LendableTask {
   PlaceLoans(Placement placement, Place place) {
     this.placement = placement;
     this.place = place;
-    site = placement.site;
+    jobContext = placement.jobContext;
     node = place.node;
   }
 
@@ -71,7 +71,7 @@ final class PlaceLoans implements LendableTask {
 
   TaskLoans lending() {
     if (lending == null) {
-      lending = site.services().lender().lending(this);
+      lending = jobContext.services().lender().lending(this);
     }
     return lending;
   }
@@ -85,18 +85,21 @@ final class PlaceLoans implements LendableTask {
    * needless and never end: its root has long had nothing to run, or only suspects have the task.
    */
   boolean isPressing() {
-    if (site.times().longestMs() >= Timings.LONGEST_STEP_MS / 2) {
+    if (jobContext.times().longestMs() >= Timings.LONGEST_STEP_MS / 2) {
       // No deadline allows for such steps, so honest loans are overdue too.
       return false;
     }
-    return isStarved(1) || all().stream().allMatch(loan -> site.suspects().doubts(loan.holder()));
+    return isStarved(1)
+        || all().stream().allMatch(loan -> jobContext.suspects().doubts(loan.holder()));
   }
 
   /** Whether its root has had nothing to run for so many times as long as makes a backup press. */
   boolean isStarved(int times) {
     Root root = node.root();
-    return site.nowMs() - root.servedMs()
-        > times * Math.max(STARVED_MS + site.times().longestMs(), root.servedMs() - root.sinceMs());
+    return jobContext.nowMs() - root.servedMs()
+        > times
+            * Math.max(
+                STARVED_MS + jobContext.times().longestMs(), root.servedMs() - root.sinceMs());
   }
 
   boolean refuses(PeerId thief) {
@@ -110,7 +113,7 @@ final class PlaceLoans implements LendableTask {
             && isEmpty()
             && node.isWanted()
             && node.root().node().outcome() == null
-            && !site.suspects().doubts(thief);
+            && !jobContext.suspects().doubts(thief);
     if (placement.recovery.mayHaveBeenLent(node)) {
       lending().setHasHistory(true);
     }
@@ -133,9 +136,9 @@ final class PlaceLoans implements LendableTask {
       PeerId peer = holder.peer();
       if (lending().isHeldBy(peer)) {
         continue;
-      } else if (site.suspects().bars(peer)
+      } else if (jobContext.suspects().bars(peer)
           || holder.title() == FactStore.Title.SPENT
-          || peer.equals(site.env().self().peer())) {
+          || peer.equals(jobContext.env().self().peer())) {
         // The task is not left to it, but its homes may hold much.
         lending().setHasHistory(true);
         place.unread = List.of(LoanMessage.Ticket.newBuilder().setHolder(peer.bytes()).build());
@@ -169,10 +172,10 @@ final class PlaceLoans implements LendableTask {
         cost.setCancelledCpuMicros(cost.getCpuMicros());
       }
       if (node.isDropped()) {
-        node.charge(cost, site.nowMs());
+        node.charge(cost, jobContext.nowMs());
       } else {
         // Whoever gives the task's result in its place reports the same work.
-        node.root().add(cost, site.nowMs());
+        node.root().add(cost, jobContext.nowMs());
       }
     }
     if (!handedOn && !node.isDropped()) {
@@ -183,7 +186,7 @@ final class PlaceLoans implements LendableTask {
 
   @Override
   public Job job() {
-    return site.job();
+    return jobContext.job();
   }
 
   @Override
@@ -200,7 +203,7 @@ final class PlaceLoans implements LendableTask {
         .setRenewalTicks(renewalTicks())
         .setDefaulter(node.root().defaulter())
         .setUnhurried(isUnhurried)
-        .setAttainedMicros(site.account().attainedMicros())
+        .setAttainedMicros(jobContext.jobQueue().attainedMicros())
         .build();
   }
 
@@ -210,13 +213,13 @@ final class PlaceLoans implements LendableTask {
    */
   @Override
   public int renewalTicks() {
-    boolean isBusy = placement.isBusy() || site.services().scheduler().idleSlots() == 0;
-    boolean feedsStatus = node.root().node().id().equals(site.job().rootId());
+    boolean isBusy = placement.isBusy() || jobContext.services().scheduler().idleSlots() == 0;
+    boolean feedsStatus = node.root().node().id().equals(jobContext.job().rootId());
     if (!isBusy || feedsStatus || all().size() != 1 || !all().getFirst().isConfirmed()) {
       return 1;
     }
-    long heldTicks = (site.nowMs() - all().getFirst().sinceMs()) / Timings.TICK_MS;
-    return Math.clamp(2 * heldTicks, 1, site.account().pace().ticks());
+    long heldTicks = (jobContext.nowMs() - all().getFirst().sinceMs()) / Timings.TICK_MS;
+    return Math.clamp(2 * heldTicks, 1, jobContext.jobQueue().pace().ticks());
   }
 
   @Override
@@ -224,12 +227,12 @@ final class PlaceLoans implements LendableTask {
     var lend =
         LoanMessage.Lend.newBuilder()
             .setTask(node.task())
-            .setLongestStepMs(Math.clamp(site.times().longestMs(), 0, Integer.MAX_VALUE))
+            .setLongestStepMs(Math.clamp(jobContext.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
             .setDecisive(node.isDecisive())
-            .addAllSuspects(site.suspects().toTell())
-            .addAllLeads(site.account().leads().toTell())
-            .addAllStock(site.services().payloads().stock(node.task().getPayloadsList()));
+            .addAllSuspects(jobContext.suspects().toTell())
+            .addAllLeads(jobContext.jobQueue().leads().toTell())
+            .addAllStock(jobContext.services().payloads().stock(node.task().getPayloadsList()));
     if (place.origin != null) {
       lend.setOrigin(place.origin);
     }
@@ -254,10 +257,10 @@ final class PlaceLoans implements LendableTask {
   @Override
   public BackupDeadline.Pace pace() {
     // A step that is still running here already shows how long the job's steps can be.
-    long runningMs = site.services().scheduler().slots().longestRunMs(site.account());
+    long runningMs = jobContext.services().scheduler().slots().longestRunMs(jobContext.jobQueue());
     return new BackupDeadline.Pace(
         Math.max(placement.stepMs(lending().sinceMs()), runningMs),
-        site.account().attainedMicros(),
+        jobContext.jobQueue().attainedMicros(),
         0);
   }
 
@@ -272,12 +275,12 @@ final class PlaceLoans implements LendableTask {
     boolean isSafe = Hints.isSafe(hint) && result.getCut().size() <= MAX_CUT_BYTES;
     hear(loan, result, isSafe ? Facts.payloads(hint) : List.of());
     if (!isSafe) {
-      site.env().monitor().count("work_hints_refused", 1);
+      jobContext.env().monitor().count("work_hints_refused", 1);
       placement.graph.want(node);
     } else if (hint.hasGraph() || node.isWanted()) {
       // Work goes on while the holder is being checked. A failure would cancel work, so it waits.
       boolean leads = hint.hasGraph() ? loan.isKept() : hint.getOutcome().hasValue();
-      if (leads && !site.suspects().doubts(loan.holder())) {
+      if (leads && !jobContext.suspects().doubts(loan.holder())) {
         hintedCut = result.getCut();
         placement.graph.hint(node, new Evidence.Hinted(hint, loan.holder()));
       }
@@ -290,13 +293,13 @@ final class PlaceLoans implements LendableTask {
       place.become(Place.State.LENT);
       believe(loan.holder(), hint.getOutcome());
       // The sooner a hint came, the likelier it is a guess. Nobody here timed an inherited loan.
-      long stepMs = site.times().longestMs();
+      long stepMs = jobContext.times().longestMs();
       long workedMs = loan.progress().getCpuMicros() / 1000;
       long tookMs =
           loan.isAdopted()
               ? Math.max(stepMs, workedMs)
-              : Math.min(site.nowMs() - lending().sinceMs(), workedMs);
-      if (site.services().scrutiny().doubtsHint(tookMs, stepMs)) {
+              : Math.min(jobContext.nowMs() - lending().sinceMs(), workedMs);
+      if (jobContext.services().scrutiny().doubtsHint(tookMs, stepMs)) {
         placement.graph.want(node);
       }
     }
@@ -305,17 +308,18 @@ final class PlaceLoans implements LendableTask {
   @Override
   public boolean certified(Loan loan, Certified fact, LoanMessage.Result result) {
     List<Payload> payloads = Facts.payloads(fact.fact());
-    boolean mayExist = site.store().markOffered(payloads);
-    if (!site.store().isUsable(fact)) {
+    boolean mayExist = jobContext.store().markOffered(payloads);
+    if (!jobContext.store().isUsable(fact)) {
       place.staysHere |= !mayExist;
-      site.store().add(fact, 0);
+      jobContext.store().add(fact, 0);
       return false;
     }
     // The stock is only the holder's word, and could hide its checkers.
     fact.voters()
-        .forEach(voter -> site.services().payloads().heldBy(site.job(), payloads, voter.peer()));
+        .forEach(voter ->
+            jobContext.services().payloads().heldBy(jobContext.job(), payloads, voter.peer()));
     hear(loan, result, payloads);
-    node.lentFor(costOf(loan), site.nowMs());
+    node.lentFor(costOf(loan), jobContext.nowMs());
     // The backups' work is not counted twice.
     lending().close(false);
     placement.graph.accept(node, fact.costing(Cost.of(loan.progress())));
@@ -329,7 +333,7 @@ final class PlaceLoans implements LendableTask {
     }
     timed = false;
     place.waiting.vacated(
-        site.nowMs() - loan.sinceMs(),
+        jobContext.nowMs() - loan.sinceMs(),
         loan.silentMs(),
         back == null ? !place.staysHere : !back.getTrouble().isEmpty());
     if (back == null || back.getDeposited()) {
@@ -344,8 +348,11 @@ final class PlaceLoans implements LendableTask {
     } else if (back != null && !back.getTrouble().isEmpty()) {
       placement.graph.retract(node);
       // Its holder has no result to report the time with.
-      site.account()
-          .attained(site.account().attainedMicros() + 1000 * (site.nowMs() - loan.sinceMs()));
+      jobContext
+          .jobQueue()
+          .attained(
+              jobContext.jobQueue().attainedMicros()
+                  + 1000 * (jobContext.nowMs() - loan.sinceMs()));
       place.holderTroubled(back.getTrouble());
     } else if (node.isOpen()) {
       // Its children stay, since the same cut finds them again.
@@ -369,11 +376,11 @@ final class PlaceLoans implements LendableTask {
 
   @Override
   public void misled(PeerId holder) {
-    site.suspects().add(holder, true);
+    jobContext.suspects().add(holder, true);
   }
 
   private void believe(PeerId hinter, Outcome hint) {
-    if (site.suspects().doubts(hinter)
+    if (jobContext.suspects().doubts(hinter)
         || !Hints.isSafe(hint)
         || (hint.getValue().equals(Values.TRUE) && node.isDecisive())) {
       placement.graph.want(node);
@@ -383,25 +390,30 @@ final class PlaceLoans implements LendableTask {
   }
 
   private void hear(Loan loan, LoanMessage.Result result, List<Payload> payloads) {
-    site.times().sawOutcome();
-    site.suspects().hear(result.getSuspectsList());
-    site.services().payloads().heard(site.job(), payloads, loan.holder(), result.getStockList());
+    jobContext.times().sawOutcome();
+    jobContext.suspects().hear(result.getSuspectsList());
+    jobContext
+        .services()
+        .payloads()
+        .heard(jobContext.job(), payloads, loan.holder(), result.getStockList());
     Progress progress = result.getProgress();
     // A holder that has the lender wait for its claim has only to sit on the task to make it true.
-    site.times()
+    jobContext
+        .times()
         .heard(
-            Math.min(progress.getLongestStepMicros() / 1000, site.nowMs() - lending().sinceMs()));
+            Math.min(
+                progress.getLongestStepMicros() / 1000, jobContext.nowMs() - lending().sinceMs()));
     if (!timed) {
       timed = true;
       Progress.Waits.Builder waits = place.waiting.take();
       waits.setTravelMs(
-          Math.max(0, site.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
-      node.spent(Progress.newBuilder().setWaits(waits), site.nowMs());
+          Math.max(0, jobContext.nowMs() - loan.sinceMs() - Math.max(0, progress.getElapsedMs())));
+      node.spent(Progress.newBuilder().setWaits(waits), jobContext.nowMs());
       node.spent(
           Progress.newBuilder()
               .setSpanMicros(progress.getSpanMicros())
               .setWaits(progress.getWaits()),
-          site.nowMs());
+          jobContext.nowMs());
     }
   }
 

@@ -49,7 +49,7 @@ public final class Placement implements Placer {
   /** Checks may still free memory within this time. */
   private static final long STANDOFF_MS = 60_000;
 
-  final JobContext site;
+  final JobContext jobContext;
   final TaskGraph graph;
   final StealableTasks shelf;
   final Recovery recovery;
@@ -74,15 +74,17 @@ public final class Placement implements Placer {
 
   /** {@code giveUp} hears of a root that this machine cannot finish. */
   public Placement(
-      JobContext site, TaskGraph graph, BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp) {
-    this.site = site;
+      JobContext jobContext,
+      TaskGraph graph,
+      BiConsumer<Node, LoanMessage.GiveBack.Builder> giveUp) {
+    this.jobContext = jobContext;
     this.graph = graph;
     this.giveUp = giveUp;
-    sinceMs = site.nowMs();
-    shelf = new StealableTasks(site.account(), graph.search(), this::isBusy);
+    sinceMs = jobContext.nowMs();
+    shelf = new StealableTasks(jobContext.jobQueue(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
     tiler = new Tiler(this);
-    dealer = new RangeDealer(site, tiler, shelf);
+    dealer = new RangeDealer(jobContext, tiler, shelf);
   }
 
   public Offering offering() {
@@ -104,7 +106,7 @@ public final class Placement implements Placer {
 
   /** Takes over other holders of a task that has a place here already. */
   public void merge(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
-    if (!site.services().readings().extend(node.id(), site.store(), earlier)) {
+    if (!jobContext.services().readings().extend(node.id(), jobContext.store(), earlier)) {
       recovery.read(node, earlier, ageMs);
     }
   }
@@ -145,12 +147,12 @@ public final class Placement implements Placer {
     if (place == null) {
       return;
     }
-    if (place.turn != null && node.isDropped()) {
-      long micros = 1000 * place.turn.ranMs(site.nowMs());
+    if (place.queuedStep != null && node.isDropped()) {
+      long micros = 1000 * place.queuedStep.ranMs(jobContext.nowMs());
       node.root()
           .add(
               Progress.newBuilder().setCpuMicros(micros).setCancelledCpuMicros(micros),
-              site.nowMs());
+              jobContext.nowMs());
     }
     place.become(Place.State.NOWHERE);
     place.loans.close(handedOn);
@@ -170,7 +172,7 @@ public final class Placement implements Placer {
     Place place = places.get(node);
     if (place != null && !place.loans.isEmpty()) {
       Loan loan = place.loans.all().getFirst();
-      long lentMicros = 1000 * (1 + site.nowMs() - loan.sinceMs());
+      long lentMicros = 1000 * (1 + jobContext.nowMs() - loan.sinceMs());
       stream.hintedAfter(lentMicros / 1000);
       tiler.ended(node, outcome, Math.clamp(loan.progress().getCpuMicros(), 0, lentMicros));
     }
@@ -181,15 +183,19 @@ public final class Placement implements Placer {
     node.root().countCertificate();
     newCertificates += node.isRoot() ? 0 : 1;
     if (node.isStored()) {
-      new LedgerWriter(site.env(), site.services().standing().members(), site.job(), node.id())
+      new LedgerWriter(
+              jobContext.env(),
+              jobContext.services().standing().members(),
+              jobContext.job(),
+              node.id())
           .end(outcome);
     }
   }
 
   @Override
   public void overturned(PeerId hinter) {
-    site.env().monitor().count("work_outcomes_revised", 1);
-    site.suspects().add(hinter, false);
+    jobContext.env().monitor().count("work_outcomes_revised", 1);
+    jobContext.suspects().add(hinter, false);
   }
 
   /** Checkers could not repeat what was found here, so the node is done again. */
@@ -212,7 +218,7 @@ public final class Placement implements Placer {
 
   /** Whether the job has anything to run here. */
   public boolean isBusy() {
-    return !running.isEmpty() || site.account().hasOwnTurns();
+    return !running.isEmpty() || jobContext.jobQueue().hasOwnTurns();
   }
 
   /** Whether a task under the root runs here, or is on offer. */
@@ -222,7 +228,7 @@ public final class Placement implements Placer {
 
   /** Whether other peers are waiting for a task from here, and there is none. */
   public boolean isWaitedOn() {
-    return site.services().thievesWaiting().getAsInt() > shelf.ready();
+    return jobContext.services().thievesWaiting().getAsInt() > shelf.ready();
   }
 
   /** The peers that have borrowed a task here, and have no outcome for it yet. */
@@ -270,7 +276,9 @@ public final class Placement implements Placer {
   /** For how long its running step has had a core; 0 if it has none. */
   public long ranMs(Node node) {
     Place place = places.get(node);
-    return place == null || place.turn == null ? 0 : place.turn.ranMs(site.nowMs());
+    return place == null || place.queuedStep == null
+        ? 0
+        : place.queuedStep.ranMs(jobContext.nowMs());
   }
 
   /** Whether it has yet to get a core, and nothing is known here that another peer would lack. */
@@ -293,7 +301,7 @@ public final class Placement implements Placer {
     if (place != null
         && place.state == Place.State.LENT
         && (!isCoreBusy || isStarvedByOtherWork(place))) {
-      site.env().monitor().count("loans_taken_back", 1);
+      jobContext.env().monitor().count("loans_taken_back", 1);
       place.takeBack();
     }
   }
@@ -306,7 +314,10 @@ public final class Placement implements Placer {
   public void setPaused(Root root, boolean paused) {
     for (Place place : running) {
       if (place.node.root() == root) {
-        site.services().scheduler().setResting(Objects.requireNonNull(place.turn), paused);
+        jobContext
+            .services()
+            .scheduler()
+            .setResting(Objects.requireNonNull(place.queuedStep), paused);
       }
     }
   }
@@ -321,7 +332,7 @@ public final class Placement implements Placer {
         && graph.widen(WINDOW, shelf.speculativeCount() < WINDOW)) {
       // They may all be settled at once, and the next lot is an event of its own.
       widening = true;
-      site.env().clock().after(1, () -> widening = false);
+      jobContext.env().clock().after(1, () -> widening = false);
     }
     if (graph.search().isExhaustive()) {
       shelf.speculative().forEach(place -> graph.promote(place.node));
@@ -335,16 +346,16 @@ public final class Placement implements Placer {
   public void feed() {
     speculateOnIdleCores();
     if (!running.isEmpty() && demand() > shelf.ready()) {
-      running.forEach(place -> Objects.requireNonNull(place.turn).hurry());
+      running.forEach(place -> Objects.requireNonNull(place.queuedStep).hurry());
     }
   }
 
   public void tick() {
     taskOrder.tick(running);
     tiler.tick();
-    trials.tick(places.values(), site.nowMs());
-    boolean newSuspects = site.suspects().tick();
-    long nowMs = site.nowMs();
+    trials.tick(places.values(), jobContext.nowMs());
+    boolean newSuspects = jobContext.suspects().tick();
+    long nowMs = jobContext.nowMs();
     for (Place place : List.copyOf(places.values())) {
       Node node = place.node;
       if (place.state == Place.State.RUNNING
@@ -356,7 +367,7 @@ public final class Placement implements Placer {
       } else if (newSuspects
           && node.evidence() instanceof Evidence.Hinted(Fact _, PeerId hinter)
           && hinter != null
-          && site.suspects().doubts(hinter)) {
+          && jobContext.suspects().doubts(hinter)) {
         graph.want(node);
       }
     }
@@ -368,13 +379,13 @@ public final class Placement implements Placer {
     neededTaskPriority.review(root, running);
     recovery.review(root);
     if (mustGiveWay(root)) {
-      site.env().clock().after(0, () -> giveWay(root.node()));
+      jobContext.env().clock().after(0, () -> giveWay(root.node()));
     }
-    long inheritedMs = ageMs - (site.nowMs() - root.sinceMs());
+    long inheritedMs = ageMs - (jobContext.nowMs() - root.sinceMs());
     nodes.stream()
         .filter(node -> tiler.isStuck(node, inheritedMs))
         .findFirst()
-        .ifPresent(tile -> site.env().clock().after(0, () -> tiler.untile(tile)));
+        .ifPresent(tile -> jobContext.env().clock().after(0, () -> tiler.untile(tile)));
   }
 
   /** Limits how far a false hint can lead the tasks under a root before anyone checks it. */
@@ -384,7 +395,7 @@ public final class Placement implements Placer {
       if (parent != null
           && node.kind() != Vertex.Kind.SPAWN
           && node.outcome() == null
-          && site.nowMs() - node.bornMs()
+          && jobContext.nowMs() - node.bornMs()
               > Timings.ON_HINT_MS + ON_HINT_FACTOR * (node.bornMs() - parent.bornMs())) {
         graph.wantInputs(node);
       }
@@ -401,15 +412,16 @@ public final class Placement implements Placer {
    */
   long stepMs(long sinceMs) {
     boolean allAtWork =
-        !site.times().hasSeenOutcome()
+        !jobContext.times().hasSeenOutcome()
             && holdersAtWork().stream().distinct().count() + (running.isEmpty() ? 0 : 1) > 1;
-    long shownMs = allAtWork ? Math.min(site.nowMs() - sinceMs, Timings.LONGEST_STEP_MS / 2) : 0;
-    return Math.max(site.times().longestMs(), shownMs);
+    long shownMs =
+        allAtWork ? Math.min(jobContext.nowMs() - sinceMs, Timings.LONGEST_STEP_MS / 2) : 0;
+    return Math.max(jobContext.times().longestMs(), shownMs);
   }
 
   /** Whether a step that starts now should be cut as soon as that frees a task. */
   boolean wantsTasks(Node node) {
-    boolean isYoung = site.nowMs() - node.root().sinceMs() < Timings.YOUNG_MS;
+    boolean isYoung = jobContext.nowMs() - node.root().sinceMs() < Timings.YOUNG_MS;
     return demand() + (isYoung ? 1 : 0) > shelf.ready();
   }
 
@@ -442,9 +454,11 @@ public final class Placement implements Placer {
 
   void stepped(Place place, StepReport report) {
     Node node = place.node;
-    steppedMs = site.nowMs();
+    steppedMs = jobContext.nowMs();
     if (!report.hasOutcome() && !report.hasGraph()) {
-      site.account().attained(site.account().attainedMicros() + report.getCpuMicros());
+      jobContext
+          .jobQueue()
+          .attained(jobContext.jobQueue().attainedMicros() + report.getCpuMicros());
       if (report.getFatal() && place.tryLast(report.getTrouble())) {
         return;
       }
@@ -455,16 +469,16 @@ public final class Placement implements Placer {
       return;
     }
     long micros = report.getCpuMicros();
-    site.account().attained(site.account().attainedMicros() + micros);
+    jobContext.jobQueue().attained(jobContext.jobQueue().attainedMicros() + micros);
     long graphBytes = report.hasGraph() ? TaskGraph.bytesToOpen(report.getGraph()) : 0;
     if (graphBytes > 0
-        && !site.services().scheduler().hasRoomForGraph(site.account(), graphBytes)) {
-      site.services().scheduler().cramp(site.account());
+        && !jobContext.services().scheduler().hasRoomForGraph(jobContext.jobQueue(), graphBytes)) {
+      jobContext.services().scheduler().cramp(jobContext.jobQueue());
       place.cut = null;
       place.troubled(WaitReasons.NO_ROOM_FOR_GRAPH);
       return;
     }
-    site.times().ran(micros);
+    jobContext.times().ran(micros);
     if (report.hasOutcome()) {
       tiler.ended(node, report.getOutcome(), micros);
     } else if (place.cut == null) {
@@ -474,9 +488,9 @@ public final class Placement implements Placer {
       timed(node, micros);
     }
     if (report.hasOutcome() || (report.getTasks() > 1 && micros > Timings.EXPRESS_MICROS)) {
-      site.times().sawOutcome();
+      jobContext.times().sawOutcome();
     }
-    site.env().monitor().count("work_cpu_micros", micros);
+    jobContext.env().monitor().count("work_cpu_micros", micros);
     node.spent(
         Progress.newBuilder()
             .setTasksDone(report.getTasks())
@@ -486,13 +500,13 @@ public final class Placement implements Placer {
             .setSpanMicros(report.getSpanMicros())
             .setWorkDone(report.getWorkDone())
             .setWaits(place.waiting.take()),
-        site.nowMs());
-    OwnEvidence ownEvidence = OwnEvidence.ofStep(site.job(), node.id(), node.task(), report);
-    site.store().markFound(Facts.payloads(ownEvidence.fact()));
+        jobContext.nowMs());
+    OwnEvidence ownEvidence = OwnEvidence.ofStep(jobContext.job(), node.id(), node.task(), report);
+    jobContext.store().markFound(Facts.payloads(ownEvidence.fact()));
     if (report.hasOutcome()
         && !node.isWanted()
         && !ownEvidence.isVouched()
-        && site.services().scrutiny().auditsHint(micros)) {
+        && jobContext.services().scrutiny().auditsHint(micros)) {
       graph.want(node);
     }
     if (report.hasOutcome() && !hasMadeOutcome) {
@@ -507,10 +521,10 @@ public final class Placement implements Placer {
     Node begun = report.hasBegun() ? node.child(report.getBegun()) : null;
     Place next = begun == null ? null : places.get(begun);
     if (next != null
-        && next.turn != null
+        && next.queuedStep != null
         && !taskOrder.owesAny()
-        && (!next.node.isLink() || site.services().scheduler().isNext(next.turn))) {
-      site.services().scheduler().carryOn(next.turn);
+        && (!next.node.isLink() || jobContext.services().scheduler().isNext(next.queuedStep))) {
+      jobContext.services().scheduler().carryOn(next.queuedStep);
     }
   }
 
@@ -521,9 +535,9 @@ public final class Placement implements Placer {
       first = Objects.requireNonNull(first.parent());
     }
     if (first.kind() != Vertex.Kind.SPAWN && !first.isTail()) {
-      boolean wereHeavy = site.times().hasHeavyJoins();
-      site.times().joined(micros);
-      if (!wereHeavy && site.times().hasHeavyJoins()) {
+      boolean wereHeavy = jobContext.times().hasHeavyJoins();
+      jobContext.times().joined(micros);
+      if (!wereHeavy && jobContext.times().hasHeavyJoins()) {
         places.values().stream()
             .filter(it -> it.state == Place.State.READY && it.node.kind() == Vertex.Kind.THEN)
             .toList()
@@ -533,8 +547,8 @@ public final class Placement implements Placer {
   }
 
   private boolean mustGiveWay(Root root) {
-    Standoffs standoffs = site.services().scheduler().standoffs();
-    if (!standoffs.isShort(site.account())
+    Standoffs standoffs = jobContext.services().scheduler().standoffs();
+    if (!standoffs.isShort(jobContext.jobQueue())
         || !root.node().isOpen()
         || root.node().outcome() != null) {
       return false;
@@ -542,8 +556,8 @@ public final class Placement implements Placer {
     Progress.Builder progress = Reports.of(this, root);
     return progress.getRunning() == 0
         && !progress.getWaitReason().isEmpty()
-        && progress.getMsSinceProgress() > STANDOFF_MS + site.times().longestMs()
-        && standoffs.givesWay(site.account());
+        && progress.getMsSinceProgress() > STANDOFF_MS + jobContext.times().longestMs()
+        && standoffs.givesWay(jobContext.jobQueue());
   }
 
   private void giveWay(Node root) {
@@ -555,17 +569,21 @@ public final class Placement implements Placer {
   /** No peer steals from itself, so its own idle cores would never get a speculative task. */
   private void speculateOnIdleCores() {
     int idle =
-        shelf.speculativeCount() == 0 || site.account().hasOwnTurns()
+        shelf.speculativeCount() == 0 || jobContext.jobQueue().hasOwnTurns()
             ? 0
-            : site.services().scheduler().idleSlots();
+            : jobContext.services().scheduler().idleSlots();
     if (idle == 0 || isSpeculationTimed) {
       return;
     }
     long dueMs =
-        Math.max(sinceMs, site.services().scheduler().slots().lastFullMs()) + SPECULATES_AFTER_MS;
+        Math.max(sinceMs, jobContext.services().scheduler().slots().lastFullMs())
+            + SPECULATES_AFTER_MS;
     isSpeculationTimed = true;
-    site.env().clock().after(Math.max(1, dueMs - site.nowMs()), () -> isSpeculationTimed = false);
-    if (site.nowMs() >= dueMs) {
+    jobContext
+        .env()
+        .clock()
+        .after(Math.max(1, dueMs - jobContext.nowMs()), () -> isSpeculationTimed = false);
+    if (jobContext.nowMs() >= dueMs) {
       shelf.speculative().stream().limit(idle).forEach(place -> graph.runAhead(place.node));
     }
   }
@@ -583,12 +601,13 @@ public final class Placement implements Placer {
   /** Whether results pile up faster than this peer's own quick steps can use them. */
   private boolean isBehind() {
     return graph.size() > BACKED_UP_NODES
-        && site.nowMs() - steppedMs < Timings.LONG_STEP_MS
+        && jobContext.nowMs() - steppedMs < Timings.LONG_STEP_MS
         && isBusy();
   }
 
   private int demand() {
-    return site.services().scheduler().idleSlots() + site.services().thievesWaiting().getAsInt();
+    return jobContext.services().scheduler().idleSlots()
+        + jobContext.services().thievesWaiting().getAsInt();
   }
 
   private Place open(Node node) {

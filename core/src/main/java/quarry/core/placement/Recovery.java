@@ -49,7 +49,7 @@ final class Recovery {
   private static final int MAX_RIVALS = 4;
 
   private final Placement placement;
-  private final JobContext site;
+  private final JobContext jobContext;
   private final SequencedSet<Place> unread = new LinkedHashSet<>();
   private final Map<Place, Long> lostMicros = new HashMap<>();
 
@@ -66,7 +66,7 @@ final class Recovery {
 
   Recovery(Placement placement) {
     this.placement = placement;
-    site = placement.site;
+    jobContext = placement.jobContext;
   }
 
   /** Whoever has the task next reads its homes first. If the holder is there, it hands over. */
@@ -79,7 +79,7 @@ final class Recovery {
         .root()
         .add(
             Progress.newBuilder().setRecoveries(wasSilent && loan.isConfirmed() ? 1 : 0),
-            site.nowMs());
+            jobContext.nowMs());
   }
 
   void readSoon(Place place) {
@@ -95,7 +95,7 @@ final class Recovery {
     Place first = unread.isEmpty() ? null : placement.placeOf(root.node().firstUnfinished());
     if (first != null
         && unread.contains(first)
-        && site.nowMs() - first.sinceMs >= Timings.PASSED_OVER_MS) {
+        && jobContext.nowMs() - first.sinceMs >= Timings.PASSED_OVER_MS) {
       needed = first;
       readSoon(first);
     }
@@ -124,7 +124,7 @@ final class Recovery {
         List<LoanMessage.Ticket> lost = place.unread;
         place.unread = List.of();
         place.become(Place.State.READING);
-        read(place.node, lost, site.nowMs() - place.loans.lending().sinceMs());
+        read(place.node, lost, jobContext.nowMs() - place.loans.lending().sinceMs());
       }
     }
   }
@@ -134,7 +134,7 @@ final class Recovery {
    * only the task's own homes know of the work below it.
    */
   boolean mayHaveBeenLent(Node node) {
-    blindMs.values().removeIf(sinceMs -> site.nowMs() - sinceMs > Timings.LATE_NEWS_MS);
+    blindMs.values().removeIf(sinceMs -> jobContext.nowMs() - sinceMs > Timings.LATE_NEWS_MS);
     return blindMs.containsKey(node.parent());
   }
 
@@ -144,7 +144,7 @@ final class Recovery {
     boolean isAwaited = place != null && place.state == Place.State.READING;
     readings++;
     node.setStored();
-    long startMs = site.nowMs();
+    long startMs = jobContext.nowMs();
     EarlierPaths paths = node.awaitEarlier();
     LedgerLookup.Listener listener =
         new LedgerLookup.Listener() {
@@ -175,7 +175,7 @@ final class Recovery {
 
           @Override
           public void heardLeads(PeerId shownBy, PeerId writer, List<Lead> leads) {
-            site.account().leads().read(shownBy, node.id(), writer, leads);
+            jobContext.jobQueue().leads().read(shownBy, node.id(), writer, leads);
           }
 
           @Override
@@ -215,13 +215,13 @@ final class Recovery {
   private void unfold(Place place, Runnable done) {
     Node node = place.node;
     if (place.origin != null) {
-      site.store().addOrigin(node.id(), place.origin);
+      jobContext.store().addOrigin(node.id(), place.origin);
     }
-    Origin origin = site.store().takeOrigin(node.id());
+    Origin origin = jobContext.store().takeOrigin(node.id());
     if (origin == null) {
       done.run();
     } else {
-      new Unfolding(site, node, done).follow(origin);
+      new Unfolding(jobContext, node, done).follow(origin);
     }
   }
 
@@ -231,7 +231,7 @@ final class Recovery {
    */
   private void readRivals(Node node, List<Graph> graphs, long ageMs, Runnable done) {
     Set<Hash> awaited = new LinkedHashSet<>();
-    FactStore.Known known = graphs.size() > 1 ? site.store().peek(node.id()) : null;
+    FactStore.Known known = graphs.size() > 1 ? jobContext.store().peek(node.id()) : null;
     Certified spawn = known == null ? null : known.fact();
     if (spawn != null && spawn.fact().hasGraph()) {
       List<Hash> reached = firstTasks(spawn.fact().getGraph()).toList();
@@ -264,11 +264,11 @@ final class Recovery {
     return graph.getVerticesList().stream()
         .filter(vertex -> vertex.getKind() == Vertex.Kind.SPAWN)
         .limit(MAX_READY)
-        .map(vertex -> site.job().taskId(vertex.getTask()));
+        .map(vertex -> jobContext.job().taskId(vertex.getTask()));
   }
 
   private boolean isLent(Hash taskId) {
-    FactStore.Known known = site.store().peek(taskId);
+    FactStore.Known known = jobContext.store().peek(taskId);
     return known != null
         && !known.hasOutcome()
         && !known.holders().isEmpty()
@@ -277,17 +277,23 @@ final class Recovery {
 
   private void lookUp(
       Hash taskId, List<LoanMessage.Ticket> earlier, long ageMs, LedgerLookup.Listener listener) {
-    JobContext.Services services = site.services();
+    JobContext.Services services = jobContext.services();
     var lookup =
         new LedgerLookup(
-            site.env(), services.payloads(), site.job(), taskId, ageMs, site.store(), listener);
+            jobContext.env(),
+            services.payloads(),
+            jobContext.job(),
+            taskId,
+            ageMs,
+            jobContext.store(),
+            listener);
     services.readings().start(lookup, earlier);
   }
 
   /** Does again whatever rests on proven liars alone, or is recalled. */
   void doubt(Root root) {
-    redo(root, node -> factsOf(node).anyMatch(fact -> !site.store().isUsable(fact)))
-        .forEach(node -> site.env().monitor().discredited(site.job(), node.task()));
+    redo(root, node -> factsOf(node).anyMatch(fact -> !jobContext.store().isUsable(fact)))
+        .forEach(node -> jobContext.env().monitor().discredited(jobContext.job(), node.task()));
   }
 
   /** Nobody serves these payloads, so whatever made them runs again, here or further up. */
@@ -298,7 +304,7 @@ final class Recovery {
       root = root.node().parent().root();
     }
     place.staysHere = false;
-    if (site.services().payloads().lackedRoomFor(missing)) {
+    if (jobContext.services().payloads().lackedRoomFor(missing)) {
       place.lackedRoom(
           "a peer had no room on its disk for the task's %d MB of data"
               .formatted(WaitReasons.megabytes(place.node.task().getPayloadsList())),
@@ -307,14 +313,14 @@ final class Recovery {
     }
     int losses = place.losses++;
     if (losses == 0) {
-      site.env().monitor().event("work_payloads_lost", "task " + place.node.id());
+      jobContext.env().monitor().event("work_payloads_lost", "task " + place.node.id());
     }
     place.setAside(Timings.PAYLOAD_RETRY_MS << Math.min(losses / 4, MAX_DOUBLINGS));
     if (wasGiven(root.node(), missing)) {
       placement.giveUp(root.node(), LoanMessage.GiveBack.newBuilder().setLacksPayloads(true));
       return;
     }
-    site.store().markLost(missing);
+    jobContext.store().markLost(missing);
     place.retries.note("its data is at no peer that answers, and is being made again");
     redo(
         root,
@@ -340,19 +346,19 @@ final class Recovery {
       place.become(Place.State.LENT);
       return;
     }
-    if (node.id().equals(site.job().rootId())) {
+    if (node.id().equals(jobContext.job().rootId())) {
       // An honest holder answers even if it will not hand over.
-      silentHolders.forEach(holder -> site.suspects().add(holder, false));
+      silentHolders.forEach(holder -> jobContext.suspects().add(holder, false));
     }
     Long wastedMicros = lostMicros.remove(place);
     if (last == null) {
-      blindMs.put(node, site.nowMs());
+      blindMs.put(node, jobContext.nowMs());
     }
     if (last != null) {
       place.waiting.heardLedger();
-      node.count(last.getFinished(), site.nowMs());
-    } else if (wastedMicros != null && site.store().peek(node.id()) == null) {
-      node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), site.nowMs());
+      node.count(last.getFinished(), jobContext.nowMs());
+    } else if (wastedMicros != null && jobContext.store().peek(node.id()) == null) {
+      node.root().add(Progress.newBuilder().setReworkCpuMicros(wastedMicros), jobContext.nowMs());
     }
     place.find();
   }
@@ -360,7 +366,9 @@ final class Recovery {
   /** The graphs of a large ledger replace those here, since they hold what is in no other. */
   private void applyLate(Node node, long readingStartMs, boolean isLarge) {
     FactStore.Known known =
-        node.isDropped() || node.kind() == Vertex.Kind.CHECK ? null : site.store().peek(node.id());
+        node.isDropped() || node.kind() == Vertex.Kind.CHECK
+            ? null
+            : jobContext.store().peek(node.id());
     Place place = placement.placeOf(node);
     if (known == null || (place != null && place.state == Place.State.READING)) {
       return;
@@ -373,8 +381,9 @@ final class Recovery {
             && known.holders().stream()
                 .filter(it -> it.title() != FactStore.Title.SPENT)
                 // An old ledger may name this peer, which is no orphan that has more.
-                .filter(it -> !it.peer().equals(site.env().self().peer()))
-                .anyMatch(it -> !site.services().standing().isGone(site.job(), it.peer()))
+                .filter(it -> !it.peer().equals(jobContext.env().self().peer()))
+                .anyMatch(
+                    it -> !jobContext.services().standing().isGone(jobContext.job(), it.peer()))
             && (place == null || place.loans.all().stream().noneMatch(Loan::isAdopted))
             // Its finished parts would be dropped, and the orphan may lack them.
             && node.subtree(_ -> true).stream().noneMatch(it -> it.evidence() instanceof Certified);
@@ -387,7 +396,7 @@ final class Recovery {
       placement.graph.redo(node);
       return;
     }
-    known = Objects.requireNonNull(site.store().take(node.id()));
+    known = Objects.requireNonNull(jobContext.store().take(node.id()));
     Certified fact = known.fact();
     if (fact != null
         && (known.hasOutcome()
@@ -404,7 +413,7 @@ final class Recovery {
     List<Node> redone = new ArrayList<>();
     for (Node node : root.node().subtree(isVoid.negate())) {
       if (!node.isDropped() && isVoid.test(node)) {
-        site.env().monitor().count("work_discredited", 1);
+        jobContext.env().monitor().count("work_discredited", 1);
         redone.add(node);
         node.subtree(_ -> true).forEach(this::salvage);
         Place place = placement.placeOf(node);
@@ -413,7 +422,7 @@ final class Recovery {
         }
         // Its homes may still have the parts that it was made of.
         placement.graph.retract(node);
-        placement.resume(node, List.of(), site.nowMs() - root.sinceMs());
+        placement.resume(node, List.of(), jobContext.nowMs() - root.sinceMs());
       }
     }
     return redone;
@@ -421,9 +430,10 @@ final class Recovery {
 
   /** Keeps what is still good of a node that is about to go. */
   private void salvage(Node node) {
-    factsOf(node).forEach(fact -> site.store().add(fact.costing(fact.cost().asRegained()), 0));
+    factsOf(node)
+        .forEach(fact -> jobContext.store().add(fact.costing(fact.cost().asRegained()), 0));
     if (node.sound() instanceof OwnEvidence ownEvidence) {
-      ownEvidence.cuts().forEach((id, cut) -> site.store().addCut(id.a(), cut, 0));
+      ownEvidence.cuts().forEach((id, cut) -> jobContext.store().addCut(id.a(), cut, 0));
     }
   }
 

@@ -23,17 +23,17 @@ final class Recutter implements QueuedStep.Errand {
   private static final int MIN_MERGED = 2;
 
   private final Placement placement;
-  private final JobContext site;
+  private final JobContext jobContext;
   private final Node fork;
   private final Node leaf;
-  private @Nullable QueuedStep turn;
+  private @Nullable QueuedStep queuedStep;
   private int calls;
 
   private Recutter(Placement placement, Node fork, Node leaf) {
     this.placement = placement;
     this.fork = fork;
     this.leaf = leaf;
-    site = placement.site;
+    jobContext = placement.jobContext;
   }
 
   /** For the job's first outcome here. Null unless storing it costs more than making it. */
@@ -61,9 +61,9 @@ final class Recutter implements QueuedStep.Errand {
   /** The node has other evidence, or is no longer needed. */
   @SuppressWarnings("ReferenceEquality")
   void withdraw(Node node) {
-    if (node == fork && turn != null) {
-      site.services().scheduler().cancel(turn);
-      turn = null;
+    if (node == fork && queuedStep != null) {
+      jobContext.services().scheduler().cancel(queuedStep);
+      queuedStep = null;
     }
   }
 
@@ -71,10 +71,10 @@ final class Recutter implements QueuedStep.Errand {
     calls = callsToKeep();
     if (calls > 0) {
       List<Payload> payloads = fork.task().getPayloadsList();
-      turn =
+      queuedStep =
           new QueuedStep(
-              site.account(), QueuedStep.Kind.URGENT, -1, Long.MAX_VALUE, payloads, this);
-      site.services().scheduler().queue(turn);
+              jobContext.jobQueue(), QueuedStep.Kind.URGENT, -1, Long.MAX_VALUE, payloads, this);
+      jobContext.services().scheduler().queue(queuedStep);
     }
   }
 
@@ -105,14 +105,15 @@ final class Recutter implements QueuedStep.Errand {
 
   @Override
   public void done(StepReport report) {
-    turn = null;
+    queuedStep = null;
     if (!report.hasGraph() || !fork.isOpen() || fork.outcome() != null || leaf.isDropped()) {
       return;
     }
     int wanted = callsToKeep();
     if (wanted == calls) {
-      site.env().monitor().count("work_steps_recut", 1);
-      placement.graph.accept(fork, OwnEvidence.ofStep(site.job(), fork.id(), fork.task(), report));
+      jobContext.env().monitor().count("work_steps_recut", 1);
+      placement.graph.accept(
+          fork, OwnEvidence.ofStep(jobContext.job(), fork.id(), fork.task(), report));
     } else if (wanted > calls) {
       // A thief has come meanwhile. Each try is deeper than the last, so they end.
       queue();

@@ -22,7 +22,7 @@ public final class Reports {
   private Reports() {}
 
   public static Progress.Builder of(Placement placement, Root root) {
-    long nowMs = placement.site.nowMs();
+    long nowMs = placement.jobContext.nowMs();
     Progress.Builder sum = root.finished().setMsSinceProgress(nowMs - root.progressedMs());
     boolean isStill = sum.getMsSinceProgress() >= Timings.TICK_MS;
     List<Map.Entry<Node, Loan>> loans = new ArrayList<>();
@@ -38,16 +38,17 @@ public final class Reports {
       } else if (place.state == Place.State.LENT && !place.loans.isEmpty()) {
         loans.add(Map.entry(node, leading(place)));
       }
-      if (place.state == Place.State.READY || (place.turn != null && place.turn.isDisplaced())) {
+      if (place.state == Place.State.READY
+          || (place.queuedStep != null && place.queuedStep.isDisplaced())) {
         sum.setReady(sum.getReady() + 1);
       } else if (place.state == Place.State.RUNNING) {
         sum.setRunning(sum.getRunning() + 1);
       }
       if (sum.getWaitReason().isEmpty()) {
-        sum.setWaitReason(WaitReasons.trouble(place, placement.site));
+        sum.setWaitReason(WaitReasons.trouble(place, placement.jobContext));
       }
       if (isStill && sum.getStall().isEmpty()) {
-        sum.setStall(WaitReasons.of(place, placement.site));
+        sum.setStall(WaitReasons.of(place, placement.jobContext));
       }
     }
     // Between two steps, or while it is being checked, a peer is still at work.
@@ -60,7 +61,7 @@ public final class Reports {
       if (node.outcome() == null) {
         sum.setSpanMicros(Math.max(sum.getSpanMicros(), node.spanBefore() + below.getSpanMicros()));
         // Only keepers use a second level. Any other lender would cut it off.
-        int levels = root.node().id().equals(placement.site.job().rootId()) ? 1 : 0;
+        int levels = root.node().id().equals(placement.jobContext.job().rootId()) ? 1 : 0;
         add(sum, node.id(), node.task(), loan.getValue(), levels);
       } else {
         addWork(sum, below);
@@ -69,7 +70,7 @@ public final class Reports {
         }
       }
     }
-    Lead own = placement.site.account().leads().latest();
+    Lead own = placement.jobContext.jobQueue().leads().latest();
     return own == null ? sum : sum.setBest(Tally.better(own, sum.getBest()));
   }
 

@@ -28,7 +28,7 @@ public final class StallWatchdog {
   private static final int AGE_PER_HINT = 50;
 
   private final Placement placement;
-  private final JobContext site;
+  private final JobContext jobContext;
   private final Root root;
   private long certificates;
   private long stillTicks;
@@ -39,14 +39,15 @@ public final class StallWatchdog {
   public StallWatchdog(Placement placement, Root root) {
     this.placement = placement;
     this.root = root;
-    site = placement.site;
+    jobContext = placement.jobContext;
   }
 
   /** {@code nodes} are the root's, and {@code ageMs} counts its earlier holders' time too. */
   public void tick(List<Node> nodes, long ageMs) {
     doubtOldHints(nodes, ageMs);
     long patienceTicks =
-        Timings.STANDSTILL_TICKS + STEPS_OF_PATIENCE * site.times().longestMs() / Timings.TICK_MS;
+        Timings.STANDSTILL_TICKS
+            + STEPS_OF_PATIENCE * jobContext.times().longestMs() / Timings.TICK_MS;
     watchFirst(nodes, patienceTicks);
     if (certificates != root.certificates()) {
       certificates = root.certificates();
@@ -54,7 +55,7 @@ public final class StallWatchdog {
       times = 0;
     } else if (!root.isResting() && ++stillTicks >= patienceTicks << times) {
       stillTicks = 0;
-      site.env().monitor().event("work_standstills", "task " + root.node().id());
+      jobContext.env().monitor().event("work_standstills", "task " + root.node().id());
       dropHearsay(nodes);
       times++;
     }
@@ -75,7 +76,7 @@ public final class StallWatchdog {
       return;
     }
     firstsTicks = 0;
-    site.env().monitor().event("work_first_tasks_taken_back", "task " + place.node.id());
+    jobContext.env().monitor().event("work_first_tasks_taken_back", "task " + place.node.id());
     PeerId holder = place.loans.all().getLast().holder();
     List<Place> held =
         nodes.stream()
@@ -90,10 +91,10 @@ public final class StallWatchdog {
   }
 
   private void dropHearsay(List<Node> nodes) {
-    site.suspects().forgetHeard();
+    jobContext.suspects().forgetHeard();
     // The first time, the holders that give their tasks up may still say who has the parts.
     if (times > 0) {
-      site.store().disbelieveNotes();
+      jobContext.store().disbelieveNotes();
     }
     List<Place> waiting =
         nodes.stream()
@@ -110,7 +111,7 @@ public final class StallWatchdog {
   /** A false "no solution here" would otherwise stand until all else had been searched. */
   private void doubtOldHints(List<Node> nodes, long ageMs) {
     long lateMs = ageMs - Timings.STANDSTILL_TICKS * Timings.TICK_MS;
-    long doubtedUntilMs = site.nowMs() - ageMs + lateMs / AGE_PER_HINT;
+    long doubtedUntilMs = jobContext.nowMs() - ageMs + lateMs / AGE_PER_HINT;
     for (Node node : lateMs < 0 || root.isResting() ? List.<Node>of() : nodes) {
       Place place = placement.placeOf(node);
       if (place != null

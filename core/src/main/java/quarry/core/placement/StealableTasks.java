@@ -37,7 +37,7 @@ final class StealableTasks implements Offering {
 
   private final Locality locality = new Locality();
 
-  private final JobQueue account;
+  private final JobQueue jobQueue;
   private final Search search;
   private final BooleanSupplier isBusy;
   private final TreeSet<Place> ready = new TreeSet<>(SHALLOW_FIRST);
@@ -56,9 +56,9 @@ final class StealableTasks implements Offering {
   private final Map<PeerId, Place> tiles = new Lru<>(MAX_TILE_HOLDERS);
 
   /** While the job {@code isBusy} here, it is not yet waiting for a late task. */
-  StealableTasks(JobQueue account, Search search, BooleanSupplier isBusy) {
+  StealableTasks(JobQueue jobQueue, Search search, BooleanSupplier isBusy) {
     this.isBusy = isBusy;
-    this.account = account;
+    this.jobQueue = jobQueue;
     this.search = search;
   }
 
@@ -111,8 +111,8 @@ final class StealableTasks implements Offering {
   }
 
   @Override
-  public JobQueue account() {
-    return account;
+  public JobQueue jobQueue() {
+    return jobQueue;
   }
 
   @Override

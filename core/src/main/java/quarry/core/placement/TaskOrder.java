@@ -52,7 +52,7 @@ final class TaskOrder {
   }
 
   void started(Place place) {
-    lastStartMs = placement.site.nowMs();
+    lastStartMs = placement.jobContext.nowMs();
     place.node.root().served(lastStartMs);
     owed = place == owed ? null : owed;
   }
@@ -65,7 +65,7 @@ final class TaskOrder {
     if (first == null || !first.isQueued()) {
       return;
     }
-    first.leftmostSinceMs = Math.min(first.leftmostSinceMs, placement.site.nowMs());
+    first.leftmostSinceMs = Math.min(first.leftmostSinceMs, placement.jobContext.nowMs());
     if (lastStartMs - waitsSinceMs(first) >= Timings.PASSED_OVER_MS
         && (longestWaiting == null || waitsSinceMs(first) < waitsSinceMs(longestWaiting))
         // Any input may end an "any", so none is more needed than another: see AnyTimeSlices.
@@ -84,7 +84,7 @@ final class TaskOrder {
     Place first = longestWaiting;
     longestWaiting = null;
     if (first != null && first.isQueued() && !running.isEmpty() && !owesAny()) {
-      placement.site.env().monitor().count("work_tasks_passed_over", 1);
+      placement.jobContext.env().monitor().count("work_tasks_passed_over", 1);
       owed = greatestLead > 0 && first.node.lead() == greatestLead ? first : null;
       advance(idleBranchOf(first.node, running), greatestLead + 1 - first.node.lead());
     }
@@ -109,7 +109,7 @@ final class TaskOrder {
 
   private boolean wantsCore(Node node) {
     Place place = placement.placeOf(node);
-    return place != null && place.turn != null;
+    return place != null && place.queuedStep != null;
   }
 
   /** The highest node of the task's loan, at or above it, with no running step below. */

@@ -63,13 +63,13 @@ final class Tiler {
   }
 
   private final Placement placement;
-  private final JobContext site;
+  private final JobContext jobContext;
   private final Map<Node, Candidate> candidates = new LinkedHashMap<>(0);
   private boolean hasGivenUp;
 
   Tiler(Placement placement) {
     this.placement = placement;
-    site = placement.site;
+    jobContext = placement.jobContext;
   }
 
   /** The node's step has run here, and this peer chose its cut. */
@@ -77,9 +77,9 @@ final class Tiler {
     candidates.remove(node);
     if (!node.task().getTile() && !hasGivenUp && isOfLikeTasks(report.getGraph())) {
       candidates.put(node, new Candidate(report));
-      if (site.services().thievesWaiting().getAsInt() > COSTLY_LOANS) {
+      if (jobContext.services().thievesWaiting().getAsInt() > COSTLY_LOANS) {
         placement.shelf.setClosed(true);
-        site.env().clock().after(FIRST_SAMPLE_MS, () -> placement.shelf.setClosed(false));
+        jobContext.env().clock().after(FIRST_SAMPLE_MS, () -> placement.shelf.setClosed(false));
       }
     }
   }
@@ -115,7 +115,7 @@ final class Tiler {
       candidates.remove(parent);
     } else if (++candidate.samples == candidate.wanted) {
       // In an event of its own, since this one is not done with the task.
-      site.env().clock().after(0, () -> review(parent, candidate));
+      jobContext.env().clock().after(0, () -> review(parent, candidate));
     }
   }
 
@@ -135,7 +135,7 @@ final class Tiler {
     Node parent = tile.parent();
     if (parent != null) {
       hasGivenUp = true;
-      site.env().monitor().event("work_graphs_untiled", "task " + parent.id());
+      jobContext.env().monitor().event("work_graphs_untiled", "task " + parent.id());
       placement.graph.redo(parent);
     }
   }
@@ -152,9 +152,9 @@ final class Tiler {
       return false;
     }
     long tookMs = node.subtree(_ -> true).stream().mapToLong(this::stuckMs).max().orElse(0);
-    long beforeMs = site.nowMs() - parent.bornMs() + inheritedMs - tookMs;
+    long beforeMs = jobContext.nowMs() - parent.bornMs() + inheritedMs - tookMs;
     return tookMs > Timings.OVERLONG_MS + PATIENCE * Math.max(0, beforeMs)
-        || site.nowMs() - node.bornMs()
+        || jobContext.nowMs() - node.bornMs()
             > BACKSTOP_MS + PATIENCE * (node.bornMs() - parent.bornMs());
   }
 
@@ -163,14 +163,14 @@ final class Tiler {
     Place place = placement.placeOf(node);
     if (place == null) {
       return 0;
-    } else if (place.turn != null) {
-      return place.turn.ranMs(site.nowMs());
+    } else if (place.queuedStep != null) {
+      return place.queuedStep.ranMs(jobContext.nowMs());
     }
     boolean isOverlong =
         place.loans.all().stream()
             .map(Loan::progress)
             .anyMatch(it -> it.getRunning() > 0 && it.getMsSinceProgress() > Timings.OVERLONG_MS);
-    return isOverlong ? site.nowMs() - place.loans.lending().sinceMs() : 0;
+    return isOverlong ? jobContext.nowMs() - place.loans.lending().sinceMs() : 0;
   }
 
   private void review(Node node, Candidate candidate) {
@@ -184,16 +184,17 @@ final class Tiler {
     StepReport report = candidate.report;
     CostModel costs =
         new CostModel(
-            Math.clamp(site.services().standing().members().size(), 1, MAX_LANES),
-            Math.max(1, site.services().scheduler().slots().count()),
-            site.job().collusion() + 1,
+            Math.clamp(jobContext.services().standing().members().size(), 1, MAX_LANES),
+            Math.max(1, jobContext.services().scheduler().slots().count()),
+            jobContext.job().collusion() + 1,
             candidate.micros / candidate.samples,
             candidate.bytes / candidate.samples);
     Tiling tiling = costs.choose(report.getGraph());
     if (tiling != null) {
-      site.env().monitor().count("work_graphs_tiled", 1);
+      jobContext.env().monitor().count("work_graphs_tiled", 1);
       placement.graph.accept(
-          node, OwnEvidence.ofStep(site.job(), node.id(), node.task(), tiling.applyTo(report)));
+          node,
+          OwnEvidence.ofStep(jobContext.job(), node.id(), node.task(), tiling.applyTo(report)));
     } else if (candidate.samples * SAMPLE_GROWTH * VERTICES_PER_SAMPLE
         <= report.getGraph().getVerticesCount()) {
       Candidate again = new Candidate(report);

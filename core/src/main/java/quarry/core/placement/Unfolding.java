@@ -18,7 +18,7 @@ import quarry.wire.Payload;
  * same task, which is unfolded next.
  */
 final class Unfolding {
-  private final JobContext site;
+  private final JobContext jobContext;
   private final Node node;
 
   /** After this the task starts again from its beginning, and meets the rest on its way. */
@@ -26,26 +26,27 @@ final class Unfolding {
 
   private Runnable done;
 
-  Unfolding(JobContext site, Node node, Runnable done) {
-    this.site = site;
+  Unfolding(JobContext jobContext, Node node, Runnable done) {
+    this.jobContext = jobContext;
     this.node = node;
     this.done = done;
-    awaitedUntilMs = site.nowMs() + Timings.LATE_NEWS_MS;
+    awaitedUntilMs = jobContext.nowMs() + Timings.LATE_NEWS_MS;
   }
 
   void follow(Origin origin) {
-    site.services()
+    jobContext
+        .services()
         .foldedItems()
         .fetch(
-            site.job(),
+            jobContext.job(),
             origin,
             item -> {
               item.filter(this::isWanted).ifPresent(this::store);
-              Origin earlier = node.isDropped() ? null : site.store().takeOrigin(node.id());
+              Origin earlier = node.isDropped() ? null : jobContext.store().takeOrigin(node.id());
               if (earlier != null) {
                 follow(earlier);
               }
-              if (earlier == null || site.nowMs() >= awaitedUntilMs) {
+              if (earlier == null || jobContext.nowMs() >= awaitedUntilMs) {
                 Runnable once = done;
                 done = () -> {};
                 once.run();
@@ -59,19 +60,22 @@ final class Unfolding {
 
   private void store(CheckItem item) {
     item.getStepsList()
-        .forEach(it -> site.store().addCut(it.getTask(), it.getCut(), FactStore.CREDIBLE_RANK));
+        .forEach(
+            it -> jobContext.store().addCut(it.getTask(), it.getCut(), FactStore.CREDIBLE_RANK));
     try {
       item.getFactsList().forEach(this::store);
     } catch (Malformed e) {
       // Only a lender's word led here.
-      site.env().monitor().count("checks_items_false", 1);
+      jobContext.env().monitor().count("checks_items_false", 1);
     }
   }
 
   private void store(Fact part) {
-    Certified fact = Certified.verify(site.job(), part, site.env().trust().signatures());
-    site.store().add(fact, FactStore.CREDIBLE_RANK);
+    Certified fact =
+        Certified.verify(jobContext.job(), part, jobContext.env().trust().signatures());
+    jobContext.store().add(fact, FactStore.CREDIBLE_RANK);
     List<Payload> named = Facts.payloads(part);
-    fact.voters().forEach(it -> site.services().payloads().heldBy(site.job(), named, it.peer()));
+    fact.voters()
+        .forEach(it -> jobContext.services().payloads().heldBy(jobContext.job(), named, it.peer()));
   }
 }

@@ -42,8 +42,9 @@ public final class WaitReasons {
     long waitedMs = jobContext.nowMs() - place.sinceMs;
     return switch (place.state) {
       case NOWHERE, ASIDE -> "";
-      case RUNNING -> place.turn != null && place.turn.isDisplaced() ? paused(jobContext) : "";
-      case READY -> place.turn == null ? "" : forCore(jobContext);
+      case RUNNING ->
+          place.queuedStep != null && place.queuedStep.isDisplaced() ? paused(jobContext) : "";
+      case READY -> place.queuedStep == null ? "" : forCore(jobContext);
       case FETCHING ->
           "task %s has waited %d s for %d MB of data"
               .formatted(node.id(), waitedMs / 1000, megabytes(node.task().getPayloadsList()));
@@ -65,13 +66,13 @@ public final class WaitReasons {
   }
 
   private static String paused(JobContext jobContext) {
-    String obstacle = jobContext.services().scheduler().obstacles().of(jobContext.account());
+    String obstacle = jobContext.services().scheduler().obstacles().of(jobContext.jobQueue());
     return "a peer has paused one of its tasks"
         + (obstacle.isEmpty() ? " for a check, or for another of them" : ", and " + obstacle);
   }
 
   private static String forCore(JobContext jobContext) {
-    String obstacle = jobContext.services().scheduler().obstacles().of(jobContext.account());
+    String obstacle = jobContext.services().scheduler().obstacles().of(jobContext.jobQueue());
     return obstacle.isEmpty() ? "" : "a peer that holds ready tasks " + obstacle;
   }
 }

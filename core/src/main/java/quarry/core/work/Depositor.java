@@ -44,7 +44,7 @@ final class Depositor {
     this.jobShare = jobShare;
     this.root = root;
     this.inheritedMs = inheritedMs;
-    env = jobShare.site.services().env();
+    env = jobShare.jobContext.services().env();
     ledgerWriter = depositsOf(root.node().id());
   }
 
@@ -100,7 +100,7 @@ final class Depositor {
     if (ticks > 1
         && isDue
         && hasLedger()
-        && ticks - depositedTick >= jobShare.site.account().pace().ticks()) {
+        && ticks - depositedTick >= jobShare.jobContext.jobQueue().pace().ticks()) {
       depositedTick = ticks;
       depositedMicros = micros;
       deposit(ledger(Set.of()));
@@ -118,7 +118,8 @@ final class Depositor {
       List<Ledger.Entry> entries = new ArrayList<>(trail);
       entries.add(Ledgers.note(root.node(), env.self().peer()));
       List<Payload> named = Facts.payloads(entries.getLast().getFact());
-      depositsOf(lenderTaskId).note(entries, jobShare.site.services().payloads().stock(named));
+      depositsOf(lenderTaskId)
+          .note(entries, jobShare.jobContext.services().payloads().stock(named));
     }
   }
 
@@ -134,6 +135,6 @@ final class Depositor {
 
   private LedgerWriter depositsOf(Hash taskId) {
     return new LedgerWriter(
-        env, jobShare.site.services().standing().members(), jobShare.job, taskId);
+        env, jobShare.jobContext.services().standing().members(), jobShare.job, taskId);
   }
 }

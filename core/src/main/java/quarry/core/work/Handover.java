@@ -112,7 +112,7 @@ final class Handover {
         ByteString.unsignedLexicographicalComparator()
             .compare(successor.bytes(), env.self().peer().bytes());
     boolean isMutual =
-        holding.share.site.services().readings().hasAsked(holding.node().id(), successor);
+        holding.share.jobContext.services().readings().hasAsked(holding.node().id(), successor);
     return isMutual ? order < 0 : order != 0;
   }
 

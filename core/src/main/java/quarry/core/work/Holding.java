@@ -75,7 +75,7 @@ final class Holding {
     this.holdings = holdings;
     this.share = share;
 
-    env = share.site.services().env();
+    env = share.jobContext.services().env();
     claims = new Leases(holdings::forget);
     root = share.graph.hold(task, oneStep, this::changed);
     depositor = new Depositor(share, root, inheritedMs);
@@ -116,7 +116,7 @@ final class Holding {
     root.setUnhurried(terms.getUnhurried());
     warrant.hear(terms.getDefaulter());
     warrant.review();
-    share.site.account().attained(terms.getAttainedMicros());
+    share.jobContext.jobQueue().attained(terms.getAttainedMicros());
     reviewRest();
     if (terms.getCertify()) {
       share.graph.want(node());
@@ -203,13 +203,14 @@ final class Holding {
     if (isEnded() || !(share.placement.isUnstarted(node()) || share.placement.isReading(node()))) {
       return;
     }
-    Scheduler scheduler = share.site.services().scheduler();
-    JobQueue account = share.site.account();
+    Scheduler scheduler = share.jobContext.services().scheduler();
+    JobQueue jobQueue = share.jobContext.jobQueue();
     // Keepers stop believing each other if a root keeps coming back.
     boolean isNext =
-        scheduler.isMakingRoomFor(account) || (isJobRoot() && !scheduler.isWarm(share.job.owner()));
+        scheduler.isMakingRoomFor(jobQueue)
+            || (isJobRoot() && !scheduler.isWarm(share.job.owner()));
     if (share.placement.isUnstarted(node())
-        && (scheduler.isCrowdedOut(account) || (isLate && !isNext))) {
+        && (scheduler.isCrowdedOut(jobQueue) || (isLate && !isNext))) {
       giveBack(LoanMessage.GiveBack.newBuilder().setDeposited(depositor.hasHistory()));
       end(true);
     } else {
@@ -258,7 +259,7 @@ final class Holding {
     }
     reportsInTick = 0;
     leaveOwedNote();
-    Eligibility standing = share.site.services().standing();
+    Eligibility standing = share.jobContext.services().standing();
     boolean fellSilent = claims.tick(lender -> standing.isGone(share.job, lender));
     orphanTicks = claims.isEmpty() ? orphanTicks + 1 : 0;
     boolean released = state == State.RELEASED;
@@ -299,7 +300,7 @@ final class Holding {
       tend();
     }
     if (orphanTicks > Timings.ORPHAN_TICKS
-        && orphanTicks >= graceTicks() + share.site.account().pace().ticks()) {
+        && orphanTicks >= graceTicks() + share.jobContext.jobQueue().pace().ticks()) {
       env.monitor().count("loans_orphans_abandoned", 1);
       end(true);
     } else if (warrant.isHopeless()) {
@@ -322,7 +323,7 @@ final class Holding {
     stallWatchdog.tick(nodes, depositor.ageMs());
     share.batcher.review(nodes);
     long doneMicros = progress().getCpuMicros();
-    share.site.account().attained(doneMicros);
+    share.jobContext.jobQueue().attained(doneMicros);
     depositor.tick(doneMicros);
     warrant.spent(doneMicros);
   }
@@ -426,11 +427,11 @@ final class Holding {
     result
         .setTicket(claim.ticket())
         .setProgress(progress().clearParts())
-        .addAllSuspects(share.site.suspects().toTell())
-        .addAllStock(share.site.services().payloads().stock(payloads));
+        .addAllSuspects(share.jobContext.suspects().toTell())
+        .addAllStock(share.jobContext.services().payloads().stock(payloads));
     claim.sentResult(result.hasHint() && !result.getChecking());
     if (result.hasHint()) {
-      share.tell(claim.lender(), share.site.account().leads().toKeep());
+      share.tell(claim.lender(), share.jobContext.jobQueue().leads().toKeep());
     }
     holdings.results.add(claim.lender(), result.build(), this);
   }
@@ -438,7 +439,7 @@ final class Holding {
   private Progress.Builder progress() {
     Progress.Builder progress = Reports.of(share.placement, root).setElapsedMs(depositor.ageMs());
     if (isJobRoot() && progress.getReady() > 0) {
-      boolean hasSibling = share.site.services().scheduler().hasSibling(share.job);
+      boolean hasSibling = share.jobContext.services().scheduler().hasSibling(share.job);
       progress.setRivals(holdings.census.apply(share.job.owner()).setHasSibling(hasSibling));
     }
     return progress.getMsSinceProgress() < Timings.TICK_MS

@@ -200,7 +200,7 @@ final class Holdings {
   void hear(Identity from, LoanMessage.Leads leads) {
     JobShare share = shares.get(leads.getJob());
     if (share != null && share.job.reliesOn(from, env.trust())) {
-      share.site.account().leads().hear(from.peer(), leads.getLeadsList());
+      share.jobContext.jobQueue().leads().hear(from.peer(), leads.getLeadsList());
     }
   }
 
@@ -236,7 +236,7 @@ final class Holdings {
     count--;
     if (share.holdings.isEmpty()) {
       shares.remove(share.job.id().a());
-      services.scheduler().close(share.site.account());
+      services.scheduler().close(share.jobContext.jobQueue());
       for (; share.libraryUses > 0; share.libraryUses--) {
         loadedJobs.close(share.job);
       }
@@ -281,11 +281,11 @@ final class Holdings {
 
   private void take(
       Identity lender, JobShare share, LoanMessage.Lend lend, WorkMatcher workMatcher) {
-    JobContext site = share.site;
-    site.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
-    site.suspects().hear(lend.getSuspectsList());
+    JobContext jobContext = share.jobContext;
+    jobContext.times().heard(Integer.toUnsignedLong(lend.getLongestStepMs()));
+    jobContext.suspects().hear(lend.getSuspectsList());
 
-    site.account().leads().hear(lender.peer(), lend.getLeadsList());
+    jobContext.jobQueue().leads().hear(lender.peer(), lend.getLeadsList());
     if (lend.getExhaustive()) {
       share.graph.search().assumeExhaustive();
     }
@@ -338,14 +338,14 @@ final class Holdings {
     if (earlier == null || !needsPlace(holding.node())) {
       return;
     } else if (!hasCode) {
-      services.scheduler().cramp(share.site.account());
+      services.scheduler().cramp(share.jobContext.jobQueue());
       holding.fail(
           LoanMessage.GiveBack.newBuilder()
               .setLacksPayloads(true)
               .setTrouble("its code or inputs could not be fetched or stored"));
       return;
     } else if (lend.hasOrigin()) {
-      share.site.store().addOrigin(holding.node().id(), lend.getOrigin());
+      share.jobContext.store().addOrigin(holding.node().id(), lend.getOrigin());
       share.placement.resume(holding.node(), earlier, holding.depositor.ageMs());
     } else if (lend.getAgeMs() != 0 || !earlier.isEmpty()) {
       share.placement.resume(holding.node(), earlier, holding.depositor.ageMs());
@@ -353,7 +353,7 @@ final class Holdings {
       share.placement.place(holding.node());
     }
     if (holding.isJobRoot() && lend.getEarlierCount() == 0) {
-      workMatcher.gather(new Demand(share.job, share.site.account().attainedMicros()));
+      workMatcher.gather(new Demand(share.job, share.jobContext.jobQueue().attainedMicros()));
     }
     holding.watchStart();
   }

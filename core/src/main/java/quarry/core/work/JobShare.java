@@ -27,7 +27,7 @@ import quarry.wire.LoanMessage;
 /** This peer's share of one job: its graph, and the parts that work on that. */
 final class JobShare {
   final Job job;
-  final JobContext site;
+  final JobContext jobContext;
   final TaskGraph graph;
   final Placement placement;
   final Batcher batcher;
@@ -49,30 +49,37 @@ final class JobShare {
     this.job = job;
     this.certifier = certifier;
     Env env = services.env();
-    site =
+    jobContext =
         new JobContext(
             services,
             services.scheduler().open(job),
             new FactStore(job, provenance),
             new Suspects(env, services.standing()),
             new StepTimes());
-    graph = new TaskGraph(job, env.clock(), services.scheduler().valueRoomOf(site.account()));
+    graph =
+        new TaskGraph(job, env.clock(), services.scheduler().valueRoomOf(jobContext.jobQueue()));
     placement =
         new Placement(
-            site,
+            jobContext,
             graph,
             (root, back) -> Objects.requireNonNull(holdings.get(root.id())).fail(back));
     batcher =
         new Batcher(
-            env, site.account(), graph, certifier, selfTest, provenance, placement::unproven);
+            env,
+            jobContext.jobQueue(),
+            graph,
+            certifier,
+            selfTest,
+            provenance,
+            placement::unproven);
     graph.start(placement, batcher);
-    site.account().weighBy(graph::openBytes, graph::heapBytes);
+    jobContext.jobQueue().weighBy(graph::openBytes, graph::heapBytes);
     wants = new WantedPayloads(job, graph, services.payloads());
   }
 
   /** Ends an event, before cores are filled. */
   void settle() {
-    if (site.account().leads().takeNews()) {
+    if (jobContext.jobQueue().leads().takeNews()) {
       spreadLeads();
     }
     placement.settle();
@@ -94,12 +101,12 @@ final class JobShare {
         holding.claims.all().forEach(claim -> neighbours.add(claim.lender()));
       }
     }
-    List<Lead> leads = site.account().leads().toTell();
+    List<Lead> leads = jobContext.jobQueue().leads().toTell();
     neighbours.forEach(peer -> tell(peer, leads));
   }
 
   void tell(PeerId peer, List<Lead> leads) {
-    Env env = site.services().env();
+    Env env = jobContext.services().env();
     if (!leads.isEmpty() && !peer.equals(env.self().peer())) {
       var told = LoanMessage.Leads.newBuilder().setJob(job.id().a()).addAllLeads(leads);
       WorkMessages.send(env, peer, LoanMessage.newBuilder().setLeads(told));
@@ -107,8 +114,8 @@ final class JobShare {
   }
 
   void tick() {
-    site.account().leads().tick();
-    site.store().tick();
+    jobContext.jobQueue().leads().tick();
+    jobContext.store().tick();
     graph.resumeJoins();
     batcher.tick();
     placement.tick();
@@ -118,13 +125,13 @@ final class JobShare {
 
   /** Why nothing has finished lately. {@code ofTasks} is what the tasks themselves show. */
   String stall(String ofTasks) {
-    String lateChecks = certifier.waitReason(site.account());
+    String lateChecks = certifier.waitReason(jobContext.jobQueue());
     if (!hasCode) {
       return "a peer is fetching its code and inputs";
     } else if (!lateChecks.isEmpty()) {
       return lateChecks;
     }
-    return ofTasks.isEmpty() && certifier.isChecking(site.account())
+    return ofTasks.isEmpty() && certifier.isChecking(jobContext.jobQueue())
         ? "finished work is being checked"
         : ofTasks;
   }

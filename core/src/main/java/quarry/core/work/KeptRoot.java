@@ -73,7 +73,7 @@ final class KeptRoot implements LendableTask, Offering {
   final Quarantine quarantine;
   private final JobContext.Services services;
   private final Env env;
-  private final JobQueue account;
+  private final JobQueue jobQueue;
   private final Provenance provenance;
   private final Predicate<JobQueue> isAccepting;
   private final TaskLoans lending;
@@ -126,7 +126,7 @@ final class KeptRoot implements LendableTask, Offering {
     this.provenance = provenance;
     this.isAccepting = isAccepting;
     env = services.env();
-    account = services.scheduler().open(job);
+    jobQueue = services.scheduler().open(job);
     discords = new NondeterminismTally(env, services.standing().members(), job);
     quarantine =
         new Quarantine(env, job, selfTest, provenance, disputes, () -> committee, this::released);
@@ -164,7 +164,7 @@ final class KeptRoot implements LendableTask, Offering {
     state = new Closed();
     quarantine.close();
     lending.close(false);
-    services.scheduler().close(account);
+    services.scheduler().close(jobQueue);
     if (before instanceof Returned returned) {
       returned.payloads().release();
     }
@@ -284,13 +284,13 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private void review() {
-    account.attained(progress().getCpuMicros());
+    jobQueue.attained(progress().getCpuMicros());
     if (state instanceof Returned || env.clock().nowMs() < retryAtMs) {
       return;
     } else if (!lending.loans().isEmpty()) {
       announce();
       if (due == BackupDeadline.Due.ANY_CORE
-          && services.scheduler().slots().yieldsTo(account)
+          && services.scheduler().slots().yieldsTo(jobQueue)
           && wouldTake()) {
         lend(env.self(), false);
       }
@@ -319,8 +319,8 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   @Override
-  public JobQueue account() {
-    return account;
+  public JobQueue jobQueue() {
+    return jobQueue;
   }
 
   @Override
@@ -358,7 +358,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   @Override
   public Job job() {
-    return account.job();
+    return jobQueue.job();
   }
 
   @Override
@@ -371,7 +371,7 @@ final class KeptRoot implements LendableTask, Offering {
     return LoanMessage.Terms.newBuilder()
         .setCertify(true)
         .setRenewalTicks(renewalTicks())
-        .setAttainedMicros(account.attainedMicros())
+        .setAttainedMicros(jobQueue.attainedMicros())
         .build();
   }
 
@@ -607,14 +607,14 @@ final class KeptRoot implements LendableTask, Offering {
   private void putOnOffer() {
     onOffer = true;
     Slots slots = services.scheduler().slots();
-    if (wouldTake() && (slots.waitMs() <= Timings.ROOT_WAIT_MS || slots.yieldsTo(account))) {
+    if (wouldTake() && (slots.waitMs() <= Timings.ROOT_WAIT_MS || slots.yieldsTo(jobQueue))) {
       lend(env.self(), false);
     }
   }
 
   private boolean wouldTake() {
     return env.workers().canRun(job())
-        && isAccepting.test(account)
+        && isAccepting.test(jobQueue)
         && job().reliesOn(env.self(), env.trust());
   }
 
@@ -643,7 +643,7 @@ final class KeptRoot implements LendableTask, Offering {
       case Fetching _ -> "its keepers are fetching its result";
       case Lending _ when !onOffer && isGridReturning() ->
           "the grid is starting again, and more peers are coming back with its finished work";
-      case Lending _, Closed _ -> RootStatus.untaken(services.scheduler().obstacles(), account);
+      case Lending _, Closed _ -> RootStatus.untaken(services.scheduler().obstacles(), jobQueue);
     };
   }
 
@@ -655,7 +655,7 @@ final class KeptRoot implements LendableTask, Offering {
     long stepMs =
         Math.clamp(last.getLongestStepMicros() / 1000, 0, env.clock().nowMs() - lending.sinceMs());
     return new BackupDeadline.Pace(
-        stepMs, account.attainedMicros(), rank * Timings.KEEPER_STAGGER_MS);
+        stepMs, jobQueue.attainedMicros(), rank * Timings.KEEPER_STAGGER_MS);
   }
 
   /** How many keepers before this one seem to be there. */

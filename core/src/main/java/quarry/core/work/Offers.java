@@ -115,7 +115,7 @@ final class Offers implements Workload {
   @Override
   public List<Demand> running() {
     List<Demand> running = new ArrayList<>();
-    slots.running().forEach(account -> running.add(demandOf(account)));
+    slots.running().forEach(jobQueue -> running.add(demandOf(jobQueue)));
     return running;
   }
 
@@ -138,7 +138,7 @@ final class Offers implements Workload {
     }
     KeptRoot root = roots.of(job.id());
     JobShare jobShare = holdings.shareOf(job);
-    boolean barred = jobShare != null && jobShare.site.suspects().bars(thief.peer());
+    boolean barred = jobShare != null && jobShare.jobContext.suspects().bars(thief.peer());
     boolean lent =
         !barred
             && ((jobShare != null && lend(jobShare.placement.offering(), thief, backups))
@@ -183,11 +183,11 @@ final class Offers implements Workload {
     int backups = one.backups() + (other == null ? 0 : other.backups());
     if (tasks + backups > 0) {
       int unheld = one.unheld() + (other == null ? 0 : other.unheld());
-      surplus.add(new Surplus(demandOf(one.account()), tasks, backups, unheld));
+      surplus.add(new Surplus(demandOf(one.jobQueue()), tasks, backups, unheld));
     }
   }
 
-  private static Demand demandOf(JobQueue account) {
-    return new Demand(account.job(), account.attainedMicros());
+  private static Demand demandOf(JobQueue jobQueue) {
+    return new Demand(jobQueue.job(), jobQueue.attainedMicros());
   }
 }

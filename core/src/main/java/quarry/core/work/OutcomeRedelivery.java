@@ -48,7 +48,8 @@ final class OutcomeRedelivery {
     if (state == State.ASKED && root.node().evidence() instanceof Certified fact) {
       List<Payload> named = fact.fact().getOutcome().getPayloadsList();
       state = State.FETCHING;
-      hold = jobShare.site.services().payloads().fetch(jobShare.job, named, this::fetchedSoon);
+      hold =
+          jobShare.jobContext.services().payloads().fetch(jobShare.job, named, this::fetchedSoon);
     }
   }
 
@@ -61,14 +62,14 @@ final class OutcomeRedelivery {
 
   /** Through the work core's clock, which ends the event. */
   private void fetchedSoon(Payloads.Fetched fetched) {
-    jobShare.site.services().env().clock().after(0, () -> fetched(fetched.missing()));
+    jobShare.jobContext.services().env().clock().after(0, () -> fetched(fetched.missing()));
   }
 
   private void fetched(List<Payload> missing) {
     if (state == State.FETCHING) {
       state = State.OVER;
       if (!missing.isEmpty()) {
-        jobShare.site.store().markLost(missing);
+        jobShare.jobContext.store().markLost(missing);
         jobShare.placement.doubt(root);
       }
       over.run();

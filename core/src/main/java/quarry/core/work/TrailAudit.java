@@ -61,7 +61,7 @@ final class TrailAudit implements QueuedStep.Errand {
   private final LenderRecords records;
   private final ArrayDeque<Replay> replays = new ArrayDeque<>(0);
   private Consumer<Finding> listener = _ -> {};
-  private @Nullable QueuedStep turn;
+  private @Nullable QueuedStep queuedStep;
   private boolean isDue;
   private boolean isPassed;
   private long spentMicros;
@@ -71,11 +71,11 @@ final class TrailAudit implements QueuedStep.Errand {
     this.holding = holding;
     this.records = records;
     share = holding.share;
-    env = share.site.services().env();
+    env = share.jobContext.services().env();
   }
 
   boolean isRunning() {
-    return turn != null;
+    return queuedStep != null;
   }
 
   /** How large a trail to ask for, or 0 for none. */
@@ -97,7 +97,7 @@ final class TrailAudit implements QueuedStep.Errand {
     if (isDue || isPassed || holding.isJobRoot() || micros <= spentMicros) {
       return isDue;
     }
-    long stepsMs = TRUSTED_STEPS * Math.max(MIN_STEP_MS, share.site.times().longestMs());
+    long stepsMs = TRUSTED_STEPS * Math.max(MIN_STEP_MS, share.jobContext.times().longestMs());
     double trustedMicros =
         1000.0 * Math.max(stepsMs, Math.min(largeBytes / BYTES_PER_TRUSTED_MS, MAX_TRUSTED_MS));
     isDue = micros > trustedMicros || records.exhaustsTrust((micros - spentMicros) / trustedMicros);
@@ -124,9 +124,9 @@ final class TrailAudit implements QueuedStep.Errand {
   }
 
   void cancel() {
-    if (turn != null) {
-      share.site.services().scheduler().cancel(turn);
-      turn = null;
+    if (queuedStep != null) {
+      share.jobContext.services().scheduler().cancel(queuedStep);
+      queuedStep = null;
     }
   }
 
@@ -165,21 +165,21 @@ final class TrailAudit implements QueuedStep.Errand {
       listener.accept(Finding.TRUE);
       return;
     }
-    turn =
+    queuedStep =
         new QueuedStep(
-            share.site.account(),
+            share.jobContext.jobQueue(),
             QueuedStep.Kind.URGENT,
             0,
             microsOf(next.link()),
             next.link().getTask().getPayloadsList(),
             this);
-    share.site.services().scheduler().queue(turn);
+    share.jobContext.services().scheduler().queue(queuedStep);
   }
 
   @Override
   public void fetched(Payloads.Fetched fetched) {
     if (!fetched.missing().isEmpty()) {
-      turn = null;
+      queuedStep = null;
       listener.accept(Finding.UNKNOWN);
     }
   }
@@ -197,7 +197,7 @@ final class TrailAudit implements QueuedStep.Errand {
 
   @Override
   public void done(StepReport report) {
-    turn = null;
+    queuedStep = null;
     env.monitor().count("loans_audit_micros", report.getCpuMicros());
     if (has(report.getGraph(), replays.remove().child())) {
       advance();

@@ -84,8 +84,8 @@ final class Warrant {
   Warrant(Holding holding, LenderRecords records) {
     this.holding = holding;
     this.records = records;
-    env = holding.share.site.services().env();
-    standing = holding.share.site.services().standing();
+    env = holding.share.jobContext.services().env();
+    standing = holding.share.jobContext.services().standing();
     audit = new TrailAudit(holding, records);
     dueMs = env.clock().nowMs() + MIN_LIFE_MS;
   }
@@ -351,6 +351,6 @@ final class Warrant {
   }
 
   private long leaseMs() {
-    return holding.share.site.account().pace().ticks() * Timings.TICK_MS;
+    return holding.share.jobContext.jobQueue().pace().ticks() * Timings.TICK_MS;
   }
 }

@@ -412,7 +412,7 @@ public final class Work {
     for (JobShare share : List.copyOf(holdings.shares())) {
       env.monitor().guard(() -> tick(share));
     }
-    FactStore.trim(holdings.shares().stream().map(share -> share.site.store()).toList());
+    FactStore.trim(holdings.shares().stream().map(share -> share.jobContext.store()).toList());
     lender.tick();
     roots.tick();
   }
@@ -422,7 +422,7 @@ public final class Work {
     if (share.holdings.values().stream().anyMatch(Holding::doubtsItsJob)) {
       stopIfEnded(share.job);
     }
-    boolean yields = scheduler.slots().yieldsTo(share.site.account());
+    boolean yields = scheduler.slots().yieldsTo(share.jobContext.jobQueue());
     if (holdings.isAccepting()
         && (yields || hasCore(share))
         && share.job.reliesOn(env.self(), env.trust())) {
@@ -443,7 +443,7 @@ public final class Work {
   }
 
   private boolean hasCore(JobShare share) {
-    return scheduler.slots().running().contains(share.site.account());
+    return scheduler.slots().running().contains(share.jobContext.jobQueue());
   }
 
   private KeeperRecords keepers() {

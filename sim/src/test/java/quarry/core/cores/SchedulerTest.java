@@ -75,9 +75,9 @@ class SchedulerTest {
     List<Job> jobs = List.of(script.job(2, 1, 1), script.job(2, 1, 0), script.job(3, 1, 0));
     List<Long> attainedMicros = List.of(8_000_000L, 3_000_000L, 5_000_000L);
     for (int job : arrival.chars().map(Character::getNumericValue).toArray()) {
-      JobQueue account = scheduler.open(jobs.get(job));
-      account.attained(attainedMicros.get(job));
-      queue(account, names.get(job), QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+      JobQueue jobQueue = scheduler.open(jobs.get(job));
+      jobQueue.attained(attainedMicros.get(job));
+      queue(jobQueue, names.get(job), QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
     }
     fill();
     assertThat(log).containsExactly("another's");
@@ -168,10 +168,10 @@ class SchedulerTest {
     assertThat(scheduler.hasRoomForGraph(loser, 30 << 20)).isTrue();
   }
 
-  private long fillWithValues(JobQueue account) {
+  private long fillWithValues(JobQueue jobQueue) {
     AtomicLong bytes = new AtomicLong();
-    account.weighBy(() -> 0, bytes::get);
-    while (scheduler.valueRoomOf(account).fits(2 << 20)) {
+    jobQueue.weighBy(() -> 0, bytes::get);
+    while (scheduler.valueRoomOf(jobQueue).fits(2 << 20)) {
       bytes.addAndGet(2 << 20);
       usedBytes.addAndGet(2 << 20);
     }
@@ -179,10 +179,10 @@ class SchedulerTest {
   }
 
   /** Gives what they take. */
-  private long fillWithGraphs(JobQueue account) {
+  private long fillWithGraphs(JobQueue jobQueue) {
     AtomicLong bytes = new AtomicLong();
-    account.weighBy(bytes::get, bytes::get);
-    for (int i = 0; i < 1000 && scheduler.hasRoomForGraph(account, 2 << 20); i++) {
+    jobQueue.weighBy(bytes::get, bytes::get);
+    for (int i = 0; i < 1000 && scheduler.hasRoomForGraph(jobQueue, 2 << 20); i++) {
       bytes.addAndGet(2 << 20);
     }
     return bytes.get();
@@ -190,9 +190,9 @@ class SchedulerTest {
 
   private JobQueue open(int owner, long attainedMicros) {
     scheduler.slots().setCount(1);
-    JobQueue account = scheduler.open(script.job(owner, 1, 0));
-    account.attained(attainedMicros);
-    return account;
+    JobQueue jobQueue = scheduler.open(script.job(owner, 1, 0));
+    jobQueue.attained(attainedMicros);
+    return jobQueue;
   }
 
   private void fill() {
@@ -203,7 +203,7 @@ class SchedulerTest {
     running.remove(name).accept(StepReport.getDefaultInstance());
   }
 
-  private QueuedStep queue(JobQueue account, String name, QueuedStep.Kind kind, long micros) {
+  private QueuedStep queue(JobQueue jobQueue, String name, QueuedStep.Kind kind, long micros) {
     QueuedStep.Errand errand =
         new QueuedStep.Errand() {
           @Override
@@ -217,7 +217,7 @@ class SchedulerTest {
           @Override
           public void done(StepReport report) {}
         };
-    return scheduler.queue(new QueuedStep(account, kind, 0, micros, List.of(), errand));
+    return scheduler.queue(new QueuedStep(jobQueue, kind, 0, micros, List.of(), errand));
   }
 
   private final class Scripted extends ForwardingWorkers {

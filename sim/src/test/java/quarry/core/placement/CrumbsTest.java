@@ -47,6 +47,6 @@ class CrumbsTest extends Stage {
 
   /** It is never flushed, and so needs no checkers. */
   private Batcher newBatcher() {
-    return new Batcher(script.env, site.account(), graph, null, null, null, (_, _) -> {});
+    return new Batcher(script.env, jobContext.jobQueue(), graph, null, null, null, (_, _) -> {});
   }
 }

@@ -22,9 +22,9 @@ import quarry.wire.Vertex;
 /** One job's placement on the machine of a script. Nothing runs there, and nothing is proved. */
 abstract class Stage implements Prover {
   final Script script = new Script();
-  final JobContext site = newSite();
+  final JobContext jobContext = newJobContext();
   final TaskGraph graph = new TaskGraph(script.job, script.env.clock(), _ -> true);
-  final Placement placement = new Placement(site, graph, (_, _) -> {});
+  final Placement placement = new Placement(jobContext, graph, (_, _) -> {});
 
   /** A step that waits for all these tasks. */
   static StepReport spawning(List<Task> parts) {
@@ -37,7 +37,7 @@ abstract class Stage implements Prover {
     return StepReport.newBuilder().setGraph(spawned.addVertices(all)).build();
   }
 
-  private JobContext newSite() {
+  private JobContext newJobContext() {
     var lies = script.peer.work().lies();
     var scheduler = new Scheduler(script.env, script.peer.payloads(), () -> {});
     return new JobContext(

@@ -62,15 +62,15 @@ class StandstillTest extends Stage {
   @Test
   void itForgetsWhomOthersSuspectAndThenWhatLedgersSay() {
     var name = LoanMessage.Suspect.newBuilder().setOwner(script.standing.ownerOf(script.id(2)));
-    site.suspects().hear(List.of(name.setBarred(true).setLeftS(100).build()));
-    assertThat(site.suspects().bars(script.id(2))).isTrue();
+    jobContext.suspects().hear(List.of(name.setBarred(true).setLeftS(100).build()));
+    assertThat(jobContext.suspects().bars(script.id(2))).isTrue();
     tick(Timings.STANDSTILL_TICKS);
-    assertThat(site.suspects().bars(script.id(2))).isFalse();
+    assertThat(jobContext.suspects().bars(script.id(2))).isFalse();
 
     long task = script.job.id().a();
-    site.store().addTrouble(task, new FactStore.Trouble("no memory", 0, 0));
+    jobContext.store().addTrouble(task, new FactStore.Trouble("no memory", 0, 0));
     tick(2 * Timings.STANDSTILL_TICKS);
-    assertThat(site.store().peek(script.job.id()).trouble()).isNull();
+    assertThat(jobContext.store().peek(script.job.id()).trouble()).isNull();
   }
 
   private void tick(int times) {
