@@ -5,6 +5,6 @@ A merged recursion's step threw instead. It takes a program that is unloaded whi
 
 **Cause.** A worker kept tables by job and classes by program, and dropped each by itself. The tables hold small records as objects.
 
-**Fix.** A job's tables go with its program. The worker of 0.5.0 has the same lines, and its saved jobs still run on it. That was not tested, and is not mended.
+**Fix.** A job's tables go with its program. At first the worker saw to that, which left the bug in the kept worker of 0.5.0. Now the peer tells a worker to forget each job of a program before it drops that program, which both workers understand. Today's worker has 0.5.0's lines again.
 
-**Test.** `ProcessWorkersTest.aJobWhoseCodeIsLoadedAgainGetsNoObjectOfTheOldClasses` failed before.
+**Test.** `ProcessWorkersTest.aJobWhoseCodeIsLoadedAgainGetsNoObjectOfTheOldClasses` fails without the peer's rule. It does not run 0.5.0's own worker.

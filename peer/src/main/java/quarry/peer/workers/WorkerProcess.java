@@ -76,6 +76,9 @@ final class WorkerProcess {
   /** By code and inputs, not by job. The one used longest ago is first. */
   private final LinkedHashMap<Program, Long> programs = new LinkedHashMap<>();
 
+  /** The jobs for which it keeps tables, by ID. */
+  private final Map<ByteString, Job> served = new HashMap<>();
+
   /** The jobs in which it has sent a note, and so takes them. */
   private final Map<ByteString, Job> talksIn = new HashMap<>();
 
@@ -113,6 +116,7 @@ final class WorkerProcess {
     firstJob = firstJob == null ? step.job.id() : firstJob;
     hasServedSeveral |= !step.job.id().equals(firstJob);
     follow(++lastId, step);
+    served.put(step.job.id().bytes(), step.job);
     ToWorker.Run.Builder run =
         ToWorker.Run.newBuilder()
             .setRun(step.run)
@@ -166,11 +170,16 @@ final class WorkerProcess {
   }
 
   void forget(Job job) {
-    talksIn.remove(job.id().bytes());
-    pipe.send(ToWorker.newBuilder().setForgetJob(job.id().bytes()));
+    dropTables(job);
     if (Program.of(job).bytes() > LARGE_PROGRAM_BYTES) {
       dropIfIdle(Program.of(job));
     }
+  }
+
+  private void dropTables(Job job) {
+    served.remove(job.id().bytes());
+    talksIn.remove(job.id().bytes());
+    pipe.send(ToWorker.newBuilder().setForgetJob(job.id().bytes()));
   }
 
   /** Whether it came as far as reading its first step. */
@@ -285,6 +294,12 @@ final class WorkerProcess {
     boolean idle = runs.values().stream().noneMatch(step -> Program.of(step.job).equals(program));
     Long id = idle ? programs.remove(program) : null;
     if (id != null) {
+      // A job's tables hold objects of its program's classes, and so must not outlast those.
+      for (Job job : List.copyOf(served.values())) {
+        if (Program.of(job).equals(program)) {
+          dropTables(job);
+        }
+      }
       pipe.send(ToWorker.newBuilder().setDropProgram(id));
     }
     return id != null;

@@ -27,15 +27,12 @@ import quarry.wire.ToWorker;
  * itself it just exits: the peer starts another, and finds out which step was to blame.
  */
 public final class Worker {
-  /** A job's tables hold objects of its program's classes, and so must not outlast those. */
-  private record Kept(long program, Memory memory) {}
-
   private final Nursery nursery = new Nursery();
   private final PeerPipe peer = new PeerPipe();
   private final PayloadCache cache = new PayloadCache(Runtime.getRuntime().maxMemory() / 16);
   private final InputCache inputs = new InputCache();
   private final Map<Long, PipedProgram> programs = new HashMap<>();
-  private final Map<ByteString, Kept> memories = new ConcurrentHashMap<>();
+  private final Map<ByteString, Memory> memories = new ConcurrentHashMap<>();
   private final Map<Long, WorkerRun> runs = new ConcurrentHashMap<>();
   private final Executor threads =
       Executors.newCachedThreadPool(body -> new StepThread(body, "step"));
@@ -87,11 +84,10 @@ public final class Worker {
     WorkerRun run =
         new WorkerRun(
             order, program, peer, new PipedDepot(order.getRun(), peer, cache, files), memory);
-    Kept kept =
-        memories.computeIfAbsent(order.getJob(), _ -> new Kept(order.getProgram(), new Memory()));
+    Memory found = memories.computeIfAbsent(order.getJob(), _ -> new Memory());
     runs.put(order.getRun(), run);
     threads.execute(this::serve);
-    run.run(kept.memory);
+    run.run(found);
     runs.remove(order.getRun());
   }
 
@@ -135,14 +131,11 @@ public final class Worker {
       case CANCEL_RUN -> run(message.getCancelRun()).ifPresent(WorkerRun::cancel);
       case HEARD ->
           Optional.ofNullable(memories.get(message.getHeard().getJob()))
-              .ifPresent(kept ->
-                  kept.memory.teams.hear(
+              .ifPresent(memory ->
+                  memory.teams.hear(
                       message.getHeard().getNote(), peer.postOf(message.getHeard().getJob())));
       case FORGET_JOB -> memories.remove(message.getForgetJob());
-      case DROP_PROGRAM -> {
-        memories.values().removeIf(kept -> kept.program == message.getDropProgram());
-        Objects.requireNonNull(programs.remove(message.getDropProgram())).drop();
-      }
+      case DROP_PROGRAM -> Objects.requireNonNull(programs.remove(message.getDropProgram())).drop();
       default -> throw new IllegalStateException("the peer sent " + message.getKindCase());
     }
   }
