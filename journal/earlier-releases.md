@@ -1,6 +1,6 @@
 # What the releases before 0.6.0 brought
 
-[The changelog](../CHANGELOG.md) has the steps for upgrading from each, and the results that may need computing again.
+[The manual](../docs/earlier-releases.md) has the steps for upgrading from each, and the results that may need computing again.
 
 ## 0.5.0
 
