@@ -26,7 +26,7 @@ final class PauseWatch {
     if (isOn && !isIgnored()) {
       long allowedCores = steps.stream().filter(RunningStep::hasCore).count();
       isOn = allowedCores < steps.size();
-      // A worker of 0.4.0 tells only its load, which a busy machine keeps low.
+      // The load alone is not enough, since a busy machine keeps it low.
       boolean isOver =
           figures.getHasUnheededPause() || figures.getBusyCores() > allowedCores + SLACK_CORES;
       inExcess = isOn && isOver ? inExcess + 1 : 0;

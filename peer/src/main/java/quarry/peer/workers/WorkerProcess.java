@@ -62,9 +62,6 @@ final class WorkerProcess {
     }
   }
 
-  /** No real program has this number. */
-  private static final long PROBE = 0;
-
   final int maxHeapMiB;
   private final WorkerPipe pipe;
   private final @Nullable Rewriter rewriter;
@@ -238,23 +235,9 @@ final class WorkerProcess {
 
   /** A worker that is frozen is killed, and its steps are then run again as after any death. */
   void tick() {
-    if (!isIdle()) {
-      switch (pulse.tick(pipe.cpuTime())) {
-        case ALIVE -> {}
-        case QUIET -> probe();
-        case FROZEN -> kill();
-      }
+    if (!isIdle() && pulse.hasFrozen(pipe.cpuTime())) {
+      kill();
     }
-  }
-
-  /**
-   * A worker of 0.4.0 need not speak, but it does ask for the code of a program that it is to load.
-   */
-  private void probe() {
-    pipe.send(
-        ToWorker.newBuilder()
-            .setDefine(ToWorker.Define.newBuilder().setProgram(PROBE).setCodeBytes(1)));
-    pipe.send(ToWorker.newBuilder().setLoadProgram(PROBE));
   }
 
   void kill() {

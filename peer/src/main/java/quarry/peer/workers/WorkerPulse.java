@@ -7,14 +7,6 @@ import java.time.Duration;
  * time is a sign of life too, since one collection can take a starved worker minutes.
  */
 final class WorkerPulse {
-  enum State {
-    ALIVE,
-    /** It is time to make it say something. */
-    QUIET,
-    FROZEN
-  }
-
-  static final int QUIET_TICKS = 5;
   static final int FROZEN_TICKS = 30;
 
   /** Longer than the trial of a worker's confinement. */
@@ -27,17 +19,16 @@ final class WorkerPulse {
 
   void heard() {
     hasSpoken = true;
-
     silentTicks = 0;
   }
 
-  /** For each second in which the worker has a step. Says, once, that it is frozen. */
-  State tick(Duration cpuTimeNow) {
+  /**
+   * For each second in which the worker has a step, and so should speak. Says, once, that it is
+   * frozen.
+   */
+  boolean hasFrozen(Duration cpuTimeNow) {
     silentTicks = cpuTimeNow.equals(cpuTime) ? silentTicks + 1 : 0;
     cpuTime = cpuTimeNow;
-    if (silentTicks == (hasSpoken ? FROZEN_TICKS : UNSTARTED_TICKS)) {
-      return State.FROZEN;
-    }
-    return hasSpoken && silentTicks == QUIET_TICKS ? State.QUIET : State.ALIVE;
+    return silentTicks == (hasSpoken ? FROZEN_TICKS : UNSTARTED_TICKS);
   }
 }
