@@ -95,6 +95,10 @@ public final class DissentingVotes {
     }
   }
 
+  boolean has(Hash basis) {
+    return byBasis.containsKey(basis);
+  }
+
   private void tellKeepers(Hash basis) {
     Dissent dissent = byBasis.get(basis);
     if (dissent == null) {

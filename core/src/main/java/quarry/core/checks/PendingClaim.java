@@ -143,8 +143,12 @@ public final class PendingClaim {
   /** The answer is no longer needed, but is still compared with a checker's, for a while. */
   void seeThrough(Clock clock) {
     listener = (_, _) -> {};
-    clock.after(
-        Timings.STRANDED_MS + SEEN_THROUGH_RUNS * item.getCpuMicros() / 1000, this::withdraw);
+    clock.after(seenThroughMs(item.getCpuMicros() / 1000), this::withdraw);
+  }
+
+  /** For how long a host waits for the check of a run of that length that it no longer needs. */
+  public static long seenThroughMs(long runMs) {
+    return Timings.STRANDED_MS + SEEN_THROUGH_RUNS * runMs;
   }
 
   /** Why it was settled with no certificate. */

@@ -198,7 +198,13 @@ public final class SelfTest implements Certifier.Screening {
       case ROLL_CALL -> answerRollCall(from, message);
       case SPECIMEN -> specimens.take(message.getSpecimen());
       case WANT_SPECIMEN -> couriers.serve(from, Hash.from(message.getBasis()));
-      case PURSUE -> certifier.dissents.pursue(from, message);
+      case PURSUE -> {
+        Hash basis = Hash.from(message.getBasis());
+        if (certifier.dissents.has(basis)
+            || !certifier.uncomparedRuns.dropAgain(from.peer(), basis)) {
+          certifier.dissents.pursue(from, message);
+        }
+      }
       default -> largeItems.receive(from, message);
     }
   }

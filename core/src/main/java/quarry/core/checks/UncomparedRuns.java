@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -22,11 +23,16 @@ import quarry.wire.SpecimenMessage;
  * at a time, and hold the end until those are compared.
  */
 final class UncomparedRuns {
+  private static final int REMEMBERED = 64;
+
   private final Env env;
   private final Members members;
 
   /** With the IDs of their jobs. */
   private final Map<PendingClaim, Hash> told = new HashMap<>(0);
+
+  /** The jobs of the latest that were compared after all, by the bases of their notices. */
+  private final Lru<Hash, Hash> dropped = new Lru<>(REMEMBERED);
 
   UncomparedRuns(Env env, Members members) {
     this.env = env;
@@ -51,9 +57,22 @@ final class UncomparedRuns {
       told.remove(run);
       if (!run.isContested()) {
         notice.setDropped(job.id().bytes());
+        dropped.put(Hash.from(notice.getBasis()), job.id());
         keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
       }
     });
+  }
+
+  /** Tells a keeper that has missed it if the run was compared, and says whether it was. */
+  boolean dropAgain(PeerId keeper, Hash basis) {
+    Hash jobId = dropped.get(basis);
+    if (jobId != null) {
+      WorkMessages.send(
+          env,
+          keeper,
+          SpecimenMessage.newBuilder().setBasis(basis.bytes()).setDropped(jobId.bytes()));
+    }
+    return jobId != null;
   }
 
   boolean has(PendingClaim run) {

@@ -284,7 +284,9 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private void review() {
-    jobQueue.attained(progress().getCpuMicros());
+    Progress progress = progress();
+    jobQueue.attained(progress.getCpuMicros());
+    quarantine.tick(progress);
     if (state instanceof Returned || env.clock().nowMs() < retryAtMs) {
       return;
     } else if (!lending.loans().isEmpty()) {

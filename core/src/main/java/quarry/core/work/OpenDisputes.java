@@ -4,14 +4,18 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.checks.Items;
+import quarry.core.checks.PendingClaim;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.Conviction;
 import quarry.core.facts.Facts;
@@ -22,6 +26,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.loans.BackupDeadline;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.CheckItem;
@@ -30,9 +35,11 @@ import quarry.wire.SpecimenMessage;
 
 /**
  * The items of one job on which a keeper has seen two members' votes differ, and neither is
- * shunned. Each is open until one is, or all who told of it have dropped it. A run whose check is
- * late or overtaken counts as a dispute with one party. The specimens of the settled ones are
- * passed on with them.
+ * shunned. Each is open until one is, or all who told of it have dropped it. The specimens of the
+ * settled ones are passed on with them.
+ *
+ * <p>A run whose check is late or overtaken counts as a dispute with one party. If that one does
+ * not see it through, keepers take turns at running it, until f + 1 of them agree with it.
  */
 final class OpenDisputes {
   private static final int MAX_OPEN = 64;
@@ -65,14 +72,35 @@ final class OpenDisputes {
     /** The first, and then one of a second member. */
     final List<SpecimenMessage.Dispute> notices = new ArrayList<>(2);
 
+    final long sinceMs;
+
+    /** The other keepers that have run it, and agree with its one party. */
+    final Set<Person> agreeing = new HashSet<>(0);
+
     @Nullable CheckItem item;
     boolean isTakenUp;
     boolean isRunningHere;
+
+    /** A run before the job's end found no answer. It may have lacked the time or the data. */
+    boolean hasFailedEarly;
+
+    /** It holds nothing up, but keeps its place, or a liar could keep the keepers at work. */
+    boolean isCompared;
+
     int unanswered;
 
-    Dispute(List<Identity> parties, LieProof votes) {
+    Dispute(List<Identity> parties, LieProof votes, long sinceMs) {
       this.parties = parties;
       this.votes = votes;
+      this.sinceMs = sinceMs;
+    }
+
+    long claimedMs() {
+      return item == null ? 0 : Math.clamp(item.getCpuMicros() / 1000, 0, Integer.MAX_VALUE);
+    }
+
+    boolean hasParty(Identity member) {
+      return parties.stream().anyMatch(it -> it.person().equals(member.person()));
     }
 
     boolean isSeconded() {
@@ -90,11 +118,14 @@ final class OpenDisputes {
   private final Job job;
   private final SelfTest selfTest;
   private final DisputeStore store;
+  private final Supplier<List<PeerId>> keepers;
   private final Map<Key, Dispute> open = new LinkedHashMap<>();
   private List<Identity> lastSettled = List.of();
   private long settledMs = Long.MIN_VALUE;
 
-  OpenDisputes(Env env, Job job, SelfTest selfTest, DisputeStore store) {
+  OpenDisputes(
+      Env env, Job job, SelfTest selfTest, DisputeStore store, Supplier<List<PeerId>> keepers) {
+    this.keepers = keepers;
     this.store = store;
     this.selfTest = selfTest;
     this.env = env;
@@ -151,7 +182,11 @@ final class OpenDisputes {
   }
 
   private void save() {
-    store.set(job.id(), open.values().stream().flatMap(it -> it.notices.stream()).toList());
+    store.set(job.id(), pending().flatMap(it -> it.notices.stream()).toList());
+  }
+
+  private Stream<Dispute> pending() {
+    return open.values().stream().filter(it -> !it.isCompared);
   }
 
   private void take(ByteString specimen) {
@@ -181,7 +216,7 @@ final class OpenDisputes {
     if (!open.containsKey(key) && !hasRoomFor(key, from.person())) {
       return;
     }
-    Dispute dispute = open.getOrDefault(key, new Dispute(parties, votes));
+    Dispute dispute = open.getOrDefault(key, new Dispute(parties, votes, env.clock().nowMs()));
     boolean isOfNewMember =
         dispute.notices.isEmpty() || !from.person().equals(dispute.parties.getLast().person());
     if (isOfNewMember && dispute.notices.size() < parties.size()) {
@@ -218,46 +253,97 @@ final class OpenDisputes {
       if (dispute != null
           && dispute.informants.removeIf(it -> it.who.peer().equals(informant))
           && dispute.informants.isEmpty()) {
-        open.remove(key);
-        save();
+        close(key, dispute);
       }
     }
   }
 
+  /** Another keeper has run the item, and found what its host has. */
+  void compared(Identity keeper, Hash basis) {
+    Key key = new Key(basis, true);
+    Dispute dispute = open.get(key);
+    if (dispute != null
+        && keepers.get().contains(keeper.peer())
+        && !dispute.hasParty(keeper)
+        && dispute.agreeing.add(keeper.person())
+        && dispute.agreeing.size() > job.collusion()) {
+      close(key, dispute);
+    }
+  }
+
+  private void close(Key key, Dispute dispute) {
+    dispute.isCompared =
+        key.isUncompared()
+            && (dispute.isTakenUp || dispute.hasFailedEarly || !dispute.agreeing.isEmpty());
+    if (!dispute.isCompared) {
+      open.remove(key, dispute);
+    }
+    save();
+  }
+
+  /** While the job runs: sees to the runs that their hosts have had time to compare. */
+  void pursueOverdue(long longestStepMs) {
+    dropSettled();
+    new LinkedHashMap<>(open)
+        .forEach((key, dispute) -> {
+          long turnMs = PendingClaim.seenThroughMs(Math.min(dispute.claimedMs(), longestStepMs));
+          if (key.isUncompared()
+              && !dispute.isCompared
+              && !dispute.hasFailedEarly
+              && env.clock().nowMs() >= dispute.sinceMs + turnMs
+              && isForsaken(key, dispute, turnMs, false)) {
+            takeUp(key, dispute, longestStepMs, true);
+          }
+        });
+  }
+
   /**
-   * Asks one informant of each to see it through, and says whether there are any. If none answers,
-   * this keeper runs its item, once. When time is short it does that anyway, and asks all of them,
-   * since the one that answers may be the liar.
+   * At the job's end: asks one informant of each to see it through, and says whether there are any.
+   * If none answers, this keeper runs its item, once. When time is short it does that anyway, and
+   * asks all of them, since the one that answers may be the liar.
    */
   boolean pursue(long longestStepMs, boolean isTimeShort) {
     dropSettled();
     new LinkedHashMap<>(open)
         .forEach((key, dispute) -> {
-          if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
-            dispute.informants.add(dispute.informants.removeFirst());
+          long turnMs = BackupDeadline.ofStep(Math.min(dispute.claimedMs(), longestStepMs));
+          if (!dispute.isCompared
+              && (isForsaken(key, dispute, turnMs, isTimeShort) || isTimeShort)) {
+            takeUp(key, dispute, longestStepMs, false);
           }
-          boolean isForsaken = dispute.unanswered++ >= MAX_UNANSWERED * dispute.informants.size();
-          if (isForsaken || isTimeShort) {
-            takeUp(key, dispute, longestStepMs);
-          }
-          var request =
-              SpecimenMessage.newBuilder()
-                  .setBasis(key.basis().bytes())
-                  .setPursue(job.id().bytes());
-          dispute.informants.stream()
-              .limit(isTimeShort ? MAX_INFORMANTS : 1)
-              .forEach(it -> WorkMessages.send(env, it.who.peer(), request));
         });
-    return !open.isEmpty();
+    return pending().findAny().isPresent();
   }
 
-  private void takeUp(Key key, Dispute dispute, long longestStepMs) {
-    boolean isParty =
-        dispute.parties.stream().anyMatch(it -> it.person().equals(env.self().person()));
+  /** Asks about it again, as is done once a tick, and says whether this keeper is to run it. */
+  private boolean isForsaken(Key key, Dispute dispute, long turnMs, boolean asksAll) {
+    if (dispute.unanswered > 0 && dispute.unanswered % MAX_UNANSWERED == 0) {
+      dispute.informants.add(dispute.informants.removeFirst());
+    }
+    long forsakenTicks = dispute.unanswered++ - (long) MAX_UNANSWERED * dispute.informants.size();
+    // Its one party calls no panel, and is asked only in case its word was lost.
+    if (!key.isUncompared() || forsakenTicks < 0) {
+      var request =
+          SpecimenMessage.newBuilder().setBasis(key.basis().bytes()).setPursue(job.id().bytes());
+      dispute.informants.stream()
+          .limit(asksAll ? MAX_INFORMANTS : 1)
+          .forEach(it -> WorkMessages.send(env, it.who.peer(), request));
+    }
+    return forsakenTicks * Timings.TICK_MS >= (key.isUncompared() ? turnAt(key) * turnMs : 0);
+  }
+
+  /** Each item has its own order of the keepers, in which the first f + 1 have turn 0. */
+  private int turnAt(Key key) {
+    List<PeerId> committee = keepers.get();
+    long place = committee.indexOf(env.self().peer()) + key.basis().a();
+    return Math.max(0, Math.floorMod(place, Math.max(1, committee.size())) - job.collusion());
+  }
+
+  private void takeUp(Key key, Dispute dispute, long longestStepMs, boolean isEarly) {
     if (dispute.item == null
         || dispute.isTakenUp
         || !selfTest.canRun(job)
-        || (isParty && key.isUncompared())) {
+        || (key.isUncompared() && dispute.hasParty(env.self()))) {
       return;
     }
     dispute.isTakenUp = true;
@@ -272,9 +358,21 @@ final class OpenDisputes {
           // Its own notice, if it has differed, is still on its way.
           env.clock().after(Timings.TICK_MS, () -> dispute.isRunningHere = false);
           if (isConfirmed) {
-            open.remove(key);
+            confirm(key, dispute);
+          } else if (isEarly) {
+            dispute.hasFailedEarly = true;
+            dispute.isTakenUp = false;
           }
         });
+  }
+
+  private void confirm(Key key, Dispute dispute) {
+    close(key, dispute);
+    var news =
+        SpecimenMessage.newBuilder().setBasis(key.basis().bytes()).setCompared(job.id().bytes());
+    keepers.get().stream()
+        .filter(it -> key.isUncompared() && !it.equals(env.self().peer()))
+        .forEach(it -> WorkMessages.send(env, it, news));
   }
 
   boolean isAnySeconded() {

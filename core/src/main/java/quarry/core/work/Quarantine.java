@@ -81,7 +81,7 @@ final class Quarantine {
     this.provenance = provenance;
     this.keepers = keepers;
     this.over = over;
-    disputes = new OpenDisputes(env, job, selfTest, store);
+    disputes = new OpenDisputes(env, job, selfTest, store, keepers);
     env.monitor().guard(disputes::restore);
     rollCall = new RollCall(env, job, selfTest, keepers);
   }
@@ -120,11 +120,26 @@ final class Quarantine {
     return disputes.notices();
   }
 
+  /** What is seen to while the job runs does not hold its end up. */
+  void tick(Progress report) {
+    if (hold == null) {
+      disputes.pursueOverdue(stepMs(report));
+    }
+  }
+
+  /** By the job's date, on which all keepers agree, however long each has had its seat. */
+  private long ageMs() {
+    return Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
+  }
+
+  private long stepMs(Progress report) {
+    return Math.clamp(report.getLongestStepMicros() / 1000, 0, ageMs());
+  }
+
   /** The outcome has come, with its holder's last report. */
   void hold(Fact outcome, Progress report) {
-    // By the job's date, on which all keepers agree, however long each has had its seat.
-    long ageMs = Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
-    long stepMs = Math.clamp(report.getLongestStepMicros() / 1000, 0, ageMs);
+    long ageMs = ageMs();
+    long stepMs = stepMs(report);
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
     askForDisputes();
@@ -170,6 +185,7 @@ final class Quarantine {
       case DISPUTE -> message.getDispute().getJobId();
       case DISPUTES -> message.getDisputes().getJobId();
       case DROPPED -> message.getDropped();
+      case COMPARED -> message.getCompared();
       case TESTED -> message.getTested().getJobId();
       case WANT_PASSES -> message.getWantPasses();
       case PASSES -> message.getPasses().getJobId();
@@ -183,6 +199,7 @@ final class Quarantine {
       case DISPUTE -> disputes.hear(from, message.getDispute());
       case DISPUTES -> learn(from.peer(), message.getDisputes());
       case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
+      case COMPARED -> disputes.compared(from, Hash.from(message.getBasis()));
       default -> {
         rollCall.hear(from, message);
         if (isCallingRoll && hold != null && rollCall.doubts(hold.held()).isEmpty()) {
