@@ -11,7 +11,7 @@ public final class TableOptions {
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
-      description = "What parts the table's columns: a character, or tab (default: , or ; or tab).")
+      description = "What separates the columns: a character, or tab (default: , or ; or tab).")
   @Nullable String delimiter;
 
   @Option(

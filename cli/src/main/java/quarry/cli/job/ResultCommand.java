@@ -57,7 +57,7 @@ public final class ResultCommand implements Callable<Integer> {
 
   @Option(
       names = "--partial",
-      description = "Give the certified values of the finished parts of the job's top join.")
+      description = "Give the certified values of the finished tasks of the root's Step.all.")
   private boolean partial;
 
   // Gains the only value of a job whose keepers and files are lost. Off, because a revoked key may
