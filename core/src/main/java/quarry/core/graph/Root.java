@@ -1,5 +1,6 @@
 package quarry.core.graph;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -25,6 +26,8 @@ public final class Root {
   boolean oneStep;
   private boolean unhurried;
   private long defaulter;
+  private ByteString served = ByteString.EMPTY;
+  private ByteString predecessor = ByteString.EMPTY;
   long progressedMs;
   private long certificates;
   private final Set<Node> doubted = new HashSet<>(0);
@@ -87,6 +90,24 @@ public final class Root {
 
   public void setDefaulter(long defaulter) {
     this.defaulter = defaulter;
+  }
+
+  /** The peer whom the seats under it serve. Empty if that is this one. */
+  public ByteString servedPeer() {
+    return node.parents.isEmpty() ? served : ByteString.EMPTY;
+  }
+
+  public void setServedPeer(ByteString peer) {
+    served = peer;
+  }
+
+  /** Its last holder before this peer, by its lender's word. Empty if there was none. */
+  public ByteString predecessor() {
+    return predecessor;
+  }
+
+  public void setPredecessor(ByteString peer) {
+    predecessor = peer;
   }
 
   /** If its hinter is gone, the node is done again, before what its search has begun since. */

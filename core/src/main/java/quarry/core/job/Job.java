@@ -178,7 +178,7 @@ public record Job(Hash id, OwnerId owner, Submission submission, Hash scope) {
   /** Names no host and no attempt, so whoever spawns the task again finds the same ID. */
   public Hash taskId(Task task) {
     Hasher hasher =
-        Hasher.of(task.getTile() ? "tile 1" : "task 1")
+        Hasher.of(task.getTile() ? "tile 1" : task.getSeat() ? "seat 1" : "task 1")
             .add(scope)
             .add(task.getDepth())
             .add(task.getBody())

@@ -55,6 +55,7 @@ public final class TaskIds {
   /** Buffers are compared many bytes at a time, which {@link ByteString#equals} does not do. */
   private static boolean isPlainlySame(Task one, Task other) {
     return one.getTile() == other.getTile()
+        && one.getSeat() == other.getSeat()
         && one.getPayloadsList().equals(other.getPayloadsList())
         && one.getInput()
             .asReadOnlyByteBufferList()

@@ -1,5 +1,6 @@
 package quarry.core.loans;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,6 +39,7 @@ public final class Leases {
     private boolean parked;
     private boolean resting;
     private @Nullable PeerId successor;
+    private ByteString served = ByteString.EMPTY;
 
     private Claim(Identity lender, long ticket) {
       this.lender = lender;
@@ -54,6 +56,11 @@ public final class Leases {
 
     public long ticket() {
       return ticket;
+    }
+
+    /** Of a seat: the peer that this lender wants it to serve. */
+    public ByteString served() {
+      return served;
     }
 
     /** A result goes again at powers of two, as it may be large. */
@@ -158,6 +165,7 @@ public final class Leases {
       claim.renewalTicks = Math.clamp(terms.getRenewalTicks(), 1, JobPace.MOST_TICKS);
       claim.silentTicks = 1 - claim.renewalTicks;
       claim.resting = terms.getResting();
+      claim.served = terms.getServed();
       claim.parked &= !terms.getCertify();
     }
     return claim;

@@ -114,7 +114,8 @@ public final class Ledgers {
     PeerId self = placement.jobContext.env().self().peer();
     if (node.evidence() instanceof Certified fact) {
       add(fact);
-    } else if (node.kind() == Vertex.Kind.CHECK) {
+    } else if (node.kind() == Vertex.Kind.CHECK
+        || (node.task().getSeat() && node.root() == root && place == null)) {
       return;
     } else if (node.root() != root || kept.contains(node)) {
       addHeld(node, self, node.bornMs(), node.bornMs());

@@ -12,6 +12,11 @@ public interface Offering {
   /** Those that are only worth a core with nothing else to do. */
   int backups();
 
+  /** Those of the backups that are free seats. Each fills one core, and spawns no more. */
+  default int seats() {
+    return 0;
+  }
+
   /** Those of both kinds that no peer has. */
   int unheld();
 

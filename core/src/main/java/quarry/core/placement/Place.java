@@ -471,8 +471,17 @@ final class Place implements QueuedStep.Errand {
     int stretch = node.isWanted() ? jobContext.jobQueue().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
     order.setHost(jobContext.env().self().peer().bytes());
+    order.setServed(served()).setPredecessor(node.root().predecessor());
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
+  }
+
+  /** The peer whom it serves, if it is a seat. */
+  ByteString served() {
+    ByteString above = node.root().servedPeer();
+    return above.isEmpty() && node.task().getSeat()
+        ? jobContext.env().self().peer().bytes()
+        : above;
   }
 
   @Override

@@ -203,6 +203,7 @@ final class PlaceLoans implements LendableTask {
         .setRenewalTicks(renewalTicks())
         .setDefaulter(node.root().defaulter())
         .setUnhurried(isUnhurried)
+        .setServed(place.served())
         .setAttainedMicros(jobContext.jobQueue().attainedMicros())
         .build();
   }

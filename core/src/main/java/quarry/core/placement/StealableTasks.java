@@ -48,6 +48,12 @@ final class StealableTasks implements Offering {
   /** Those of the overdue that are not to wait for the job's other work here. */
   private final Set<Place> pressing = new LinkedHashSet<>();
 
+  /** Those of the speculative that are seats. */
+  private final Set<Place> seats = new LinkedHashSet<>(0);
+
+  /** Seats that are overdue. Nothing waits for them, and a new holder would start cold. */
+  private final Set<Place> oldSeats = new LinkedHashSet<>(0);
+
   private final List<Place> lentAhead = new ArrayList<>(0);
 
   private boolean isClosed;
@@ -69,12 +75,22 @@ final class StealableTasks implements Offering {
 
   void addReady(Place place, boolean isSpeculative) {
     (isSpeculative ? speculative : ready).add(place);
+    if (isSpeculative && place.node.task().getSeat()) {
+      seats.add(place);
+    }
   }
 
   void setDue(Place place, BackupDeadline.Due due) {
     late.remove(place);
     overdue.remove(place);
     pressing.remove(place);
+    oldSeats.remove(place);
+    if (place.node.task().getSeat()) {
+      if (due == BackupDeadline.Due.ANY_CORE) {
+        oldSeats.add(place);
+      }
+      return;
+    }
     switch (due) {
       case AN_IDLE_CORE -> late.add(place);
       case ANY_CORE -> {
@@ -91,6 +107,7 @@ final class StealableTasks implements Offering {
   void remove(Place place) {
     ready.remove(place);
     speculative.remove(place);
+    seats.remove(place);
     setDue(place, BackupDeadline.Due.NOTHING);
   }
 
@@ -122,7 +139,12 @@ final class StealableTasks implements Offering {
 
   @Override
   public int backups() {
-    return late.size() + overdue.size() - urgent().size() + speculativeOnOffer().size();
+    return late.size() + overdue.size() - urgent().size() + speculative.size() + oldSeats.size();
+  }
+
+  @Override
+  public int seats() {
+    return seats.size();
   }
 
   @Override
@@ -132,7 +154,8 @@ final class StealableTasks implements Offering {
 
   @Override
   public boolean lend(Identity thief, boolean orBackup) {
-    return lendNeeded(thief, orBackup) || (orBackup && lendFrom(speculativeOnOffer(), thief));
+    return lendNeeded(thief, orBackup)
+        || (orBackup && (lendFrom(speculativeOnOffer(), thief) || lendFrom(oldSeats, thief)));
   }
 
   /**
@@ -146,10 +169,14 @@ final class StealableTasks implements Offering {
         || (lentAhead.size() < MAX_LENT_AHEAD && lendFrom(speculative.descendingSet(), thief));
   }
 
-  /** A leftmost search lends its nearest tasks, of which each may fill only one core. */
+  /**
+   * A leftmost search lends its nearest tasks, of which each may fill only one core, as a seat
+   * does.
+   */
   @Override
   public boolean lendToFurtherCore(Identity thief) {
-    return lend(thief, false) || (search.isLeftToRight() && lendFrom(speculativeOnOffer(), thief));
+    return lend(thief, false)
+        || lendFrom(search.isLeftToRight() ? speculativeOnOffer() : seats, thief);
   }
 
   boolean offersUnder(Root root) {

@@ -36,6 +36,9 @@ final class TaskOrder {
 
   /** The order of a step that is not urgent. */
   static long orderOf(Place place) {
+    if (place.node.task().getSeat()) {
+      return Long.MAX_VALUE;
+    }
     place.isQueuedLast = place.node.isAhead();
     // A loop is never deep at first, and the trees to its right may be needless.
     int depth = place.queuedAs.isLink() ? Integer.MAX_VALUE : place.queuedAs.task().getDepth();
@@ -109,7 +112,7 @@ final class TaskOrder {
 
   private boolean wantsCore(Node node) {
     Place place = placement.placeOf(node);
-    return place != null && place.queuedStep != null;
+    return place != null && place.queuedStep != null && !node.task().getSeat();
   }
 
   /** The highest node of the task's loan, at or above it, with no running step below. */

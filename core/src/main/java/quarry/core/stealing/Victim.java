@@ -66,6 +66,7 @@ final class Victim {
   private List<Surplus> surplus = List.of();
   private int tasks;
   private int backups;
+  private int seats;
   private long spareSinceMs = NEVER;
   private long fedIdleMs = Long.MIN_VALUE;
 
@@ -149,9 +150,11 @@ final class Victim {
                 && it.fromMs() <= env.clock().nowMs() - Lifelines.PARKED_MS);
     tasks = 0;
     backups = 0;
+    seats = 0;
     for (Surplus spare : surplus) {
       tasks += spare.tasks();
       backups += spare.backups();
+      seats += spare.seats();
     }
     spareSinceMs = tasks + backups == 0 ? NEVER : Math.min(spareSinceMs, env.clock().nowMs());
     offer();
@@ -336,7 +339,7 @@ final class Victim {
     open.values().removeIf(deadlineMs -> deadlineMs <= nowMs);
     // Names from boards go stale, so tasks that lifelines have left over get more offers.
     boolean late = tasks > 0 && nowMs >= spareSinceMs + OFFER_MS;
-    int wanted = Math.min(Math.max(tasks, 1) + (late ? SPARE_OFFERS : 0), MAX_OPEN_OFFERS);
+    int wanted = Math.min(Math.max(tasks + seats, 1) + (late ? SPARE_OFFERS : 0), MAX_OPEN_OFFERS);
     while (tasks > 0 && open.size() < wanted && offerToParked(nowMs)) {}
     // Parked thieves may all have found work since, so late tasks do not wait for their answers.
     referredThieves.invite(onOffer(), late ? wanted : wanted - open.size(), late);

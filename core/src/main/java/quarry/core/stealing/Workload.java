@@ -29,8 +29,9 @@ public interface Workload {
    * @param backups second runs of late loans, and speculative tasks: only worth a core that has
    *     nothing else to do
    * @param unheld how many of both kinds no peer has, and so are no second runs
+   * @param seats how many of the backups are free seats in a team, each for one core
    */
-  record Surplus(Demand demand, int tasks, int backups, int unheld) {}
+  record Surplus(Demand demand, int tasks, int backups, int unheld, int seats) {}
 
   /** One entry for each job that has any. */
   List<Surplus> surplus();

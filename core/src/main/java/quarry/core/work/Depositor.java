@@ -129,6 +129,7 @@ final class Depositor {
     Outcome outcome = node.outcome();
     // A top join that fails drops its other parts, which the last ledger still has for a reader.
     return !root.isOneStep()
+        && !node.task().getSeat()
         && (outcome == null || outcome.getFailure().getTopParts() == 0)
         && (node.isOpen() || (node.isStored() && node.evidence() instanceof OwnEvidence));
   }

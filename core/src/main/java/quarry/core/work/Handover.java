@@ -131,6 +131,7 @@ final class Handover {
       if (stays
           && node.root() == holding.root
           && !node.isRoot()
+          && !node.task().getSeat()
           && node.kind() != Vertex.Kind.CHECK) {
         kept.add(node);
       }

@@ -114,6 +114,7 @@ final class Holding {
       become(State.WANTED);
     }
     root.setUnhurried(terms.getUnhurried());
+    serveSeniorLender();
     warrant.hear(terms.getDefaulter());
     warrant.review();
     share.jobContext.jobQueue().attained(terms.getAttainedMicros());
@@ -133,6 +134,7 @@ final class Holding {
       claims.bequeath(ticket, PeerId.from(release.getHeir()));
     }
     claims.remove(ticket);
+    serveSeniorLender();
     if (release.getOvertaken()) {
       overtaken();
     }
@@ -146,6 +148,12 @@ final class Holding {
         depositor.update();
       }
       end(false);
+    }
+  }
+
+  private void serveSeniorLender() {
+    if (node().task().getSeat()) {
+      claims.awaiting().stream().findFirst().ifPresent(it -> root.setServedPeer(it.served()));
     }
   }
 

@@ -296,6 +296,7 @@ final class Holdings {
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
+    lend.getEarlierList().forEach(ticket -> holding.root.setPredecessor(ticket.getHolder()));
     if (!holding.isJobRoot()) {
       workMatcher.hosts(lender.peer(), share.job);
     }
@@ -372,6 +373,7 @@ final class Holdings {
   private static void checkTerms(LoanMessage.Terms terms) {
     int size = terms.getLenderTaskId().size();
     Malformed.unless(size == 0 || size == Hash.BYTES, "a lender's task is not named by its ID");
+    Malformed.unless(terms.getServed().size() <= Hash.BYTES, "a seat serves no peer");
   }
 
   private void checkInvariants() {

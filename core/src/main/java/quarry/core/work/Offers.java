@@ -183,7 +183,7 @@ final class Offers implements Workload {
     int backups = one.backups() + (other == null ? 0 : other.backups());
     if (tasks + backups > 0) {
       int unheld = one.unheld() + (other == null ? 0 : other.unheld());
-      surplus.add(new Surplus(demandOf(one.jobQueue()), tasks, backups, unheld));
+      surplus.add(new Surplus(demandOf(one.jobQueue()), tasks, backups, unheld, one.seats()));
     }
   }
 

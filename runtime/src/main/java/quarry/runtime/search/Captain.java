@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
 import quarry.wire.Note;
 import quarry.wire.SearchTask;
+import quarry.wire.StepOrder;
 import quarry.wire.TeamNote;
 
 /**
@@ -60,6 +61,9 @@ final class Captain {
   /** Whether a team cannot search this game, or has met too many lies. */
   boolean isStuck;
 
+  /** Whether it has led its latest team yet. */
+  volatile boolean hasLed;
+
   Claims claims = new Claims(Claims.FIRST_EFFORT);
 
   /** On whose word each leaf of its latest plan rests. */
@@ -96,11 +100,25 @@ final class Captain {
   private long auditMicros;
 
   @SuppressWarnings("NullAway.Init") // Each step begins by setting its shift.
-  Captain(Team team, ByteString self, ByteString predecessor) {
+  private Captain(Team team, ByteString self, ByteString predecessor) {
     this.team = team;
     this.self = self;
     heir = predecessor.isEmpty() ? null : new Heir(predecessor, bornNanos);
     hands = new Hands(team, bornNanos);
+  }
+
+  /** Makes this worker the captain. The one that was {@code named} may have handed over since. */
+  static Captain succeeding(ByteString named, Team team, StepOrder order) {
+    ByteString last =
+        named.isEmpty() || order.getPredecessor().isEmpty() ? named : order.getPredecessor();
+    Captain captain =
+        new Captain(team, order.getHost(), last.equals(order.getHost()) ? ByteString.EMPTY : last);
+    team.captain = captain;
+    return captain;
+  }
+
+  boolean hasTeam(int teamNumber, SearchTask.Narrow asked) {
+    return teamNumber == number && asked.equals(round);
   }
 
   /** The score, or if that is known, 1 if the round's move gets it. Null while it has none. */
@@ -111,6 +129,7 @@ final class Captain {
   void callTeam(int teamNumber, SearchTask.Narrow asked) {
     number = teamNumber;
     round = asked;
+    hasLed = false;
     forgetTop();
   }
 
@@ -143,6 +162,7 @@ final class Captain {
 
   private boolean lead(Shift lent, long stepNanos) throws InterruptedException {
     shift = lent;
+    hasLed = true;
     estate = null;
     isAsked = false;
     team.follow(ByteString.EMPTY);

@@ -110,12 +110,12 @@ final class Conference {
     Team team = step.team();
     ByteString host = order.getHost();
     boolean hasLed = next.getCaptain().equals(host);
-    Captain known = hasLed ? team.captain : null;
+    Captain own = team.captain;
+    Captain known = own != null && own.hasTeam(next.getTeams(), round) ? own : null;
     Captain captain =
         known != null
             ? known
-            : new Captain(team, host, hasLed ? ByteString.EMPTY : next.getCaptain());
-    team.captain = captain;
+            : Captain.succeeding(hasLed ? ByteString.EMPTY : next.getCaptain(), team, order);
     if (captain.lock.tryLock()) {
       try {
         if (!failed.isEmpty()) {
@@ -173,11 +173,13 @@ final class Conference {
       SearchTask.Confer.Builder after = next.toBuilder().setTeams(next.getTeams() + 1);
       after.setSetbacks(next.getSetbacks() + (cut.getIsSetback() ? 1 : 0));
       after.setCaptain(cut.getCaptain());
-      // A check is never lent, so the captain's seat stays with this step's host.
+      SearchTask.Builder captains = seat(0, after);
+      captains.getSeatBuilder().setCaptain(cut.getCaptain()).setRound(round);
+      // A check is never lent, so the captain's seat stays with the peer that lends the others.
       int start = graph.done(engine.outcome(true));
-      int captain = graph.waiting(Vertex.Kind.CHECK, start, seat(0, after));
+      int captain = graph.waiting(Vertex.Kind.CHECK, start, captains);
       List<Integer> seats =
-          IntStream.range(1, SEATS).mapToObj(n -> graph.spawn(seat(n, after), 1)).toList();
+          IntStream.range(1, SEATS).mapToObj(n -> graph.seat(seat(n, after))).toList();
       // They never end, and go only to idle cores. A direct input would get turns on the captain's.
       int hands = graph.gate(Vertex.Kind.ALL, seats);
       int team = graph.gate(Vertex.Kind.ANY, List.of(captain, hands));
@@ -191,7 +193,7 @@ final class Conference {
 
   private SearchTask.Builder seat(int number, SearchTask.ConferOrBuilder of) {
     SearchTask.Seat.Builder seat = SearchTask.Seat.newBuilder().setNumber(number);
-    return step.task.toBuilder().setSeat(seat.setTeam(of.getTeams()).setCaptain(of.getCaptain()));
+    return step.task.toBuilder().setSeat(seat.setTeam(of.getTeams()));
   }
 
   /** The tasks that prove the answer, and the round that then follows. */

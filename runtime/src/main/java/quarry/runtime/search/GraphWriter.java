@@ -27,6 +27,13 @@ final class GraphWriter {
         Vertex.newBuilder().setKind(Vertex.Kind.SPAWN).setTask(engine.task(task.build(), deeper)));
   }
 
+  /** A hand's. */
+  int seat(SearchTask.Builder task) {
+    int seat = spawn(task, 1);
+    graph.getVerticesBuilder(seat).getTaskBuilder().setSeat(true);
+    return seat;
+  }
+
   int gate(Vertex.Kind kind, List<Integer> inputs) {
     return add(Vertex.newBuilder().setKind(kind).addAllInputs(inputs));
   }

@@ -94,7 +94,9 @@ final class Hands {
       hand = new Hand(heard.peer(), heard.owner(), heard.peer().isEmpty() ? 0 : ++joined, nowNanos);
       TeamNote.Bequest.Hand earlier = inherited.remove(heard.peer());
       hand.term = !hand.isRemote() ? own.term : earlier == null ? hand.term : earlier.getTerm();
-      hand.serial = earlier == null ? 0 : earlier.getSerial();
+      // It tells again what the last captain had not confirmed.
+      int serial = heard.note().getReport().getSerial();
+      hand.serial = earlier == null ? 0 : Math.min(earlier.getSerial(), serial);
       byPeer.put(heard.peer(), hand);
     }
     if (hand == null) {
@@ -171,7 +173,7 @@ final class Hands {
     bequest.getDismissedList().stream().limit(MAX_INHERITED_DISMISSALS).forEach(dismissed::add);
     for (TeamNote.Bequest.Hand told : bequest.getHandsList()) {
       if (told.getPeer().equals(self)) {
-        boolean isWhole = told.getTerm() == team.term() && told.getSerial() == team.serial();
+        boolean isWhole = told.getTerm() == team.term() && told.getSerial() >= team.serial();
         own.term = isWhole ? told.getTerm() : own.term;
       } else if (inherited.size() < MAX_HANDS) {
         inherited.put(told.getPeer(), told);
@@ -214,7 +216,7 @@ final class Hands {
 
   private void brief(Hand hand, int effort, Consumer<Note> post) {
     TeamNote.Builder note = TeamNote.newBuilder().setTerm(hand.term);
-    note.setBrief(hand.brief.setEffort(effort));
+    note.setBrief(hand.brief.setEffort(effort).setSerial(hand.serial));
     hand.brief = TeamNote.Brief.newBuilder();
     hand.isBriefDue = false;
     if (!hand.isRemote()) {

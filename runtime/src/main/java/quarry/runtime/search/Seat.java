@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.api.Minimax;
+import quarry.model.Hash;
 import quarry.wire.Note;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
@@ -14,8 +15,9 @@ import quarry.wire.StepReport;
 import quarry.wire.TeamNote;
 
 /**
- * Lends a team one core for one step, and spawns the same task again. The captain's seat gives true
- * instead if its step has a cut. So a result owes nothing to hearsay, and a check takes no time.
+ * Lends a team one core for one step, and spawns the same task again. The cut of the captain's seat
+ * may name a new captain, or have it give true instead. So a result owes nothing to hearsay, and a
+ * check takes no time.
  */
 final class Seat {
   private static final ByteString DONE = ByteString.copyFromUtf8("done");
@@ -35,43 +37,58 @@ final class Seat {
   }
 
   StepReport.Builder run() {
-    boolean isDone = !order.getCut().isEmpty();
-    if (!isDone && !order.hasMaxFuel()) {
-      isDone =
-          order.getHost().isEmpty()
-              || !Boolean.FALSE.equals(step.unsigned(() -> work(step.engine::post)));
+    ByteString cut = order.getCut();
+    if (cut.isEmpty() && !order.hasMaxFuel()) {
+      cut = order.getHost().isEmpty() ? null : step.unsigned(() -> work(step.engine::post));
     }
     GraphWriter graph = new GraphWriter(step.engine);
-    graph.spawn(step.task.toBuilder(), 1);
-    StepReport.Builder report =
-        isDone && seat.getNumber() == 0
-            ? StepReport.newBuilder().setOutcome(step.engine.outcome(true)).setCut(DONE)
-            : graph.report();
+    SearchTask.Builder next = step.task.toBuilder();
+    StepReport.Builder report;
+    if (seat.getNumber() != 0) {
+      graph.seat(next);
+      report = graph.report();
+    } else if (cut != null && (cut.isEmpty() || cut.size() == Hash.BYTES)) {
+      next.getSeatBuilder().setCaptain(cut.isEmpty() ? seat.getCaptain() : cut);
+      graph.spawn(next, 1);
+      report = graph.report().setCut(cut);
+    } else {
+      report = StepReport.newBuilder().setOutcome(step.engine.outcome(true)).setCut(DONE);
+    }
     if (led != null) {
       Narrowing.showing(report, step, led.least, led.most);
     }
     return report.setTasks(step.calls.visits);
   }
 
-  /** Says whether the team is to end. It does if its captain is not in this worker. */
-  private boolean work(Consumer<Note> post) {
+  /** Gives the cut. The team ends if this peer has lost the worker that led it. */
+  private ByteString work(Consumer<Note> post) {
     Team team = step.team();
     Timer timer = new Timer(step, order);
     Guessing guessing = new Guessing(step, game, team, timer);
     try {
       if (seat.getNumber() != 0) {
         team.follow(
-            seat.getCaptain().equals(order.getHost()) ? ByteString.EMPTY : seat.getCaptain());
+            order.getServed().equals(order.getHost()) ? ByteString.EMPTY : order.getServed());
         serve(team, guessing, timer, post);
-        return false;
+        return ByteString.EMPTY;
+      } else if (isTakenOver(team.captain)) {
+        Captain.succeeding(seat.getCaptain(), team, order)
+            .callTeam(seat.getTeam(), seat.getRound());
+        return order.getHost();
       }
-      led = seat.getCaptain().equals(order.getHost()) ? team.captain : null;
-      return led == null
-          || led.lead(seat.getTeam(), new Captain.Shift(step, guessing, timer, post), STEP_NANOS);
+      led = team.captain;
+      Captain.Shift shift = new Captain.Shift(step, guessing, timer, post);
+      return led == null || led.lead(seat.getTeam(), shift, STEP_NANOS) ? DONE : ByteString.EMPTY;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return true;
+      return DONE;
     }
+  }
+
+  /** Each new holder begins with the first step, which has an input. It may have led before. */
+  private boolean isTakenOver(@Nullable Captain own) {
+    return !seat.getCaptain().equals(order.getHost())
+        || (step.engine.hasInput() && own != null && own.hasLed);
   }
 
   private void serve(Team team, Guessing guessing, Timer timer, Consumer<Note> post)

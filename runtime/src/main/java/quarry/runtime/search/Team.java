@@ -32,6 +32,8 @@ final class Team {
 
   private static final int MAX_QUEUED = 4 * Conference.SEATS;
 
+  private static final int MAX_UNCONFIRMED = 128;
+
   /** Idle seats ask for work this often, until the captain knows of them all. */
   private static final long ASK_NANOS = 100 * Timer.MS;
 
@@ -48,6 +50,10 @@ final class Team {
   private final ArrayDeque<TeamNote.Errand> errands = new ArrayDeque<>();
   private final Set<Integer> running = ConcurrentHashMap.newKeySet();
   private List<Claim> untold = new ArrayList<>();
+
+  /** The claims of its latest reports, which the captain is not known to have. */
+  private final ArrayDeque<List<Claim>> unconfirmed = new ArrayDeque<>();
+
   private volatile int term = newTerm();
   private volatile int effort = Claims.FIRST_EFFORT;
 
@@ -61,6 +67,9 @@ final class Team {
   // The seats that its last report told of, and whether a brief has come since.
   private int toldSeats;
   private boolean isAnswered;
+
+  /** Whether this captain has sent any brief. Until then it may not be ready for claims. */
+  private boolean isBriefed;
 
   Team(Hash name, Tables tables) {
     this.tables = tables;
@@ -113,6 +122,12 @@ final class Team {
       captainsPeer = peer;
       askedNanos = System.nanoTime() - REMIND_NANOS;
       errands.clear();
+      running.clear();
+      isBriefed = false;
+      // The last captain may have left its claims to this one before those came.
+      for (; !unconfirmed.isEmpty(); serial--) {
+        untold.addAll(0, unconfirmed.removeLast());
+      }
     }
   }
 
@@ -123,6 +138,7 @@ final class Team {
       serial = 0;
       askedNanos = System.nanoTime() - REMIND_NANOS;
       untold.clear();
+      unconfirmed.clear();
       errands.clear();
     }
   }
@@ -144,13 +160,21 @@ final class Team {
     }
     TeamNote.Brief brief = note.getBrief();
     isAnswered = true;
+    isBriefed = true;
     enter(note.getTerm(), brief.getEffort());
+    confirm(brief.getSerial());
     Hearsay hearsay = hearsay();
     Claim.allIn(note).forEach(claim -> hearsay.put(claim, term));
     errands.removeIf(errand -> brief.getDroppedList().contains(errand.getId()));
     brief.getDroppedList().forEach(running::remove);
     brief.getErrandsList().stream().limit(MAX_QUEUED - errands.size()).forEach(errands::add);
     notifyAll();
+  }
+
+  private void confirm(int upToSerial) {
+    while (!unconfirmed.isEmpty() && serial - unconfirmed.size() < upToSerial) {
+      unconfirmed.removeFirst();
+    }
   }
 
   void send(ByteString peer, TeamNote.Builder note, Consumer<Note> post) {
@@ -186,7 +210,10 @@ final class Team {
 
   synchronized void report(int inTerm, TeamNote.Report.Builder report, Consumer<Note> post) {
     running.remove(report.getErrand());
-    while (inTerm == term && !captainsPeer.isEmpty() && untold.size() > MAX_CLAIMS_PER_NOTE) {
+    while (inTerm == term
+        && isBriefed
+        && !captainsPeer.isEmpty()
+        && untold.size() > MAX_CLAIMS_PER_NOTE) {
       send(TeamNote.Report.newBuilder(), post);
     }
     if (inTerm == term) {
@@ -205,9 +232,12 @@ final class Team {
       return;
     }
     // One that only asks for work may not have been heard yet.
-    int count = report.getErrand() == 0 && untold.size() <= MAX_CLAIMS_PER_NOTE ? 0 : untold.size();
-    List<Claim> told = untold.subList(0, Math.min(count, MAX_CLAIMS_PER_NOTE));
-    serial += told.isEmpty() ? 0 : 1;
+    boolean tells = isBriefed && (report.getErrand() != 0 || untold.size() > MAX_CLAIMS_PER_NOTE);
+    List<Claim> told = untold.subList(0, tells ? Math.min(untold.size(), MAX_CLAIMS_PER_NOTE) : 0);
+    if (!told.isEmpty()) {
+      unconfirmed.add(List.copyOf(told));
+      confirm(++serial - MAX_UNCONFIRMED);
+    }
     told.forEach(claim -> claim.addTo(note));
     told.clear();
     send(captainsPeer, note.setReport(report.setSerial(serial).setSeats(seats)), post);

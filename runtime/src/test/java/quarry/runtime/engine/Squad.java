@@ -159,8 +159,8 @@ final class Squad {
           skipsTrials && search.getProbe().getTrial()
               ? ByteString.copyFromUtf8("long")
               : cuts.apply(search);
-      StepReport report =
-          run(program, this, TestHost.order(node.task).setEager(true).setCut(cut).setHost(name()));
+      StepOrder.Builder order = TestHost.order(node.task).setEager(true).setCut(cut);
+      StepReport report = run(program, this, order.setHost(name()).setServed(servedBy(node)));
       StepOrder.Builder check = TestHost.order(node.task).setCut(report.getCut());
       check.setMaxFuel(report.getFuel()).setAdvice(report.getAdvice());
       StepReport again = run(code.with(new Memory()), TIMELESS, check);
@@ -247,6 +247,16 @@ final class Squad {
       }
     }
     return null;
+  }
+
+  /** The holder of the graph that a seat is in. */
+  private synchronized ByteString servedBy(Node seat) {
+    Node above = seat;
+    while (above.task.getSeat()) {
+      above = Objects.requireNonNull(above.parent);
+    }
+    Worker holder = Objects.requireNonNull(heirs.getOrDefault(above.host, above.host));
+    return above == seat ? ByteString.EMPTY : holder.name();
   }
 
   private synchronized void giveBack(Node node) {

@@ -255,7 +255,8 @@ class TeamTest {
         };
     squad.crawls = _ -> isAnswered ? !keepsTerm.get() : briefs.get() == 0;
     assertThat(squad.solve(game.root())).isEqualTo(expected);
-    assertThat(squad.stepped).anyMatch(task -> task.getConfer().getTeams() == 2);
+    assertThat(squad.stepped).anyMatch(task -> task.getSeat().getCaptain().equals(heir.name()));
+    assertThat(squad.stepped).allMatch(task -> task.getSeat().getTeam() <= 1);
     assertThat(inherited.get() > 0).isEqualTo(isAnswered);
     assertThat(keepsTerm.get()).isEqualTo(isAnswered);
     assertThat(proofs(squad)).isOne();

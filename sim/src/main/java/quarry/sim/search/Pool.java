@@ -147,9 +147,9 @@ public final class Pool implements Workload, Program {
     ready
         .values()
         .forEach(
-            pieces -> surplus.add(new Surplus(demand(pieces), pieces.size(), 0, pieces.size())));
+            pieces -> surplus.add(new Surplus(demand(pieces), pieces.size(), 0, pieces.size(), 0)));
     if (!backups.isEmpty()) {
-      surplus.add(new Surplus(demand(backups), 0, backups.size(), 0));
+      surplus.add(new Surplus(demand(backups), 0, backups.size(), 0, 0));
     }
     return surplus;
   }

@@ -91,7 +91,7 @@ class SignedBodiesTest {
             Submission.Body: 1 2 3 4 5 6 7 8 9 10 11 12 19 20 21 22 23 24 25 26 100
             Submission.Roll: 1 2
             Succession: 1 2
-            Task: 1 2 3 4 5
+            Task: 1 2 3 4 5 6
             Vertex: 1 2 3 4 5 6 7 8 12 14 15 16 17 30
             Vote: 1 2 3
             """);
