@@ -87,3 +87,7 @@ The last lane of a window is mostly the one with its heaviest event: at 10,000 p
 That run, of `86575972` with the idle time cut to 27 s, had waits of 10.6 s, and **one late answer:** "unknown" after 10.3 s. By reading, the client counts a gateway's lag as time for carrying. No later run had one, and it was not mended.
 
 A simulated signature is mostly zeros, which [packets](bytes-of-a-fact.md) shortened. The meters now count it in full.
+
+## Ending the congestion
+
+**The question for a borrowed machine.** Which messages fill the threads at 10,000 and 30,000 peers, and does each change below empty them? Smaller grids do not congest, so one machine of 32 cores is the least that can say.
