@@ -14,16 +14,44 @@ import quarry.sim.jobs.Shape;
 import quarry.sim.world.Machine;
 
 class OrphansOfLargeGridsTest {
+  private final Grid grid = new Grid(1, Fleet.uniform(140)).start();
+  private final Order order =
+      grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 40, 1_000_000), 1);
+  private final List<Machine> asked = new ArrayList<>();
+
   @Test
   void anOrphanAsksOneKeeperAtATimeAndStillLearnsOfTheEnd() {
-    Grid grid = new Grid(1, Fleet.uniform(140)).start();
-    Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 40, 1_000_000), 1);
+    Machine orphan = makeAnOrphan();
+    grid.world().runFor(25_000);
+    assertThat(asked).hasSizeBetween(1, 3);
+    assertThat(orphan.runningSteps()).isPositive();
+
+    order.cancel();
+    assertThat(grid.world().runUntil(() -> orphan.runningSteps() == 0, 15_000)).isTrue();
+  }
+
+  /** As in a campus that is cut off, whose orphans would each search it again and again. */
+  @Test
+  void andNoMoreWhenThoseThatItCanReachDoNotKnowTheJob() {
+    grid.world().runFor(2_000);
+    List<Machine> keepers =
+        grid.hosts().stream()
+            .filter(it -> !it.peer().seats().isEmpty())
+            .map(Host::machine)
+            .toList();
+    assertThat(keepers).isNotEmpty();
+    keepers.forEach(Machine::crash);
+    makeAnOrphan();
+    grid.world().runFor(25_000);
+    assertThat(asked).hasSizeBetween(1, 3).doesNotContainAnyElementsOf(keepers);
+  }
+
+  private Machine makeAnOrphan() {
     grid.world().runFor(5_000);
-    Host host =
+    Machine orphan =
         grid.pick(1, it -> it.machine().runningSteps() > 0 && it.peer().seats().isEmpty())
-            .getFirst();
-    Machine orphan = host.machine();
-    List<Machine> asked = new ArrayList<>();
+            .getFirst()
+            .machine();
     grid.world()
         .network()
         .filter((from, to, message) -> {
@@ -32,11 +60,6 @@ class OrphansOfLargeGridsTest {
           }
           return !(to.equals(orphan) && message.hasWork());
         });
-    grid.world().runFor(25_000);
-    assertThat(asked).hasSizeBetween(1, 3);
-    assertThat(orphan.runningSteps()).isPositive();
-
-    order.cancel();
-    assertThat(grid.world().runUntil(() -> orphan.runningSteps() == 0, 15_000)).isTrue();
+    return orphan;
   }
 }

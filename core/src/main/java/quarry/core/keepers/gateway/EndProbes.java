@@ -27,7 +27,10 @@ public final class EndProbes {
     this.keeperContext = keeperContext;
   }
 
-  /** The action runs if the keeper says that the job has ended, or does not know it. */
+  /**
+   * The action runs if the keeper says that the job has ended. One that does not know the job is no
+   * sign of that: in a part of the grid that is cut off, none does.
+   */
   public void start(Hash id, Runnable mayHaveEnded) {
     List<Member> likely =
         keeperContext.closest(id.a(), FaultTolerance.of(keeperContext.charter(), 0).size()).stream()
@@ -47,7 +50,7 @@ public final class EndProbes {
     Probe probe = open.get(id);
     if (probe != null && probe.asked.equals(from)) {
       open.remove(id);
-      if (tell.getRank() == 0 || tell.getRank() == Chain.ENDED) {
+      if (tell.getRank() == Chain.ENDED) {
         probe.mayHaveEnded.run();
       }
     }
