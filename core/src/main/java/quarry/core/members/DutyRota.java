@@ -29,7 +29,9 @@ final class DutyRota {
   /** By then nobody is registered with a peer that has been excused. */
   private static final long RELIEVED_MS = 60_000;
 
-  private static final int STEADY_PER_ALWAYS_ON = 32;
+  /** Half of what would do, so that a cut campus does not recall them when they are busiest. */
+  private static final int STEADY_PER_ALWAYS_ON = 16;
+
   private static final double KEPT_PER_BEAT = 0.999;
 
   private final Env env;

@@ -99,6 +99,20 @@ class DutyRotaTest {
   }
 
   @Test
+  void andStillWhenAThirdOfTheSteadyPeersAreGone() {
+    grid = MemberGrid.converged(new World(1), PEERS, 40);
+    Machine server = grid.world.addMachine(0, grid.world.cooperative().newOwner(0, true));
+    grid.boot(server, grid.machine(0));
+    grid.world.runFor(60_000);
+    assertThat(tasksByHome()).doesNotContainKey(server.id());
+
+    IntStream.range(26, 40).mapToObj(grid::machine).forEach(Machine::powerOff);
+    grid.world.runFor(60_000);
+    assertThat(view().all().stream().filter(it -> it.presence().steady())).hasSizeLessThan(32);
+    assertThat(tasksByHome()).doesNotContainKey(server.id());
+  }
+
+  @Test
   void whenEveryoneIsShortOfTrafficTheLoadFallsOnNoFew() {
     grid = MemberGrid.converged(new World(1), PEERS, PEERS / 20);
     setSpareMb(grid.awake(), 1500);
