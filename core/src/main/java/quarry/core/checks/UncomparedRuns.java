@@ -10,7 +10,6 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -47,8 +46,7 @@ final class UncomparedRuns {
         || Collections.frequency(told.values(), job.id()) >= DissentingVotes.MAX_PER_MEMBER) {
       return;
     }
-    List<PeerId> keepers =
-        NondeterminismReports.likelyKeepers(members, job).stream().map(Member::peer).toList();
+    List<PeerId> keepers = NondeterminismReports.firstKeepers(members, job);
     SpecimenMessage.Builder notice = noticeOf(job, run);
     keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
     told.put(run, job.id());
