@@ -80,6 +80,82 @@ up, down = (lambda x: x + 1), (lambda x: x - 1)
 assert client.submit(functools.partial(down, x=5)).result() == 4
 """
 
+# Definitions that resemble each other.
+LOOKALIKES = """
+import functools
+from quarry import Client
+
+class Twice:
+    @property
+    def which(self):
+        return "first"
+
+first = Twice()
+
+class Twice:
+    @property
+    def which(self):
+        return "second"
+
+def logged(function):
+    @functools.wraps(function)
+    def wrapper():
+        return function()
+    return wrapper
+
+@logged
+def euler():
+    pass
+
+numbers = [lambda: 2**53 + 1 + 0 * 1, lambda: 2**53 + 1 + 0 * 1.0, lambda: 0.0, lambda: -0.0]
+calls = [*numbers, lambda: first.which, lambda: euler.__name__]
+found = list(Client().map(lambda it: it(), calls))
+assert repr(found) == repr([it() for it in calls]), found
+"""
+
+MODEL = """
+import dataclasses, enum, types
+
+class Method(enum.Enum):
+    FAST, EXACT = 1, 2
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class Limits:
+    steps: int = 1
+
+@dataclasses.dataclass
+class Config:
+    rate: float = 1
+    limits: Limits = dataclasses.field(default_factory=Limits)
+    gain = 1
+
+CONFIG, OPTIONS, SCALE, METHOD = Config(), types.SimpleNamespace(size=1), 1, Method.FAST
+DEFAULT = CONFIG
+
+def settings(config=CONFIG):
+    return repr((config, Config.gain, OPTIONS, SCALE, METHOD, solver()))
+
+def solver():
+    return "own"
+"""
+
+SETS_THE_MODEL = """
+import fractions, model
+from quarry import Client, Refused
+
+model.CONFIG.rate, model.CONFIG.limits, model.Config.gain = 2, model.Limits(3), 4
+model.OPTIONS.size, model.SCALE, model.METHOD = 5, fractions.Fraction(1, 6), model.Method.EXACT
+found = Client().submit(model.settings).result()
+assert found == model.settings(), found
+
+for name, other in ("solver", lambda: "other"), ("DEFAULT", model.Config(7)):
+    setattr(model, name, other)
+    try:
+        raise AssertionError(Client().submit(model.settings).result())
+    except Refused as refusal:
+        assert f"replaced model.{name}" in str(refusal), refusal
+"""
+
 
 class GridTest(JobCase):
     @classmethod
@@ -116,6 +192,40 @@ class GridTest(JobCase):
     def test_functions_and_classes_of_a_script_travel(self):
         folder = self.folder({"script.py": NOTEBOOK, "helper.py": "ONE = SIZE = 1"})
         subprocess.run([sys.executable, folder / "script.py"], check=True, timeout=PATIENCE_S)
+
+    def test_a_definition_is_not_taken_for_one_like_it(self):
+        script = self.folder({"script.py": LOOKALIKES}) / "script.py"
+        subprocess.run([sys.executable, script], check=True, timeout=PATIENCE_S)
+
+    def test_a_module_gets_the_settings_in_its_objects_and_classes(self):
+        folder = self.folder({"script.py": SETS_THE_MODEL, "model.py": MODEL})
+        subprocess.run([sys.executable, folder / "script.py"], check=True, timeout=PATIENCE_S)
+
+    def test_a_class_that_would_mean_something_else_is_refused(self):
+        def scaled(time):
+            class Model:
+                def cost(self):
+                    return str(time)
+
+            return Model()
+
+        with self.assertRaisesRegex(Refused, "uses the variable time"):
+            self.client.submit(scaled(5).cost)
+        if sys.argv:
+
+            class Twice:
+                size = 1
+        else:
+
+            class Twice:
+                weight = 1
+
+        with self.assertRaisesRegex(Refused, "Twice more than once"):
+            self.client.submit(lambda: hasattr(Twice, "weight"))
+
+    def test_a_legacy_generator_is_an_argument(self):
+        found = self.result(lambda it: it.rand(), np.random.RandomState(3))
+        self.assertEqual(found, np.random.RandomState(3).rand())
 
     def test_the_manuals_programs_give_what_it_says(self):
         manual = (ROOT / "docs/python.md").read_text()

@@ -21,6 +21,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [The hash codes of the JDK's enums differed between peers](enum-hashes-show-addresses.md)
 - [A job's own stream class ran the JDK's streams in parallel](streams-run-on-real-threads.md)
 - [Python ran another root task than the command](python-runs-another-root.md)
+- [Python's `map` ran other code or settings than the script had](map-ran-other-code.md)
 - [Python's `[""]` arrived as `[]`](python-empty-item.md)
 - [Text changed on its way to the user](misprinted-text.md)
 - [A BitSet was printed as its words](bitset-printed-as-words.md)

@@ -4,6 +4,7 @@ import __future__
 
 import ast
 import dis
+import inspect
 import linecache
 import sys
 from collections.abc import Iterator
@@ -37,12 +38,17 @@ def _source(file: str, node: Any, lines: list[str], first: int, flags: int) -> S
     return Source(file, first, node.col_offset, b"".join(part)[node.col_offset :].decode(), flags)
 
 
+def _spelled(constant: object) -> object:
+    """1, 1.0 and True are equal, and so are 0.0 and -0.0."""
+    return set(map(repr, constant)) if isinstance(constant, frozenset) else repr(constant)
+
+
 def _instructions(code: CodeType) -> list[object]:
     def argument(it: dis.Instruction) -> object:
         if isinstance(it.argval, CodeType):
             return _instructions(it.argval)
         is_place = it.opcode in dis.hasjrel or it.opcode in dis.hasjabs
-        return None if is_place or "<locals>" in str(it.argval) else it.argval
+        return None if is_place or "<locals>" in str(it.argval) else _spelled(it.argval)
 
     return [
         (it.opname.replace("LOAD_METHOD", "LOAD_ATTR"), argument(it))
@@ -64,18 +70,64 @@ def of_function(function: FunctionType) -> Source:
     raise _lacks_source(function.__qualname__)
 
 
-def of_class(kind: type) -> Source:
-    """The one that has its methods, or else the last of that name in its file or notebook."""
+def function_in(attribute: Any) -> Any:
+    """The function of a class's property, static method or class method."""
+    if type(attribute) is property:
+        return attribute.fget
+    return getattr(attribute, "__func__", attribute)
+
+
+def _methods(kind: type) -> list[CodeType]:
+    """Those that its own definition has."""
+    functions = map(function_in, vars(kind).values())
+    return [
+        it.__code__
+        for it in (inspect.unwrap(it) for it in functions if isinstance(it, FunctionType))
+        if isinstance(it, FunctionType)
+        and it.__qualname__.startswith(f"{kind.__qualname__}.")
+        and it.__globals__ is vars(sys.modules[kind.__module__])
+        and it.__code__.co_filename != "<string>"
+    ]
+
+
+def _scopes(outer: CodeType, prefix: str = "") -> Iterator[tuple[str, CodeType, CodeType]]:
+    """The qualified name and code of each definition, and the code around it."""
+    for code in outer.co_consts:
+        if isinstance(code, CodeType):
+            name = prefix + code.co_name
+            yield name, code, outer
+            is_function = code.co_flags & inspect.CO_OPTIMIZED
+            yield from _scopes(code, f"{name}.<locals>." if is_function else f"{name}.")
+
+
+def _has(body: CodeType, method: CodeType) -> bool:
+    return any(
+        it.co_firstlineno == method.co_firstlineno and _instructions(it) == _instructions(method)
+        for it in all_code(body)
+    )
+
+
+def _definitions_of(kind: type, file: str) -> Iterator[tuple[Source, CodeType]]:
+    """Those with its name and its methods, each with the code around it."""
     names = vars(sys.modules[kind.__module__])
     is_lazy = names.get("annotations") is __future__.annotations
-    methods = {
-        (it.__code__.co_filename, it.__code__.co_firstlineno)
-        for it in vars(kind).values()
-        if isinstance(it, FunctionType)
-        and it.__globals__ is names
-        and it.__code__.co_filename != "<string>"
-    }
-    files = [file for file, _ in methods]
+    flags = __future__.annotations.compiler_flag if is_lazy else 0
+    for node, lines in _nodes(file, names):
+        if isinstance(node, ast.ClassDef) and node.name == kind.__name__:
+            first = _first_line(node)
+            whole = compile(
+                "".join(lines), file, "exec", flags | ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True
+            )
+            for name, body, outer in _scopes(whole):
+                is_it = (name, body.co_firstlineno) == (kind.__qualname__, first)
+                if is_it and all(_has(body, it) for it in _methods(kind)):
+                    yield _source(file, node, lines, first, flags), outer
+
+
+def of_class(kind: type) -> Source:
+    """From the file that has its methods. A notebook's class with none is in the latest cell."""
+    names = vars(sys.modules[kind.__module__])
+    files = [it.co_filename for it in _methods(kind)]
     if "__file__" in names:
         files.append(names["__file__"])
     else:
@@ -83,21 +135,27 @@ def of_class(kind: type) -> Source:
             it for it in reversed(list(linecache.cache)) if "ipykernel" in it or it[:1] == "<"
         )
     for file in files:
-        found = [
-            (
-                any(node.lineno <= line <= (node.end_lineno or 0) for _, line in methods),
-                node.lineno,
-                node,
-                lines,
-            )
-            for node, lines in _nodes(file, names)
-            if isinstance(node, ast.ClassDef) and node.name == kind.__name__
-        ]
+        found = list(_definitions_of(kind, file))
+        if len({source.text for source, _ in found}) > 1:
+            raise Refused(f"{file} defines {kind.__qualname__} more than once: rename all but one")
         if found:
-            *_, node, lines = max(found, key=lambda it: it[:2])
-            flags = __future__.annotations.compiler_flag if is_lazy else 0
-            return _source(file, node, lines, _first_line(node), flags)
+            _require_no_variables(kind, *found[0])
+            return found[0][0]
     raise _lacks_source(kind.__qualname__)
+
+
+def _require_no_variables(kind: type, source: Source, outer: CodeType) -> None:
+    """The grid defines a class at the top, where a global could pass for a function's variable."""
+    if "<locals>" not in kind.__qualname__:
+        return
+    variables = dict.fromkeys([*outer.co_varnames, *outer.co_cellvars, *outer.co_freevars])
+    if kind.__name__ not in vars(sys.modules[kind.__module__]):
+        variables.pop(kind.__name__, None)
+    for name in globals_used(source.compile(), variables):
+        raise Refused(
+            f"the class {kind.__name__} uses the variable {name} of the function around it: define"
+            " the class outside that function, and give it the value as an attribute"
+        )
 
 
 def _lacks_source(name: str) -> Refused:

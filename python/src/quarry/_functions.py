@@ -14,12 +14,11 @@ from collections.abc import Callable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
-from . import _definitions, _modules, _shipped
+from . import _definitions, _modules, _settings, _shipped
 from .errors import Refused
 from .tasks import Task
 
 _CACHED = type(functools.cache(len))
-_ATOMS = (int, float, complex, str, bytes, bool, type(None))
 
 _SHARED_GENERATOR = "rows with one generator would all get the same numbers: give each row a seed"
 
@@ -106,7 +105,8 @@ class _Pickler(pickle.Pickler):
         self._modules.update(_definitions.imports(code))
         cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
         used = _definitions.globals_used(code, it.__globals__)
-        state = used, self._submodules(code, used), it.__defaults__, it.__kwdefaults__, vars(it)
+        copied = "__name__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__"
+        state = used, self._submodules(code, used), {name: getattr(it, name) for name in copied}
         parts = it.__globals__["__name__"], it.__qualname__, source, cells
         return _shipped.function, parts, state, None, None, _shipped.fill_function
 
@@ -132,7 +132,7 @@ def _present_state(kind: type) -> tuple[dict[str, Any], dict[str, Any]]:
     defaults = {}
     is_generated = issubclass(kind, enum.Enum) or "_make" in vars(kind)
     for name, value in {} if is_generated else vars(kind).items():
-        inner = value.fget if type(value) is property else getattr(value, "__func__", value)
+        inner = _definitions.function_in(value)
         is_own = getattr(inner, "__qualname__", "").startswith(f"{kind.__qualname__}.")
         if not isinstance(inner, FunctionType):
             is_data = type(value) is staticmethod or not hasattr(type(value), "__get__")
@@ -146,25 +146,6 @@ def _present_state(kind: type) -> tuple[dict[str, Any], dict[str, Any]]:
         elif name[:2] != "__" or not _modules.is_on_the_grid(inner.__module__ or "builtins"):
             attributes[name] = value
     return attributes, defaults
-
-
-def _is_data(value: Any) -> bool:
-    if type(value) in (list, tuple, set, dict):
-        return all(map(_is_data, [*value, *(value.values() if type(value) is dict else ())]))
-    return type(value) in _ATOMS or (type(value).__module__ == "numpy" and hasattr(value, "shape"))
-
-
-def _settings(files: dict[str, bytes]) -> dict[str, dict[str, Any]]:
-    """The plain data in the user's own modules."""
-    modules = {}
-    for path in files:
-        name = path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
-        names = getattr(sys.modules.get(name), "__dict__", {})
-        if names and "-packages" not in names.get("__file__", ""):
-            modules[name] = {
-                key: it for key, it in names.items() if key[:2] != "__" and _is_data(it)
-            }
-    return modules
 
 
 def _is_generator(it: object) -> bool:
@@ -185,6 +166,8 @@ def _of_numpy(it: Any) -> Any:
         return _shipped.seeds, (it.state,)
     if it is numpy.random.mtrand._rand:
         return _shipped.attribute, ("numpy.random.mtrand", "_rand")
+    if type(it) is numpy.random.RandomState:
+        return type(it), (0,), it.get_state(legacy=False)
     return NotImplemented
 
 
@@ -237,7 +220,7 @@ class FunctionJob:
         files = _modules.collect(self._modules, _modules.installed)
         settings = io.BytesIO()
         context = decimal.getcontext()
-        _Pickler(settings, set()).dump((_settings(files), context.prec, context.rounding))
+        _Pickler(settings, set()).dump((_settings.of(files), context.prec, context.rounding))
         # The runtime starts a job that names NumPy from a memory that has it.
         uses_numpy = self._uses_numpy or b"NUMPY" in out.getvalue()
         modules = ["_function", *sorted(self._modules), *["numpy"] * uses_numpy]

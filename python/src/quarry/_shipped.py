@@ -76,7 +76,9 @@ def function(module: str, name: str, source: Source, cells: dict[str, CellType])
 
 
 def fill_function(it: FunctionType, state: tuple[Any, ...]) -> None:
-    used, _, it.__defaults__, it.__kwdefaults__, it.__dict__ = state
+    used, _, attributes = state
+    for name, value in attributes.items():
+        setattr(it, name, value)
     it.__globals__.update(used)
 
 
@@ -112,19 +114,48 @@ def fill_class(it: type, state: tuple[Any, ...]) -> None:
         setattr(it, name, value)
 
 
-def adopt_settings(modules: dict[str, dict[str, Any]], precision: int, rounding: str) -> None:
+class Settings(NamedTuple):
+    """The plain data in one of the client's modules, classes or objects, and in its parts."""
+
+    kind: str
+    identity: int
+    data: dict[str, Any]
+    parts: dict[str, "Settings"]
+
+
+def kind_of(it: Any) -> str:
+    definition = it if isinstance(it, FunctionType | type) else type(it)
+    return f"{definition.__module__} {definition.__qualname__}"
+
+
+def adopt_settings(modules: dict[str, Settings], precision: int, rounding: str) -> None:
     """What the client's script may have changed since it imported those modules."""
     decimal.getcontext().prec, decimal.getcontext().rounding = precision, rounding
-    for module, values in modules.items():
-        names = vars(importlib.import_module(module))
-        for name, value in values.items():
-            old: Any = names.get(name)
-            # Other names may stand for the same collection.
-            if type(old) in (list, dict, set) and isinstance(value, type(old)):
-                old.clear()
-                old.extend(value) if isinstance(old, list) else old.update(value)
-            else:
-                names[name] = value
+    identities: dict[int, int] = {}
+    for name, settings in modules.items():
+        _adopt(importlib.import_module(name), settings, name, identities)
+
+
+def _adopt(it: Any, settings: Settings, path: str, identities: dict[int, int]) -> None:
+    identity = identities.setdefault(id(it), settings.identity)
+    if (kind_of(it), identity) != (settings.kind, settings.identity):
+        raise RuntimeError(
+            f"your script has replaced {path}, but the grid imports that module anew: pass the new"
+            " one as an argument"
+        )
+    names = getattr(it, "__dict__", {})
+    for name, value in settings.data.items():
+        old: Any = names.get(name)
+        # Other names may stand for the same collection.
+        is_same = type(old) in (list, dict, set) and isinstance(value, type(old))
+        if is_same and identities.setdefault(id(old), id(value)) == id(value):
+            old.clear()
+            old.extend(value) if isinstance(old, list) else old.update(value)
+        else:
+            (type if isinstance(it, type) else object).__setattr__(it, name, value)
+    for name, part in settings.parts.items():
+        if hasattr(it, name):
+            _adopt(names.get(name, getattr(it, name)), part, f"{path}.{name}", identities)
 
 
 def cached(wrapped: Any, settings: dict[str, Any]) -> Any:
