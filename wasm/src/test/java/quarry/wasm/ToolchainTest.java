@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.JobFlags;
 
 /** Quarry builds every module, from a folder too, and so each has the checks. */
@@ -116,6 +117,12 @@ class ToolchainTest {
     assertThat(Tools.endOf(source)).contains("changes the thread_local memo", "--per-task");
     JobFlags named = new JobFlags(List.of("memo", "keys", "calls", "lazy()::all"), false);
     assertThat(Tools.endOf(source, named)).isEqualTo("10");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it cannot be told from a set-up", withExceptions = AssertionError.class)
+  void andNeedsNoName() throws Exception {
+    assertThat(Tools.endOf(Tools.JOBS.resolve("scratch.cpp"))).isEqualTo("10");
   }
 
   @Test

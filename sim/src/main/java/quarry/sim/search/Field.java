@@ -48,20 +48,28 @@ public final class Field {
 
   /** Peers of 2 to 8 cores on 12 campuses. */
   public static Field campuses(int peers, long seed, Scheme scheme) {
-    return new Field(peers, seed, scheme, CAMPUSES, random -> 2 << random.nextInt(3));
+    return campuses(peers, new World(seed), scheme);
+  }
+
+  public static Field campuses(int peers, World world, Scheme scheme) {
+    return new Field(peers, world, scheme, CAMPUSES, random -> 2 << random.nextInt(3));
   }
 
   /** One-core peers on one network. */
   public static Field lab(int peers, long seed, Scheme scheme) {
-    return new Field(peers, seed, scheme, 1, _ -> 1);
+    return lab(peers, new World(seed), scheme);
+  }
+
+  public static Field lab(int peers, World world, Scheme scheme) {
+    return new Field(peers, world, scheme, 1, _ -> 1);
   }
 
   private Field(
-      int peers, long seed, Scheme scheme, int campuses, ToIntFunction<RandomGenerator> slots) {
+      int peers, World world, Scheme scheme, int campuses, ToIntFunction<RandomGenerator> slots) {
     this.scheme = scheme;
     this.campuses = campuses;
     this.slots = slots;
-    world = new World(seed);
+    this.world = world;
     random = world.newRandom();
     tally = new Tally(world);
     holder = new Demand(Batch.job(newResearcher(), 0, 0), HOLDERS_MICROS);

@@ -359,7 +359,7 @@ class OutbreakTest extends Outbreaks {
     Order order = submit(4 * LEAVES, 2000);
     runUntilDone(order, 0.1);
     convict(pair.getFirst());
-    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 20_000)).isTrue();
+    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 10_000)).isTrue();
     grid.world().runFor(100);
     Faults faults = new Faults(grid);
     List<PeerId> keepers = order.chain().committee().peers();

@@ -7,11 +7,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.OwnerId;
 import quarry.sim.search.Batch;
 import quarry.sim.search.Field;
 import quarry.sim.search.Flood;
 import quarry.sim.search.Scheme;
+import quarry.sim.world.World;
 
 /** One researcher's hundred jobs count for no more than another's one. */
 class FairSharesTest {
@@ -24,6 +26,11 @@ class FairSharesTest {
   @Test
   void fiveResearchersShareSixteenCores() {
     assertFair(new Flood(Field.lab(16, 1, Scheme.BOARDS), 5).run(60_000, 10));
+  }
+
+  @Test
+  void alsoIfTheyTickAsRealPeersDo() {
+    assertFair(new Flood(Field.lab(16, onTheBeat(), Scheme.BOARDS), 5).run(60_000, 10));
   }
 
   @Test
@@ -45,7 +52,26 @@ class FairSharesTest {
   @CsvSource({"0, 3000, true", "1, 20000, true", "1, 20000, false"})
   void aLessServedOrMoreUrgentJobGetsItsResearchersShare(
       int priority, long msAtShare, boolean gathers) {
-    Field field = Field.campuses(32, 1, Scheme.BOARDS);
+    assertGetsItsShare(new World(1), priority, msAtShare, gathers);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one researcher gets 0.79 of a share",
+      withExceptions = AssertionError.class)
+  void soDoesAShortOneIfPeersTickAsRealOnesDo() {
+    assertGetsItsShare(onTheBeat(), 0, 3000, true);
+  }
+
+  private static World onTheBeat() {
+    World world = new World(1);
+    world.keepBeat();
+    return world;
+  }
+
+  private static void assertGetsItsShare(
+      World world, int priority, long msAtShare, boolean gathers) {
+    Field field = Field.campuses(32, world, Scheme.BOARDS);
     List<OwnerId> researchers = Stream.generate(field::newResearcher).limit(4).toList();
     for (OwnerId researcher : researchers) {
       field.draw(1).getFirst().submit(new Batch(researcher, 1_000_000, 2, _ -> 100));

@@ -1,10 +1,13 @@
 package quarry.sim.stealing;
 
+import static java.util.Comparator.reverseOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -36,6 +39,7 @@ import quarry.wire.CheckItem;
 import quarry.wire.CheckMessage;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
+import quarry.wire.Submission;
 
 /** A full grid of whole peers, with many researchers. */
 class FewFetchesTest {
@@ -263,6 +267,7 @@ class FewFetchesTest {
     Set<List<Object>> given = new HashSet<>();
     List<Boolean> checkers = new ArrayList<>();
     List<Boolean> panellists = new ArrayList<>();
+    Map<Submission, Map<Object, Integer>> requestsByJob = new HashMap<>();
     grid.world()
         .network()
         .filter((_, to, message) -> {
@@ -272,6 +277,11 @@ class FewFetchesTest {
             CheckMessage.Request request = message.getWork().getCheck().getRequest();
             (request.getDispute() ? panellists : checkers)
                 .add(!given.add(List.of(to, request.getSubmission())));
+            if (!request.getDispute() && grid.world().nowMs() > Grid.SETTLE_MS + FILL_MS / 2) {
+              requestsByJob
+                  .computeIfAbsent(request.getSubmission(), _ -> new HashMap<>())
+                  .merge(to, 1, Integer::sum);
+            }
           }
           return true;
         });
@@ -284,6 +294,16 @@ class FewFetchesTest {
     assertThat(panellists)
         .filteredOn(hasTheJob -> hasTheJob)
         .hasSizeLessThan(panellists.size() / 2);
+    assertThat(beyondTheMostAsked(requestsByJob, PEERS / 4))
+        .as("a job's checkers are a quarter of the grid")
+        .isLessThan(beyondTheMostAsked(requestsByJob, 0) / 20);
+  }
+
+  /** The requests that are left without those to so many peers of each job. */
+  private static int beyondTheMostAsked(Map<Submission, Map<Object, Integer>> byJob, int peers) {
+    return byJob.values().stream()
+        .flatMap(it -> it.values().stream().sorted(reverseOrder()).skip(peers))
+        .reduce(0, Integer::sum);
   }
 
   private Order submit(JobSpec spec) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.OwnerId;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -170,8 +171,23 @@ class FewStartsTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void sharesAreEvenedOutAmongThePeersThatAreWarm(long seed) {
+    assertThat(startsForEightJobs(seed, Costs.START_US))
+        .as("five on each peer")
+        .isLessThanOrEqualTo(5 * 16);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it takes 55 to 75 starts", withExceptions = AssertionError.class)
+  void andFourStartsOnEachPeerAreEnoughForThat() {
+    for (long seed = 1; seed <= 3; seed++) {
+      assertThat(startsForEightJobs(seed, Costs.START_US)).isLessThanOrEqualTo(4 * 16);
+      assertThat(startsForEightJobs(seed, 1_000_000)).isLessThanOrEqualTo(4 * 16);
+    }
+  }
+
+  private static long startsForEightJobs(long seed, long startUs) {
     World world = new World(seed);
-    world.setCosts(Costs.LIGHT.withStartUs(Costs.START_US));
+    world.setCosts(Costs.LIGHT.withStartUs(startUs));
     Grid grid = new Grid(world, Fleet.uniform(16)).start();
     for (int i = 0; i < 8; i++) {
       grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 1_000_000, 100).withSalt(i), 1);
@@ -179,10 +195,10 @@ class FewStartsTest {
     }
     grid.world().runFor(30_000);
 
-    assertThat(starts(grid)).as("five on each peer").isLessThanOrEqualTo(5 * 16);
     for (Order order : grid.orders()) {
       assertThat(order.books().totals().allUs()).as("half of its share").isGreaterThan(30_000_000L);
     }
+    return starts(grid);
   }
 
   /** Were they always the same two, a bug that they share would never be contradicted. */

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.Costs;
+import quarry.sim.world.World;
 import quarry.wire.Message;
 
 /** The odds of a plot rest on checkers being drawn evenly, whatever they claim. */
@@ -97,5 +100,53 @@ class DrawsTest {
     }
     double even = (double) (verdicts[0] + verdicts[1]) / (peers - 1);
     assertThat((double) verdicts[0]).isLessThan(even + 3 * Math.sqrt(even));
+  }
+
+  @Test
+  void oneThatClaimsManyCoresGetsAtMostTwoTurnsForOne() {
+    assertAtMostTurnsForFalseCores(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it gives 1.6 times its share of verdicts",
+      withExceptions = AssertionError.class)
+  void andNoMoreThanOthers() {
+    assertAtMostTurnsForFalseCores(1);
+  }
+
+  private static void assertAtMostTurnsForFalseCores(int turns) {
+    int peers = 12;
+    long[] verdicts = new long[2];
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      World world = new World(seed);
+      // Where starts are free, checkers come from the whole grid, and their cores do not count.
+      world.setCosts(Costs.LIGHT.withStartUs(Costs.START_US));
+      Grid grid = new Grid(world, Fleet.uniform(peers));
+      var boaster = grid.hosts().getLast().machine();
+      boaster.wrap(env ->
+          env.withNetwork((to, message) -> {
+            Message.Builder told = message.toBuilder();
+            if (message.getWork().getCheck().getCores() > 0) {
+              told.getWorkBuilder().getCheckBuilder().setCores(64).setFullMs(0);
+            }
+            if (message.getWork().getCheck().getWaitMs() > 0) {
+              told.getWorkBuilder().getCheckBuilder().setWaitMs(0);
+            }
+            env.network().send(to, told.build());
+          }));
+      grid.world()
+          .network()
+          .filter((from, to, message) -> {
+            if (message.getWork().getCheck().hasVerdict() && !to.equals(boaster)) {
+              verdicts[from.equals(boaster) ? 0 : 1]++;
+            }
+            return true;
+          });
+      grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 4096, 200), 1);
+      assertThat(grid.finish(3_600_000)).isTrue();
+    }
+    double due = (double) (verdicts[0] + verdicts[1]) * turns / (peers - 2 + turns);
+    assertThat((double) verdicts[0]).isPositive().isLessThan(due + 3 * Math.sqrt(due));
   }
 }

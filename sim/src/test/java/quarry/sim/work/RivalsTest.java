@@ -60,23 +60,22 @@ class RivalsTest {
     Set<Long> falseTickets = new HashSet<>();
     List<Long> surrendered = new ArrayList<>();
     Set<Long> atChildren = new HashSet<>();
+    Set<Long> justHandedOn = new HashSet<>();
     // One job gives it only about ten holders to try.
     for (int seed = 1; seed <= SEEDS + 2; seed++) {
-      atChildren.addAll(hijack(seed, falseTickets, surrendered));
+      atChildren.addAll(hijack(seed, falseTickets, justHandedOn, surrendered));
     }
-    assertThat(falseTickets).hasSizeGreaterThan(40 + atChildren.size());
+    assertThat(falseTickets).hasSizeGreaterThan(40 + atChildren.size() + justHandedOn.size());
     assertThat(atChildren).as("tries on holders that a ledger names").hasSizeGreaterThan(10);
     assertThat(surrendered)
         .as("only orphans can be taken: children, between a hand-over and their adoption")
-        .isSubsetOf(atChildren)
+        .allMatch(it -> atChildren.contains(it) || justHandedOn.contains(it))
         .hasSizeLessThan(atChildren.size() / 10);
   }
 
-  /**
-   * Gives its tickets for tasks that nobody had asked the liar about, or whose lender had just
-   * handed them on.
-   */
-  private Set<Long> hijack(int seed, Set<Long> falseTickets, List<Long> surrendered) {
+  /** Gives its tickets for tasks that nobody had asked the liar about. */
+  private Set<Long> hijack(
+      int seed, Set<Long> falseTickets, Set<Long> justHandedOn, List<Long> surrendered) {
     Grid grid = new Grid(seed, Fleet.uniform(PEERS));
     Host liar = grid.hosts().getLast();
     Cast.alone(liar, Lie.HIJACKED_LOANS, 0);
@@ -106,8 +105,10 @@ class RivalsTest {
                 && entry.getTerms().getLenderTaskId().isEmpty()
                 && !entry.getTaskId().equals(rootId(grid))) {
               falseTickets.add(entry.getTicket());
-              if (!asked.contains(entry.getTaskId()) || orphans.contains(entry.getTaskId())) {
+              if (!asked.contains(entry.getTaskId())) {
                 unasked.add(entry.getTicket());
+              } else if (orphans.contains(entry.getTaskId())) {
+                justHandedOn.add(entry.getTicket());
               }
             }
           }
