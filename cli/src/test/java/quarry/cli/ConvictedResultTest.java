@@ -66,6 +66,7 @@ class ConvictedResultTest {
     Files.writeString(folder.resolve("table.csv"), "n\n10\n");
     assertThat(sweep("--name=sweep").err()).contains("Saved as");
     ask("result", "sweep", "--wait").expect(Exit.OK);
+    sweepInto("whole.csv", "--name=whole").expect(Exit.OK);
     convict(liar, cooperative);
 
     assertThat(ask("result", id).expect(Exit.CONVICTED).out()).isEmpty();
@@ -86,9 +87,18 @@ class ConvictedResultTest {
     Files.writeString(values, "earlier");
     sweep("--name=sweep").expect(Exit.CONVICTED);
     assertThat(values).hasContent("earlier");
+
+    // Nobody is left to run a row. The bad one ends the command once the first was looked up.
+    Files.writeString(folder.resolve("table.csv"), "n\n10\nx\n");
+    assertThat(sweepInto("whole.csv", "--name=whole").expect(Exit.USAGE).err())
+        .contains("All rows run again");
   }
 
   private Shell sweep(String option) {
+    return sweepInto("values.csv", option);
+  }
+
+  private Shell sweepInto(String output, String option) {
     return ask(
         "sweep",
         example("Fib"),
@@ -96,7 +106,7 @@ class ConvictedResultTest {
         "--table",
         folder.resolve("table.csv"),
         "--output",
-        folder.resolve("values.csv"),
+        folder.resolve(output),
         option);
   }
 

@@ -63,6 +63,7 @@ class PipelineTest {
     String second = save("--input-result=before=" + first, "--", "add");
     String third = save("--input-result=before=" + second, "--", "count");
     String broken = save("--input-result=before=" + first, "--", "throw");
+    String afterIt = save("--input-result=before=" + broken, "--", "add");
     String stopped = save("--input-result=before=" + first, "--", "count");
     ask("cancel", stopped).expect(Exit.OK);
     awaitWaiting(third, second);
@@ -80,6 +81,8 @@ class PipelineTest {
     assertThat(ask("result", third, "--wait").expect(Exit.OK).out()).contains("2000001abc");
     ask("result", broken, "--wait").expect(Exit.FAILED);
     assertThat(ask("replay", broken).expect(Exit.FAILED).err()).contains("Stage.java:8");
+    assertThat(ask("result", afterIt, "--wait").expect(Exit.FAILED).err())
+        .contains("its state is failed");
     // Its input has ended meanwhile, and it is still the same job.
     assertThat(
             ask(

@@ -274,6 +274,9 @@ class SweepTest {
     Files.writeString(mark, "b");
     assertThat(sweep(job, "--input", mark).err()).doesNotContain("last sweep");
     assertThat(Files.readString(values())).contains("3,1,bxxx,").doesNotContain("ax");
+    Files.writeString(job, Files.readString(job).replace("\"x\"", "\"y\""));
+    sweep(job, "--input", mark).expect(Exit.FAILED);
+    assertThat(Files.readString(values())).contains("3,1,byyy,").doesNotContain("bx");
     Files.delete(values());
     assertThat(sweep(job, "--input", mark).err()).doesNotContain("last sweep");
   }
