@@ -32,6 +32,7 @@ from audit.promises.answers import (
     SEARCHES,
     SIZES,
     SOURCES,
+    TABLES,
     TRICKY,
     USUAL,
     answer,
@@ -76,6 +77,7 @@ class Job:
     long: bool  # A scenario's own, which is never cancelled by chance.
     memory: str = ""
     resumes: str = ""
+    reads: str = ""  # The ID of the job whose value is its input.
     id: str = ""
     saved: bool = False
     seen: bool = False  # A reply has given its state, which needs no acknowledgement.
@@ -85,7 +87,7 @@ class Job:
 
     def is_table(self) -> bool:
         """Whether it is for `quarry sweep`, which sweeps.py runs."""
-        return self.kind == "sweep" and self.client == "cli"
+        return self.kind in TABLES and self.client == "cli"
 
 
 class Run:
@@ -293,8 +295,9 @@ class Run:
             disks=host.disks,
             long=ms > 0,
         )
+        expected = fixed.pop("expected", "")
         job = Job(**fields | fixed)
-        expected = answer(kind, job.seed, job.size) if job.size else "refused"
+        expected = expected or (answer(kind, job.seed, job.size) if job.size else "refused")
         shape = [kind, job.seed, job.size, job.ms, job.collusion]
         about = dict(expected=expected, long=job.long, resumes=job.resumes, member=job.member)
         about |= dict(host=host.name, client=client) | parts_of(kind, job.seed, job.size)
@@ -456,17 +459,21 @@ class Run:
                 (folder / name).parent.mkdir(parents=True, exist_ok=True)
                 (folder / name).write_bytes(data)
         if job.client == "python":
-            return self.by_python(job, request | dict(key=job.name, inputs=[str(path)] * has_input))
+            request |= dict(key=job.name, inputs=[str(path)] * has_input, reads=job.reads)
+            return self.by_python(job, request)
         if job.client == "http":
             if not job.resumes:
                 request |= self.code_of(job)
             if has_input:
                 request["inputs"] = {"data.bin": base64.b64encode(path.read_bytes()).decode()}
+            if job.reads:
+                request["inputs"] = {"earlier": {"result": job.reads}}
             return self.by_http("submit", job, job.host, "/v1/jobs", request, job.name)
         words = ["submit", "--detach"]
         if job.id:
             return self.by_command("submit", job, self.any_peer(), *words, f"--retry={job.id}")
         words += [f"--name={job.name}", *[f"--input={path}"] * has_input]
+        words += [f"--input-result=earlier={job.reads}"] * bool(job.reads)
         if job.resumes:
             words.append(f"--resume={job.resumes}")
         else:

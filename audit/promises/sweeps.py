@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from audit.promises.answers import PART_VALUES, PARTED, seeds
+from audit.promises.answers import PART_VALUES, PARTED, rows_of
 from audit.promises.judge import Event
 from audit.promises.machines import QUARRY, wait_for
 from audit.promises.run import CLI_REPLIES, HTTP_REPLIES, Job, Run
@@ -63,12 +63,13 @@ def rows_in(output: Path) -> list[Event]:
 def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
     """Runs the command until it ends, or until the mishap. Gives its last reply."""
     host, output = run.any_peer(), table.with_suffix(".out")
+    earlier = output.read_bytes() if output.exists() else b""
     via, t0 = run.gateway(host), run.now()
     by = f"sweep {host.name}>{via.name}"
     line = [*host.inside, QUARRY, "sweep", f"--profile={run.folder / job.member}", "--json"]
     line += [f"--via={via.ip}", f"--name={job.name}", f"--collusion={job.collusion}"]
     line += [f"--table={table}", f"--output={output}", f"{run.folder}/Parts.java"]
-    line += ["--", job.kind, str(job.size), str(job.ms)]
+    line += ["--", "sweep", str(ROWS), str(job.ms)]
     with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as cli:
         assert cli.stdout
         said = ""
@@ -79,6 +80,9 @@ def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
         else:
             reply = CLI_REPLIES[cli.wait()] if cli.wait() in (2, 69, 75) else "undocumented"
             body = dict(message=said[-600:])
+            if earlier:
+                is_kept = output.read_bytes() == earlier
+                run.expect("P91", f"{job.name}, unsaved, leaves the output", is_kept, said[-300:])
             return run.answered("submit", job, t0, by, reply=reply, body=body, excused=False)
         run.answered("submit", job, t0, by, reply="saved", body={"id": saved[1]}, excused=False)
         job.saved = True
@@ -95,19 +99,25 @@ def sweep_once(run: Run, job: Job, table: Path, mishap: str) -> str:
         reply, state = "ok", "done"
     else:
         state = "cancelled" if cli.returncode == 1 else "running"
-    # An earlier output stays until the new one is whole.
     newer = Path(f"{output}.sweep/rows.csv")
-    parts = rows_in(newer if state != "done" and newer.exists() else output)
-    run.shown(job, t0, by, reply, dict(state=state, parts=parts, message=said[-300:]))
+    files = [output] + [newer] * (state != "done" and newer.exists())
+    if earlier and state != "done":
+        if output.read_bytes() == earlier:
+            files.remove(output)  # Its rows were judged when they were written.
+        is_whole = output not in files or len(rows_in(output)) == job.size
+        run.expect("P91", f"{job.name} leaves the earlier output or a whole one", is_whole, state)
+    for file in files:
+        run.shown(job, t0, by, reply, dict(state=state, parts=rows_in(file), message=said[-300:]))
+    if state == "done":
+        kept = re.search(r"keep their values from the last sweep: (\d+)", said)
+        run.write("kept", name=job.name, rows=int(kept[1]) if kept else 0)
     return reply
 
 
-def sweep_by_command(run: Run) -> None:
-    job = run.job("sweep", ROWS, ROW_MS, client="cli")
-    table = run.folder / f"{job.name}.csv"
-    lines = [f"{index},{seed}\n" for index, seed in enumerate(seeds(job.seed, ROWS))]
-    table.write_text("label,seed\n" + "".join(lines))
-    mishaps = run.random.sample(["kill", "cancel", "kill"], 2)
+def sweep_by_command(run: Run, job: Job, table: Path, mishaps: list[str]) -> Job:
+    """Gives the last job, which is another if the sweep was cancelled and resumed."""
+    rows = enumerate(rows_of(job.kind, job.seed, job.size))
+    table.write_text("label,seed\n" + "".join(f"{index},{seed}\n" for index, seed in rows))
     while not run.over:
         reply = sweep_once(run, job, table, mishaps.pop() if mishaps else "")
         if reply in ("unknown", "running") and job.end != "cancelled":
@@ -118,6 +128,7 @@ def sweep_by_command(run: Run) -> None:
         job = run.resumption(job)
     if job.saved:
         run.spawn(lambda: run.follow(job))
+    return job
 
 
 def sweeper(run: Run) -> None:
@@ -127,7 +138,9 @@ def sweeper(run: Run) -> None:
         while not (run.loading and run.live()):
             time.sleep(0.5)
         if turn == "cli":
-            sweep_by_command(run)
+            job = run.job("sweep", ROWS, ROW_MS, client="cli")
+            mishaps = run.random.sample(["kill", "cancel", "kill"], 2)
+            sweep_by_command(run, job, run.folder / f"{job.name}.csv", mishaps)
         else:
             job = run.job("sweep" if turn else next(kinds), ROWS, ROW_MS, client=turn or "http")
             if run.submit(job) and run.random.random() < run.options.cancels:

@@ -1,3 +1,5 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.*;
 import java.util.zip.CRC32;
@@ -25,6 +27,7 @@ public record Flow(String kind, long seed, int size, int ms) implements Task<Lon
               });
       case "peeks" -> Step.all(PARTS, i -> new Peek(mix(start, i), pause)).then(Flow::fold);
       case "folder" -> Step.all(PARTS, i -> new Drawer(i, pause)).then(Flow::fold);
+      case "stage" -> Step.all(size, i -> new Stage(mix(seed, i), pause)).then(Flow::fold);
       case "lattice" -> lattice(start, size, ms);
       default -> throw new IllegalArgumentException(kind);
     };
@@ -69,6 +72,16 @@ public record Flow(String kind, long seed, int size, int ms) implements Task<Lon
         sums.add(crc(Inputs.bytes(name)));
       }
       return fold(sums);
+    }
+  }
+
+  /** Reads another job's value, which is a number or a text. */
+  record Stage(long salt, int ms) implements Task<Long> {
+    public Step<Long> run() {
+      Object earlier = Inputs.result("earlier");
+      long value =
+          earlier instanceof String text ? crc(ByteBuffer.wrap(text.getBytes(UTF_8))) : (Long) earlier;
+      return Step.done(burn(mix(salt, value), ms));
     }
   }
 

@@ -94,6 +94,8 @@ from audit.promises.scenarios.networks import (
     three_way,
     torn,
 )
+from audit.promises.scenarios.operator import stops
+from audit.promises.scenarios.reuse import added_rows, pipelines
 from audit.promises.scenarios.room import cached_inputs, evictions, locked, overfill, roomless
 
 Scenarios = list[Callable[[Run], None]]
@@ -118,5 +120,5 @@ EXTRA += [unwritable, unwritable_at_work, hung_gateway, failed_reads, stranded_a
 EXTRA += [revoke, revoke_busy, revoke_researcher, renewal, remote_renewal, new_contacts]
 EXTRA += [snoop, overflow, glutton, comb, rivals, heavy]
 EXTRA += [deepest, widest, graphs, bulk, slow_links, long_shared, true_bounds]
-EXTRA += [lying_holders, input_heirs, steady]
+EXTRA += [lying_holders, input_heirs, steady, stops, pipelines, added_rows]
 SCENARIOS = {scenario.__name__: scenario for scenario in DEFAULT + EXTRA}
