@@ -108,6 +108,10 @@ Every machine has some of a fleet's last steps, so the tail is one of jobs:
 - **A job in rounds gets 0.6 of its share.** In the simulator its root's holder kept 19 to 27 ranges on offer for a minute in the full grid.
 - **Uploads.** One job was saved only after 167 s, and another after 137 s.
 
+## The release candidate
+
+**The question for several machines.** The one real run with ten minutes of load left a job unfinished, and its causes have since been mended in the simulator. Do 1,000 real processes now drain with every promise kept, and what are the six loads' times on the code that is released? The same 32 machines of 8 cores are the least that answers both.
+
 ## What it cost
 
 The machines were held for 80 minutes, which is 342 core-hours. The first report of the longer run had not ended after three minutes, since it went through all records for each second of the load. It now takes 94 s.
