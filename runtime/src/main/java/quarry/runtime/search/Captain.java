@@ -317,6 +317,9 @@ final class Captain {
     } else if (hand != null) {
       List<Claim> told = hand.isRemote() ? Claim.allIn(heard.note()) : team.takeUntold();
       take(hand, heard.note().getReport(), told, nowNanos);
+      if (hands.dismissDisputed()) {
+        beginTerm();
+      }
     }
   }
 
@@ -405,8 +408,12 @@ final class Captain {
   }
 
   private void accept(Claim claim, @Nullable Hand finder, List<Top.Node> answered) {
+    Claims.Told opposed = claims.opposedTo(claim);
+    if (opposed != null) {
+      hands.dispute(finder, opposed.finder());
+    }
     // Or a liar could turn round what it has heard, and audits would blame those who rely on that.
-    if (claims.add(claim, finder) && !claims.contradicts(claim)) {
+    if (claims.add(claim, finder) && opposed == null) {
       hands.share(claim);
       if (claim.effort() >= Claims.FIRST_EFFORT) {
         hearsay.put(claim, hands.own.term);

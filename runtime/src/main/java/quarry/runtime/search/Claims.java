@@ -75,10 +75,10 @@ final class Claims {
     return told != null && told.claim.decides(above) ? told : null;
   }
 
-  /** Whether it and an earlier one cannot both be true. */
-  boolean contradicts(Claim claim) {
+  /** An earlier one that cannot be true if this one is. */
+  @Nullable Told opposedTo(Claim claim) {
     int above = claim.isLower() ? claim.bound() - 1 : claim.bound();
-    return find(claim.key(), above, !claim.isLower()) != null;
+    return find(claim.key(), above, !claim.isLower());
   }
 
   /** The largest first. */

@@ -44,6 +44,9 @@ final class Hands {
   /** An earlier captain may have lied about who lies. */
   private static final int MAX_INHERITED_DISMISSALS = 4;
 
+  /** A liar soon contradicts so many members. An honest hand mostly contradicts only the liar. */
+  private static final int MAX_OPPONENTS = 3;
+
   /** Stands for the captain's own searches. */
   final Hand own;
 
@@ -56,6 +59,10 @@ final class Hands {
   private final Map<ByteString, TeamNote.Bequest.Hand> inherited = new HashMap<>();
   private final List<Claim> shared = new ArrayList<>();
   private final Set<Long> suspected = new HashSet<>();
+
+  /** For each member, those whose claims have contradicted its own. The captain counts as one. */
+  private final Map<Long, Set<Long>> opponents = new HashMap<>();
+
   private @Nullable Long pardonable;
   private long firstShared;
   private int joined;
@@ -131,9 +138,13 @@ final class Hands {
   /** None of that member's peers is heard again. */
   void dismiss(Hand hand) {
     if (hand.isRemote()) {
-      dismissed.add(hand.owner);
-      byPeer.values().removeIf(other -> other.isRemote() && other.owner == hand.owner);
+      dismiss(hand.owner);
     }
+  }
+
+  private void dismiss(long member) {
+    dismissed.add(member);
+    byPeer.values().removeIf(hand -> hand.isRemote() && hand.owner == member);
   }
 
   /**
@@ -144,6 +155,31 @@ final class Hands {
     dismissed.remove(pardonable);
     pardonable = suspected.add(hand.owner) ? hand.owner : null;
     dismiss(hand);
+  }
+
+  /** Claims of these two cannot both be true. Null is the captain. */
+  void dispute(@Nullable Hand one, @Nullable Hand other) {
+    oppose(one, other);
+    oppose(other, one);
+  }
+
+  private void oppose(@Nullable Hand hand, @Nullable Hand opponent) {
+    if (hand != null) {
+      long member = (opponent == null ? own : opponent).owner;
+      opponents.computeIfAbsent(hand.owner, _ -> new HashSet<>()).add(member);
+    }
+  }
+
+  /** Sends away those who have contradicted too many, and says whether there were any. */
+  boolean dismissDisputed() {
+    List<Long> members =
+        opponents.entrySet().stream()
+            .filter(it -> it.getValue().size() >= MAX_OPPONENTS)
+            .map(Map.Entry::getKey)
+            .toList();
+    members.forEach(opponents::remove);
+    members.forEach(this::dismiss);
+    return !members.isEmpty();
   }
 
   void beginTerm() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,40 @@ class TeamTest {
     assertThat(terms).hasSizeGreaterThan(1);
     assertThat(proofs(squad)).isOne();
     assertThat(squad.stepped).noneMatch(SearchTask::getAlone);
+  }
+
+  /** It turns round only what others have claimed, so no audit finds an answer of its false. */
+  @Test
+  void aHandThatContradictsOthersIsSentAway() throws Exception {
+    Squad squad = new Squad(program, 5, 4);
+    squad.skipsTrials = true;
+    Squad.Worker liar = squad.workers.getLast();
+    Set<Integer> terms = termsToldTo(squad.workers.get(1));
+    Set<Integer> liarsTerms = termsToldTo(liar);
+    Map<Squad.Worker, TeamNote> firstClaims = new ConcurrentHashMap<>();
+    for (Squad.Worker hand : squad.workers.subList(1, 4)) {
+      hand.mouth =
+          note -> {
+            firstClaims.computeIfAbsent(hand, _ -> note.getKeysCount() > 0 ? note : null);
+            return note;
+          };
+    }
+    liar.mouth =
+        note -> {
+          TeamNote.Builder told = note.toBuilder();
+          if (note.getKeysCount() > 0 && firstClaims.size() == 3) {
+            for (TeamNote other : firstClaims.values()) {
+              told.addKeys(other.getKeys(0));
+              told.addAllClaims(turnedRound(other).getClaimsList().subList(0, 3));
+            }
+          }
+          return told.build();
+        };
+    squad.crawls = _ -> terms.size() < 2 && proofs(squad) == 0;
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(terms).hasSize(2);
+    assertThat(liarsTerms).hasSize(1);
+    assertThat(proofs(squad)).isOne();
   }
 
   /**

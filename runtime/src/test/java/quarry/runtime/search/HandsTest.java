@@ -42,6 +42,22 @@ class HandsTest {
     assertThat(List.of(isHeard(1), isHeard(2), isHeard(3))).containsExactly(false, true, false);
   }
 
+  @Test
+  void aHandThatContradictsThreeMembersLeavesForGoodAndTheyStay() {
+    Hand liar = join(1);
+    for (int i = 0; i < 10; i++) {
+      hands.dispute(join(2), liar);
+      hands.dispute(liar, null);
+    }
+    assertThat(hands.dismissDisputed()).isFalse();
+    hands.beginTerm();
+    hands.dispute(join(3), liar);
+    assertThat(hands.dismissDisputed()).isTrue();
+    assertThat(hands.dismissDisputed()).isFalse();
+    hands.suspect(join(4));
+    assertThat(List.of(isHeard(1), isHeard(2), isHeard(3))).containsExactly(false, true, true);
+  }
+
   private Hand join(int number) {
     return Objects.requireNonNull(report(number, 0));
   }
