@@ -29,7 +29,13 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "lab",
     description = "Test and measure the grid under faults, on real processes or simulated.",
-    subcommands = {RunCommand.class, SimCommand.class, ShareCommand.class, SolveCommand.class})
+    subcommands = {
+      RunCommand.class,
+      SimCommand.class,
+      ShareCommand.class,
+      SolveCommand.class,
+      TeamCommand.class
+    })
 public final class LabCommand implements Extension {
   @Command(description = "Judge the records of `lab share` from all machines, and report.")
   int merge(
