@@ -69,6 +69,9 @@ final class Branches implements Join.Listener {
   /** Whether any smaller graph is worth a check now, since it cannot end without one. */
   boolean isShortcutDue;
 
+  /** Whether its join takes only sound outcomes, since on others it {@link #wouldCancelOnHints}. */
+  boolean refusesHints;
+
   final GraphMemory.Share memory;
   private long listBytes;
 
@@ -246,6 +249,37 @@ final class Branches implements Join.Listener {
             .stream().limit(count).boxed().toList();
     taken.forEach(deferred::clear);
     return taken;
+  }
+
+  /**
+   * Whether the join would drop tasks while it has taken values that nothing proves yet. Outside a
+   * search that follows only from a failure, which a false value can bring about.
+   */
+  boolean wouldCancelOnHints() {
+    if (!node.wanted || hasAny || hasFirst || (needless.isEmpty() && join.result() == null)) {
+      return false;
+    }
+    List<Edge> edges = edges();
+    return edges.stream().anyMatch(it -> it.told != null && isUnsound(it.child))
+        && (!needless.isEmpty() || isAnyOutside(edges, proof(last())));
+  }
+
+  private static boolean isAnyOutside(List<Edge> edges, BitSet vertices) {
+    return edges.stream().anyMatch(it -> !vertices.get(it.vertex));
+  }
+
+  boolean refuses(Node child) {
+    return refusesHints && isUnsound(child);
+  }
+
+  /** The input of a check gets no certificate until that is asked for. */
+  private static boolean isUnsound(Node child) {
+    return child.wanted && !(child.evidence instanceof Evidence.Sound);
+  }
+
+  /** The leftmost edge whose child is only believed to have its outcome. */
+  @Nullable Edge firstHinted() {
+    return edges().stream().filter(it -> isUnsound(it.child)).findFirst().orElse(null);
   }
 
   @Nullable Edge takeNeedless() {

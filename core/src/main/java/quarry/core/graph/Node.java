@@ -269,7 +269,15 @@ public final class Node {
   /** The task at or below this one that a sequential run would be at. */
   public Node firstUnfinished() {
     Node node = this;
-    for (Edge edge; node.branches != null && (edge = node.branches.firstUntold()) != null; ) {
+    while (node.branches != null) {
+      // A join that refuses hints waits for what its task's outcome rests on.
+      Edge edge =
+          node != this && node.outcome != null
+              ? node.branches.firstHinted()
+              : node.branches.firstUntold();
+      if (edge == null) {
+        break;
+      }
       node = edge.child;
     }
     return node;

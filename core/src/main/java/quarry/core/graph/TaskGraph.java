@@ -466,6 +466,7 @@ public final class TaskGraph {
     node.outcome = null;
     node.evidence = null;
     offerProof(node);
+    branches.refusesHints = old != null && old.refusesHints && old.spawn.equals(spawn);
     branches.replace(old);
     deferMost(branches, old);
     grow(branches);
@@ -520,6 +521,11 @@ public final class TaskGraph {
       }
       heldUp.add(branches);
     }
+    if (branches.wouldCancelOnHints()) {
+      branches.refusesHints = true;
+      on(node, () -> reopen(branches));
+      return;
+    }
     for (Edge edge = branches.takeNeedless(); edge != null; edge = branches.takeNeedless()) {
       edge.child.wasted(clock.nowMs());
       unlink(edge);
@@ -541,6 +547,13 @@ public final class TaskGraph {
       }
     }
     finish(node, result, Evidence.Hinted.of(result, null));
+  }
+
+  /** Starts the join again, on what its tasks are now believed to give. */
+  private void reopen(Branches branches) {
+    if (branches.node.branches == branches) {
+      open(branches.node, branches.spawn, branches.isUnproven);
+    }
   }
 
   /** A cheat's graph may never fit. Running the step gives the real one, which then waits. */
@@ -594,7 +607,7 @@ public final class TaskGraph {
       on(child, () -> placer().place(child));
     } else {
       on(child, () -> share(child, parent.root));
-      if (child.outcome != null) {
+      if (child.outcome != null && !branches.refuses(child)) {
         resolve(edge, child.outcome);
       }
     }
@@ -665,7 +678,10 @@ public final class TaskGraph {
     boolean isConfirmed = false;
     for (Edge edge : edges) {
       Outcome outcome = edge.child.outcome;
-      if (outcome == null || !edge.isLive() || branches.node.branches != branches) {
+      if (outcome == null
+          || !edge.isLive()
+          || branches.node.branches != branches
+          || branches.refuses(edge.child)) {
         continue;
       }
       if (edge.told == null) {
@@ -678,7 +694,7 @@ public final class TaskGraph {
           placer().overturned(edge.hinter);
           forgetHints(branches, edge.hinter);
         }
-        open(branches.node, branches.spawn, branches.isUnproven);
+        reopen(branches);
         return;
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.Script;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Evidence;
@@ -112,6 +113,45 @@ class TaskGraphTest {
     assertThat(placed).containsExactly(LEFT, RIGHT, RIGHT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHintThatWouldFailAJoinDropsNoneOfItsTasks(boolean isRightDone) {
+    spawnRanges();
+    if (isRightDone) {
+      certify(RIGHT, list(Y));
+    }
+    graph.hint(node(LEFT), Evidence.Hinted.of(X, script.id(1)));
+    assertThat(top.outcome()).isNull();
+    assertThat(top.firstUnfinished()).isSameAs(node(LEFT));
+
+    certify(LEFT, list(X));
+    if (!isRightDone) {
+      certify(RIGHT, list(Y));
+    }
+    assertThat(placed).containsExactly(LEFT, RIGHT);
+    assertThat(top.sound().fact().getOutcome().getValue()).isEqualTo(list(X, Y).getValue());
+  }
+
+  @Test
+  void norDoesOneThatFailsAJoinFurtherDown() {
+    spawn(TOP, Vertex.Kind.ALL, LEFT, RIGHT);
+    spawn(LEFT, Vertex.Kind.CONCAT, SHARED);
+    graph.hint(node(SHARED), Evidence.Hinted.of(X, script.id(1)));
+    assertThat(top.firstUnfinished()).isSameAs(node(SHARED));
+
+    certify(SHARED, list(X));
+    assertThat(placed).containsExactly(LEFT, RIGHT, SHARED);
+  }
+
+  @Test
+  void itsCertificateDoes() {
+    spawnRanges();
+    graph.hint(node(LEFT), Evidence.Hinted.of(X, script.id(1)));
+    certify(LEFT, X);
+    assertThat(node(RIGHT)).isNull();
+    assertThat(top.sound().fact().getOutcome().hasFailure()).isTrue();
+  }
+
   @Test
   void aTaskWithTwoParentsRunsOnceAndNeedsItsOwnCertificate() {
     spawn(TOP, Vertex.Kind.ALL, LEFT, RIGHT);
@@ -184,6 +224,20 @@ class TaskGraphTest {
       spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(child);
     }
     step(parent, StepReport.newBuilder().setGraph(spawned.addVertices(last)));
+  }
+
+  /** A wide join, whose left range is one level further down. */
+  private void spawnRanges() {
+    Graph.Builder spawned = Graph.newBuilder();
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(LEFT);
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.CONCAT).addInputs(0);
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.SPAWN).setTask(RIGHT);
+    spawned.addVerticesBuilder().setKind(Vertex.Kind.CONCAT).addInputs(1).addInputs(2);
+    step(TOP, StepReport.newBuilder().setGraph(spawned));
+  }
+
+  private void certify(Task task, Outcome outcome) {
+    graph.accept(node(task), script.certified(task, Fact.newBuilder().setOutcome(outcome)));
   }
 
   private void step(Task task, StepReport.Builder report) {
