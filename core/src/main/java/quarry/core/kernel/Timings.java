@@ -103,6 +103,9 @@ public final class Timings {
   /** How long a suspect stays one in a job. An honest one was unlucky, and is wanted back. */
   public static final int SUSPECT_S = 120;
 
+  /** The most that one suspect's bars add up to. */
+  public static final int LONGEST_BAR_S = 10 * SUSPECT_S;
+
   /** How long a lender shuts out an owner that sent it a forgery, which it cannot prove. */
   public static final long DISTRUST_MS = 600_000;
 

@@ -3,6 +3,8 @@ package quarry.core.loans;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -40,11 +42,18 @@ public final class Suspects {
     return name != null && name.barred();
   }
 
-  /** What this peer has seen for itself. */
+  /**
+   * What this peer has seen for itself. An honest peer seldom holds it up twice in a row, so such
+   * bars add up.
+   */
   public void add(PeerId peer, boolean barred) {
     env.monitor().count("work_suspects", 1);
-    long untilMs = env.clock().nowMs() + 1000L * Timings.SUSPECT_S;
-    names.putFirst(eligibility.ownerOf(peer), new Name(untilMs, barred || bars(peer), false));
+    long nowMs = env.clock().nowMs();
+    long owner = eligibility.ownerOf(peer);
+    long leftMs = leftMs(owner);
+    long termMs = 1000L * Timings.SUSPECT_S + (barred && bars(peer) ? leftMs : 0);
+    long untilMs = nowMs + Math.clamp(termMs, leftMs, 1000L * Timings.LONGEST_BAR_S);
+    names.putFirst(owner, new Name(untilMs, barred || bars(peer), false));
     hasNews = true;
     if (names.size() > MAX_NAMES) {
       names.pollLastEntry();
@@ -52,21 +61,44 @@ public final class Suspects {
   }
 
   public void hear(List<LoanMessage.Suspect> told) {
-    if (told.isEmpty()) {
-      return;
+    told.stream().limit(MAX_NAMES).forEach(this::hear);
+  }
+
+  private void hear(LoanMessage.Suspect suspect) {
+    boolean barred = suspect.getBarred();
+    long leftMs =
+        1000L
+            * Math.clamp(suspect.getLeftS(), 0, barred ? Timings.LONGEST_BAR_S : Timings.SUSPECT_S);
+    Name known = names.get(suspect.getOwner());
+    boolean isNews = known == null || (barred && !known.barred());
+    if (leftMs > 0 && isNews && ((known != null && known.heard()) || makeRoom(barred))) {
+      hasNews = true;
+      long untilMs = env.clock().nowMs() + Math.max(leftMs, leftMs(suspect.getOwner()));
+      names.put(suspect.getOwner(), new Name(untilMs, barred, true));
     }
-    long room =
-        Math.min(MAX_NAMES / 2, 1 + eligibility.members().size() / PEERS_PER_HEARD_NAME)
-            - names.values().stream().filter(Name::heard).count();
-    for (LoanMessage.Suspect suspect : told) {
-      long leftMs = 1000L * Math.clamp(suspect.getLeftS(), 0, Timings.SUSPECT_S);
-      if (room > 0 && leftMs > 0 && !names.containsKey(suspect.getOwner())) {
-        room--;
-        hasNews = true;
-        names.put(
-            suspect.getOwner(), new Name(env.clock().nowMs() + leftMs, suspect.getBarred(), true));
-      }
+  }
+
+  /**
+   * All who pass a false hint up are doubted, but they correct it, and so are seldom barred. Their
+   * names must not keep the liar's out.
+   */
+  private boolean makeRoom(boolean isForBar) {
+    int room = Math.min(MAX_NAMES / 2, 1 + eligibility.members().size() / PEERS_PER_HEARD_NAME);
+    if (names.values().stream().filter(Name::heard).count() < room) {
+      return true;
     }
+    Optional<Long> doubted =
+        names.entrySet().stream()
+            .filter(it -> isForBar && it.getValue().heard() && !it.getValue().barred())
+            .map(Map.Entry::getKey)
+            .findFirst();
+    doubted.ifPresent(names::remove);
+    return doubted.isPresent();
+  }
+
+  private long leftMs(long owner) {
+    Name name = names.get(owner);
+    return name == null ? 0 : Math.max(0, name.untilMs() - env.clock().nowMs());
   }
 
   public void forgetHeard() {
