@@ -14,7 +14,7 @@ import quarry.model.Hash;
 final class OutsideFetches {
   private static final long FREE_BYTES = 128 << 10;
   private static final long BYTES_PER_MS = 2;
-  private static final long LONGEST_MS = 600_000;
+  private static final long LONGEST_MS = 3_600_000;
 
   private record Fetch(Hash job, long paidOffMs) {}
 
