@@ -61,6 +61,12 @@ public final class Report {
         .add("refused", refused);
   }
 
+  /** For figures from the middle of a run, whose counts would be 0 whatever has happened. */
+  public Report unchecked() {
+    COUNTS.forEach(figures::remove);
+    return note("NOT CHECKED YET: whether any job is wrong, lost, changed or late.");
+  }
+
   public Report broken(Violation violation) {
     violations.add(violation);
     return add(key(violation.kind()), 1);

@@ -51,10 +51,11 @@ final class FleetFigures {
     jobsUnsaved = grid.orders().stream().filter(order -> !order.isSaved()).count();
   }
 
-  /** The figures so far. It leaves the run as it is, and counts no open job as lost. */
+  /** The figures so far. It leaves the run as it is, and judges no job. */
   Report ofLoad() {
     return addTo(
-        new Report(script.research().demand().scenario(), grid.fleet().peers(), script.seed()));
+        new Report(script.research().demand().scenario(), grid.fleet().peers(), script.seed())
+            .unchecked());
   }
 
   /** Ends the run. */

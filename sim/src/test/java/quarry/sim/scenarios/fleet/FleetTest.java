@@ -81,10 +81,13 @@ class FleetTest {
   void theUsualFleetDrainsAndTellsWhoGotTheirShare() {
     FleetOptions options =
         FleetOptions.lasting(FleetOptions.MIN_LENGTH_MS).leavingOut(Set.of(Ingredient.INPUTS));
+    StringBuilder progress = new StringBuilder();
     Report report =
         FleetRun.play(
-            FleetScript.write(Demand.USUAL, FleetScript.MIN_PEERS, 1, 1, options), _ -> {});
+            FleetScript.write(Demand.USUAL, FleetScript.MIN_PEERS, 1, 1, options),
+            progress::append);
 
+    assertThat(progress).contains("goodput_while_full", "NOT CHECKED").doesNotContain("\nwrong ");
     assertThat(report.violations()).isEmpty();
     assertThat(report.number("unfinished")).isZero();
     assertThat(report.number("drain_s")).isCloseTo(report.number("seconds") - 60, within(0.01));
