@@ -1,0 +1,57 @@
+# The review of tests at the release of 0.6.0
+
+A model that wrote none of the changes paid the debts of [the](changed-tests-0.6.md) [earlier](changed-tests-after-warrants.md) [reviews](changed-tests-at-scale.md), and then read each commit after cc9cdad7.
+Verdicts come from reading, unless a row gives a figure. Nobody else has read its own changes to tests.
+
+## Four changes that nobody had read
+
+| Change | Verdict |
+|---|---|
+| `RevisionTest`, 18 more fuel for `Integrate` (54019129) | As strict. A forward now calls `work()` on both tasks, and that root is the one such forward among the jobs. Tasks and steps are the same, and the runtime was not released |
+| `test_grid.py` (54019129) | As strict. It makes its folder in another way |
+| The deepest value over HTTP (fd723771) | Sound, and only adds. It reads 398 levels twenty times, and relies on the JIT compiler to meet the fault. It was not run without the fix here |
+| No fourth holder of a root from an idle core (9ff9fdfc) | Sound: the fourth still comes once the root is overdue. It costs time, 32 s for 20 when three holders get no checks. `WarrantsTest` passes without the rule, so no test held it. `FourthHolderTest` now does |
+
+## Tests that had been eased
+
+| Test | Now | Today's figure |
+|---|---|---|
+| `FewStartsTest` | The limit of 64 starts is back, **as an expected failure**, beside that of 80. The easing had also shortened a start from 1 s to 0.6 s, so both are tried | 55 to 75 starts in four worlds. The first form of the test passes, by one start or none |
+| `DeckTest` | `DrawsTest` now has a liar who claims 64 cores. It must get under twice its share of verdicts, and an even share is **an expected failure**. Only `DeckTest` holds the cap of four | 1.6 times its share |
+| `SimProcess` | `FairSharesTest` has two cases in which peers tick as real ones do. The one that had failed passes, and another is **an expected failure** | 0.79 of a share, for 0.8 |
+| `boundary.txt` | The scratch data without names is **an expected failure** in `ToolchainTest` | It fails at its line, by design |
+| `CaughtCheatTest` | The liar with some dozen slow tasks is back, and must escape in under 5 of 100 jobs. The old case enforced nothing | 1 of 100 |
+| `FewFetchesTest` | 95% of a job's requests for checks must go to a quarter of the grid again | 97.7% |
+| `RivalsTest` | The limit is a tenth of the old, smaller set again. A task that was just handed on still counts as an orphan, which it is | 1 of 136, and it is in the old set |
+| `OutbreakTest` | All self-tests must be done in 10 s again | 9.8 s |
+
+Most tests still run without the real peers' common tick. Of [the eleven that it had upset](ticks-in-the-simulator.md), most were run with it again. Beside the share above, four fail, and none was traced:
+`SlowLinksTest.butNotForOnesThatAreSilent`, `BulletinsTest.aStreamOfNewsIsOfferedInBatches`, `LaptopsTest.aChangeOfAddressKeepsTheLoans`, and seed 3 of `LastTriesTest.aNewHostDoesNotStartTheSixMinutesAgain`.
+
+## Faults planted in pipelines and repeated sweeps
+
+Seven were caught, and six were not. All thirteen are now.
+
+| Fault | Caught before | Caught now by |
+|---|---|---|
+| Keepers do not wait; a resumed stage takes the other form of input; a sweep ignores which job it reads | Yes | `PipelineTest` |
+| A sweep keeps no row, keeps rows by their place, ignores its inputs, or ignores a higher collusion | Yes | `SweepTest` |
+| **A sweep keeps its values though the code has changed** | No | `SweepTest` |
+| A sweep keeps the values of convicted members | No test had the case | `ConvictedResultTest` |
+| A failed input is called cancelled | No | `PipelineTest` |
+| A stage starts after a keeper's restart, after one input of two, or on a doubted input | No | `AwaitingRootsTest` |
+
+## Since cc9cdad7
+
+| Test | Verdict | Why |
+|---|---|---|
+| `TeamTest` (4e7176ff) | As strict | A hand-over calls no second team any more. It demands that the heir has led, and that there was one team |
+| `Squad`, `Pool` (4e7176ff) | As strict | They name the peer that a seat serves, and a count of seats |
+| `SignedBodiesTest` (4e7176ff) | As strict | It pins field 6 of a task, which only protocol 6 sets |
+| `OrphansOfLargeGridsTest` (ccacc950) | Stricter | A shared helper, and a new test |
+| `test-released` (a6453246) | As strict | A search that finds no runtime no longer prints an error |
+
+**The product.** Reading found no wrong value and no loss with up to f liars. The defence against a bug that more machines share is thinner in two places.
+
+- In a grid that lists over 128 peers, only 2f + 2 likely keepers hear of a late check (c07b9723). They need not hold seats, and the others wait for them for only a second.
+- A late run that keepers have compared keeps its place (d634d94b). After two of one member, or 16 in all, no later one holds the job's end.
