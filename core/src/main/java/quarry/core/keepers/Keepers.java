@@ -107,6 +107,7 @@ public final class Keepers implements KeeperRecords {
     keeperContext = new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots);
     SeatTokens tokens = new SeatTokens(keeperContext);
     recordStore = new RecordStore(keeperContext, tokens);
+    payloads.countAsSpare(job -> recordStore.rank(job) == Chain.ENDED);
     jobListIndex = new JobListIndex(keeperContext, recordStore.ages);
     valuePins = new ValuePins(keeperContext, recordStore);
     inputs = new InputShares(keeperContext, recordStore, valuePins);

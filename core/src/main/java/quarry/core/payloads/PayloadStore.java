@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
@@ -45,6 +46,7 @@ public final class PayloadStore implements Payloads {
   private final Transfers transfers;
   private final Needs needs;
   private final List<Pins> pins = new ArrayList<>();
+  private Predicate<Hash> isSpare = _ -> false;
 
   public PayloadStore(Env env, Members members) {
     this.env = env;
@@ -55,6 +57,11 @@ public final class PayloadStore implements Payloads {
     transfers =
         new Transfers(
             env, members, parts, message -> Message.newBuilder().setPayloads(message).build());
+  }
+
+  /** These jobs' bytes are spare copies, which together take at most half of a full link. */
+  public void countAsSpare(Predicate<Hash> jobs) {
+    isSpare = jobs;
   }
 
   /** Takes up what an earlier process left on the disk. */
@@ -341,8 +348,8 @@ public final class PayloadStore implements Payloads {
     List<Part> all = Parts.of(entry.payload);
     arrival.fetch =
         entry.isFile
-            ? transfers.fetchFile(job, all, done)
-            : transfers.fetchValue(entry.payload, all, done);
+            ? transfers.fetchFile(job, all, isSpare.test(job), done)
+            : transfers.fetchValue(entry.payload, all, isSpare.test(job), done);
     return arrival;
   }
 

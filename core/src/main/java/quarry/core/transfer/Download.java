@@ -61,6 +61,9 @@ final class Download {
 
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Whether it only makes one more copy of what others keep. */
+  final boolean isSpare;
+
   private final Transfers transfers;
   private final Clock clock;
   private final RetryPolicy retryPolicy;
@@ -89,7 +92,8 @@ final class Download {
   private Clock.@Nullable Timer alarm;
   private long alarmMs = NEVER;
 
-  Download(Transfers transfers, RetryPolicy retryPolicy, Payload topic) {
+  Download(Transfers transfers, RetryPolicy retryPolicy, Payload topic, boolean isSpare) {
+    this.isSpare = isSpare;
     this.transfers = transfers;
     this.retryPolicy = retryPolicy;
     this.topic = topic;

@@ -51,20 +51,28 @@ public final class Transfers {
 
   /**
    * Prepares to get those of a value's parts that the store lacks. A part has one fetch at a time.
+   *
+   * @param isSpare whether it only makes one more copy of what others keep
    */
-  public Fetch fetchValue(Payload value, List<Part> parts, Consumer<Fetch.End> done) {
-    return fetch(value, RetryPolicy.VALUES, parts, done);
+  public Fetch fetchValue(
+      Payload value, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
+    return fetch(value, RetryPolicy.VALUES, parts, isSpare, done);
   }
 
   /** The same for a file, whose crowd is everyone who wants any file of the job. */
-  public Fetch fetchFile(Hash job, List<Part> parts, Consumer<Fetch.End> done) {
-    return fetch(Payload.newBuilder().setHash(job.bytes()).build(), RetryPolicy.FILES, parts, done);
+  public Fetch fetchFile(Hash job, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
+    return fetch(
+        Payload.newBuilder().setHash(job.bytes()).build(), RetryPolicy.FILES, parts, isSpare, done);
   }
 
   private Fetch fetch(
-      Payload topic, RetryPolicy retryPolicy, List<Part> parts, Consumer<Fetch.End> done) {
+      Payload topic,
+      RetryPolicy retryPolicy,
+      List<Part> parts,
+      boolean isSpare,
+      Consumer<Fetch.End> done) {
     Download download =
-        downloads.computeIfAbsent(topic, _ -> new Download(this, retryPolicy, topic));
+        downloads.computeIfAbsent(topic, _ -> new Download(this, retryPolicy, topic, isSpare));
     return new Fetch(download, parts, done, env.clock().nowMs());
   }
 

@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.client.Submitted;
 import quarry.core.job.Job;
 import quarry.core.keepers.record.Chain;
+import quarry.sim.world.SimPayloads.Content;
+import quarry.wire.Outcome;
 
 /** The next in line for a large job's seat cannot copy it soon, and others can. */
 class SlowHeirsTest {
@@ -62,12 +64,36 @@ class SlowHeirsTest {
     bench.awaitWholeCommittee(job.id(), 120_000);
   }
 
+  /** It copies 60 MiB of ended jobs' values meanwhile, which alone takes 25 s. */
+  @Test
+  void aNewcomerTakesASeatWhileItIsFilled() {
+    Bench small = new Bench(1, 8).start();
+    for (int i = 0; i < 60; i++) {
+      Chain ended = small.save();
+      Content value = Content.real(noise(i, 1 << 20));
+      small.stations.getFirst().machine.disk().payloads().make(value);
+      small.finish(
+          ended.id(),
+          Outcome.newBuilder().setValue(Bench.ANSWER).addPayloads(value.payload()).build());
+      small.end(ended.id());
+    }
+    Chain job = small.save(small.draft().setInputTree(small.inputs(noise(-1, 3 << 20))));
+    Station newcomer = small.join();
+    small.slowLink.narrow(newcomer.machine, 20_000);
+    assertThat(small.world.runUntil(() -> newcomer.records().size() >= 2, 60_000)).isTrue();
+    small.keepersOf(job).getLast().machine.powerOff();
+    assertThat(small.world.runUntil(() -> newcomer.sitsIn(small.seated(job.id())), 9_000)).isTrue();
+  }
+
+  private static ByteString noise(long seed, int size) {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return ByteString.copyFrom(bytes);
+  }
+
   private Chain save(int inputBytes) {
-    byte[] input = new byte[inputBytes];
-    new SplittableRandom(1).nextBytes(input);
     Bench.Attempt attempt =
-        bench.begin(
-            bench.client(), bench.draft().setInputTree(bench.inputs(ByteString.copyFrom(input))));
+        bench.begin(bench.client(), bench.draft().setInputTree(bench.inputs(noise(1, inputBytes))));
     bench.world.runFor(90_000);
     assertThat(attempt.reply).isInstanceOf(Submitted.Saved.class);
     // The gateway would need no copy.

@@ -107,6 +107,7 @@ final class ValueRelay {
         transfers.fetchValue(
             whole,
             parts,
+            false,
             _ -> {
               fetch.download = null;
               batch.forEach(request -> answer(fetch, request, null));
