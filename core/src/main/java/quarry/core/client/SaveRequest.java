@@ -146,8 +146,24 @@ final class SaveRequest extends GatewayRetry<Submitted> {
         stalls.end();
       }
     }
+    long beforeMs = overtimeMs;
     endUpload(0);
+    takeBackIfOthersAnswer(overtimeMs - beforeMs);
     new Try(gateway).begin();
+  }
+
+  /** A request with no answer has carried nothing, unless the client's own link held it up. */
+  private void takeBackIfOthersAnswer(long excusedMs) {
+    long missedMs = clock.nowMs();
+    long placedBytes = renewedAtBytes;
+    clock.after(
+        RollCall.GRACE_MS,
+        () -> {
+          if (rotation.roll().hasHeardSince(missedMs) && renewedAtBytes == placedBytes) {
+            overtimeMs -= excusedMs;
+            trustedMs = Math.max(0, trustedMs - excusedMs);
+          }
+        });
   }
 
   private ClientRequest.Save.Builder named(ClientRequest.Save.Builder save) {

@@ -2,10 +2,12 @@ package quarry.core.keepers.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.consensus.ConsensusReplica;
 import quarry.core.keepers.record.Chain;
@@ -35,6 +37,9 @@ final class SaveInquiry extends CommitteeQuery {
 
   private final Map<PeerId, ByteString> witnesses = new LinkedHashMap<>();
 
+  /** The keepers that have the record, and by their last word are still getting its files. */
+  private final Set<PeerId> copying = new HashSet<>();
+
   private Clock.Timer overdue = () -> {};
   private int listed;
   private boolean posted;
@@ -63,6 +68,11 @@ final class SaveInquiry extends CommitteeQuery {
   @Override
   boolean hear(Chain known, PeerId from, KeepersMessage.Tell tell) {
     int seat = known.committee().seatOf(from);
+    if (tell.getHasFiles() || tell.hasRefusal() || !tell.getReceipt().isEmpty()) {
+      copying.remove(from);
+    } else {
+      copying.add(from);
+    }
     if (seat >= 0 && !tell.getSaved().isEmpty()) {
       known.committee().verify(seat, Statements.saved(id), tell.getSaved());
       witnesses.put(from, tell.getSaved());
@@ -142,17 +152,15 @@ final class SaveInquiry extends CommitteeQuery {
             peer -> context.send(peer, KeepersMessage.newBuilder().setListing(known.listing())));
   }
 
+  /** Whether it is bytes that the receipts wait for. Only then does the client's clock stop. */
   private boolean isCopying() {
-    Chain known = Objects.requireNonNull(chain);
-    long copying =
-        known.committee().peers().stream()
-            .filter(keeper -> ranks.getOrDefault(keeper, 0) > 0 && !refusers.contains(keeper))
-            .count();
-    // Too few to save the job are waited for only while their bytes are seen to move.
-    boolean moves =
-        known.committee().peers().stream().anyMatch(context.env().network()::isMidTransfer);
-    FaultTolerance shape = known.committee().shape();
-    return copying > serving.size() && copying >= (moves ? shape.quorum() : shape.receipts());
+    Committee committee = Objects.requireNonNull(chain).committee();
+    FaultTolerance shape = committee.shape();
+    long lacking = committee.seatedPeers().stream().filter(copying::contains).count();
+    boolean moves = committee.peers().stream().anyMatch(context.env().network()::isMidTransfer);
+    // Unless bytes are seen to move, it takes the word of more than may lie, and enough to save it.
+    return lacking > (moves ? 0 : shape.lying())
+        && serving.size() + lacking >= (moves ? shape.quorum() : shape.receipts());
   }
 
   private void answer() {

@@ -149,6 +149,7 @@ public final class GatewayReplies {
     if (hindrance != null) {
       tell.getRefusalBuilder().setReason(hindrance.getReason());
     }
+    tell.setHasFiles(tenure != null);
     tell.setCramped(tenure != null && tenure.isCramped());
     tell.setMute(tenure != null && (tenure.isMute() || keeperContext.disk().isFailing()));
     watch.toldReceipt = !tell.getReceipt().isEmpty();
