@@ -13,9 +13,16 @@ import java.util.zip.CRC32C;
  * then takes a frame that is wrong for the log's end.
  *
  * @param frames those up to the last commit that the sums vouch for
- * @param hasGap whether a commit after those was synced, which no power cut explains
  */
-record WriteAheadLog(List<Frame> frames, boolean hasGap) {
+record WriteAheadLog(List<Frame> frames, Gap gap) {
+  /** What lies between those frames and a later commit that was synced. No power cut leaves one. */
+  enum Gap {
+    NONE,
+    GARBLED,
+    /** A page of the log's file, at least, has read as zeros. */
+    ZEROS
+  }
+
   private static final int HEADER_BYTES = 32;
   private static final int HEADER_SUM_AT = 24;
   private static final int FRAME_HEADER_BYTES = 24;
@@ -25,6 +32,10 @@ record WriteAheadLog(List<Frame> frames, boolean hasGap) {
 
   /** Where the log has a page, where that belongs in the database, and its {@link #digest}. */
   record Frame(long logAt, long fileAt, long digest) {}
+
+  boolean hasGap() {
+    return gap != Gap.NONE;
+  }
 
   /** Of the header and the frames. */
   long bytes() {
@@ -40,7 +51,7 @@ record WriteAheadLog(List<Frame> frames, boolean hasGap) {
   static WriteAheadLog read(FileChannel log) throws IOException {
     long size = log.size();
     if (size < HEADER_BYTES + FRAME_BYTES) {
-      return new WriteAheadLog(List.of(), false);
+      return new WriteAheadLog(List.of(), Gap.NONE);
     }
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     PayloadFiles.fill(log.position(0), header);
@@ -49,12 +60,13 @@ record WriteAheadLog(List<Frame> frames, boolean hasGap) {
     if ((header.getInt(0) & ~1) != MAGIC
         || sum(0, header.slice(0, HEADER_SUM_AT).order(order)) != sum) {
       // It is synced before any frame is written.
-      return new WriteAheadLog(List.of(), true);
+      return new WriteAheadLog(List.of(), header.getInt(0) == 0 ? Gap.ZEROS : Gap.GARBLED);
     }
     long salt = header.getLong(HEADER_SUM_AT - Long.BYTES);
     List<Frame> frames = new ArrayList<>();
     int committed = 0;
     boolean isBroken = false;
+    boolean hasZeros = false;
     boolean followsCommit = false;
     ByteBuffer frame = ByteBuffer.allocate(FRAME_BYTES);
     ByteBuffer page = frame.slice(FRAME_HEADER_BYTES, Database.PAGE_BYTES).order(order);
@@ -64,9 +76,10 @@ record WriteAheadLog(List<Frame> frames, boolean hasGap) {
       sum = frame.getLong(FRAME_SUM_AT);
       boolean isSound = sum == due && frame.getLong(FRAME_SUM_AT - Long.BYTES) == salt;
       if (isBroken && isSound && followsCommit) {
-        return new WriteAheadLog(frames.subList(0, committed), true);
+        return new WriteAheadLog(frames.subList(0, committed), hasZeros ? Gap.ZEROS : Gap.GARBLED);
       }
       isBroken |= !isSound;
+      hasZeros |= !isSound && meetsZeros(frame);
       followsCommit = frame.getInt(Integer.BYTES) != 0;
       if (!isBroken) {
         long fileAt = (frame.getInt(0) - 1L) * Database.PAGE_BYTES;
@@ -74,7 +87,14 @@ record WriteAheadLog(List<Frame> frames, boolean hasGap) {
         committed = followsCommit ? frames.size() : committed;
       }
     }
-    return new WriteAheadLog(frames.subList(0, committed), false);
+    return new WriteAheadLog(frames.subList(0, committed), Gap.NONE);
+  }
+
+  /** A page of the file covers a word of some frame's header, or else exactly that frame's page. */
+  private static boolean meetsZeros(ByteBuffer frame) {
+    return frame.getLong(0) == 0
+        || frame.getLong(FRAME_SUM_AT) == 0
+        || Zeros.pagesIn(frame.slice(FRAME_HEADER_BYTES, Database.PAGE_BYTES)) > 0;
   }
 
   private static long sum(long before, ByteBuffer words) {

@@ -20,6 +20,10 @@ import quarry.peer.keys.PrivateFiles;
  */
 final class Zeros {
   private static final int PAUSES = 60;
+
+  /** Other wrong bytes are only read again, since the peer answers nobody meanwhile. */
+  private static final int PAUSES_IF_GARBLED = 4;
+
   private static final ByteBuffer PAGE = ByteBuffer.allocate(Database.PAGE_BYTES);
 
   private Zeros() {}
@@ -37,7 +41,7 @@ final class Zeros {
   /** Returns once the file has fewer pages of zeros, or none, or they seem to be its own. */
   static void awaitFewer(Path file, Duration pause) throws IOException {
     long atFirst = pagesIn(file);
-    if (lasts(() -> atFirst > 0 && pagesIn(file) >= atFirst, pause)) {
+    if (lasts(() -> atFirst > 0 && pagesIn(file) >= atFirst, pause, PAUSES)) {
       requireTrueReads(file);
     }
   }
@@ -46,7 +50,7 @@ final class Zeros {
   static boolean cutLogAtGap(Path folder, Duration pause) throws IOException {
     Path file = folder.resolve(SqliteDisk.FILE_NAME);
     Path log = Database.logOf(file);
-    if (!Presence.exists(log) || !lasts(() -> read(log).hasGap(), pause)) {
+    if (!Presence.exists(log) || !hasLastingGap(log, pause)) {
       return false;
     }
     long zeroPages = pagesIn(file);
@@ -66,12 +70,19 @@ final class Zeros {
     return true;
   }
 
+  private static boolean hasLastingGap(Path log, Duration pause) throws IOException {
+    DiskWait.Call<Boolean> hasGap = () -> read(log).hasGap();
+    return lasts(hasGap, pause, PAUSES_IF_GARBLED)
+        && (read(log).gap() == WriteAheadLog.Gap.GARBLED || lasts(hasGap, pause, PAUSES));
+  }
+
   private static void requireTrueReads(Path file) throws IOException {
     TrialWrite.make(file.resolveSibling(PrivateFiles.DRAFT_PREFIX + 0));
   }
 
-  private static boolean lasts(DiskWait.Call<Boolean> trouble, Duration pause) throws IOException {
-    long endNanos = System.nanoTime() + PAUSES * pause.toNanos();
+  private static boolean lasts(DiskWait.Call<Boolean> trouble, Duration pause, int pauses)
+      throws IOException {
+    long endNanos = System.nanoTime() + pauses * pause.toNanos();
     while (trouble.make()) {
       if (System.nanoTime() - endNanos >= 0) {
         return true;

@@ -272,6 +272,22 @@ class SqliteDiskTest {
   }
 
   @Test
+  void aGarbledLogIsNotWaitedForAsZerosAre(@TempDir Path crashed) throws IOException {
+    for (int row = 0; row < 9; row++) {
+      assertThat(write(new Change("t", key(row), key(row))).join()).isTrue();
+    }
+    Path file = folder.resolve(SqliteDisk.FILE_NAME);
+    byte[] log = Files.readAllBytes(Database.logOf(file));
+    log[Database.PAGE_BYTES] ^= 1;
+    Path copy = Files.copy(file, crashed.resolve(SqliteDisk.FILE_NAME));
+    Files.write(Database.logOf(copy), log);
+    long beganNanos = System.nanoTime();
+    new SqliteDisk(crashed, 1 << 20, loop, metrics, Duration.ofMillis(500)).close();
+    assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isLessThan(Duration.ofSeconds(20));
+    assertThat(crashed.resolve("damaged.db-wal")).hasBinaryContent(log);
+  }
+
+  @Test
   void nothingIsSetAsideWhileBothFilesAreAllZeros() throws IOException {
     disk.close();
     Path file = folder.resolve(SqliteDisk.FILE_NAME);
