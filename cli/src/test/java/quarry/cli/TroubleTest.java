@@ -7,6 +7,10 @@ import static quarry.cli.Shell.quarry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -27,6 +31,7 @@ import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.KnownPeers;
+import quarry.peer.http.Access;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
@@ -70,6 +75,30 @@ class TroubleTest {
       while (!spoilRecords(data)) {
         Thread.sleep(100);
       }
+    } finally {
+      GridJudge.down(dir);
+    }
+  }
+
+  @Test
+  void httpIsAnsweredWhileThePeerOpensItsDatabaseAgain() throws Exception {
+    quarry("grid", "up", "--peers", 1, "--dir", dir).expect(Exit.OK);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      Path data = dir.resolve("peer-0");
+      Access access = Access.read(dir.resolve("researcher"));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(access.url() + "/v1/machine"))
+              .header("Authorization", "Bearer " + access.token())
+              .build();
+      assertThat(http.send(request, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+      Files.delete(data.resolve("peer.db-wal"));
+      for (int awaited : List.of(504, 200)) {
+        for (int status = 0; status != awaited; ) {
+          status = http.send(request, BodyHandlers.discarding()).statusCode();
+          assertThat(status).isIn(200, 504);
+        }
+      }
+      assertThat(Access.read(dir.resolve("researcher"))).isEqualTo(access);
     } finally {
       GridJudge.down(dir);
     }

@@ -215,6 +215,11 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     return stopWanted.getCount() > 0 && restarts;
   }
 
+  /** Whether it has stopped serving, in order to begin afresh from its disk. */
+  public boolean isRestarting() {
+    return restarts;
+  }
+
   /** Hands over loans and jobs, and stops. */
   @Override
   public void close() {

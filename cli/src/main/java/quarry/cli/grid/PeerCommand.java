@@ -96,6 +96,9 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
 
+  /** It goes on answering while the peer starts again. */
+  private @Nullable WebServer web;
+
   private long pauseS;
   private int failedStarts;
 
@@ -138,14 +141,20 @@ public final class PeerCommand implements Callable<Integer> {
     } catch (IOException | RuntimeException | Error e) {
       DataFolder.recordStartFailure(profile.folder(), Errors.reason(e));
       throw e;
+    } finally {
+      stopServing();
     }
     return Launcher.isChild() ? Launcher.STOPPED : Exit.OK;
   }
 
   /** Its exit status, or empty if this release is the one to run. */
   private OptionalInt runNewerRelease(Releases releases) throws IOException, InterruptedException {
+    if (releases.next().isEmpty()) {
+      return OptionalInt.empty();
+    }
+    stopServing();
     if (Launcher.isChild()) {
-      return releases.next().isPresent() ? OptionalInt.of(Launcher.UPDATED) : OptionalInt.empty();
+      return OptionalInt.of(Launcher.UPDATED);
     }
     return new Launcher(releases, command.root().commandLine().getParseResult().originalArgs())
         .runNewest();
@@ -183,8 +192,10 @@ public final class PeerCommand implements Callable<Integer> {
   private boolean run(Path folder, DaemonOptions options, boolean first) throws IOException {
     KeptWorkers workers = new KeptWorkers(Profile.open(folder));
     try (Daemon daemon = Daemon.start(folder, options.with(workers));
-        Updater updater = Updater.start(daemon, workers);
-        WebServer web = noHttp ? null : serve(daemon)) {
+        Updater updater = Updater.start(daemon, workers)) {
+      if (!noHttp) {
+        serve(daemon);
+      }
       DataFolder.clearStartFailure(folder);
       DataFolder.closeToOthers(folder);
       if (first) {
@@ -193,20 +204,34 @@ public final class PeerCommand implements Callable<Integer> {
             "Peer " + daemon.profile().identity() + " listens on " + daemon.address() + ".");
       }
       if (web != null) {
-        Runtime.getRuntime().addShutdownHook(new Thread(web::close));
         output.note("It serves HTTP on " + web.access().url() + "; `quarry page` gives the link.");
       }
       boolean reopens = daemon.runUntilStopped();
       updater.requireStillWanted();
       if (reopens) {
         output.note("It starts again and checks its database; peer.log says why.");
+      } else {
+        stopServing();
       }
       return reopens || updater.hasStoppedPeer();
     }
   }
 
-  private WebServer serve(Daemon daemon) throws IOException {
+  private void stopServing() {
+    if (web != null) {
+      web.close();
+      web = null;
+    }
+  }
+
+  private void serve(Daemon daemon) throws IOException {
     Profile member = httpFor == null ? daemon.profile() : Profile.open(httpFor);
-    return WebServer.start(daemon, member, http, UserFolders.cache());
+    WebServer last = web;
+    web = null;
+    web =
+        last == null
+            ? WebServer.start(daemon, member, http, UserFolders.cache())
+            : last.handOver(daemon, member);
+    Runtime.getRuntime().addShutdownHook(new Thread(web::close));
   }
 }

@@ -25,6 +25,10 @@ record Route(
     return new Route("POST", path, List.of(parameters), true, handler);
   }
 
+  Route with(Handler other) {
+    return new Route(method, path, parameters, needsToken, other);
+  }
+
   /** Null if the path is another route's. Otherwise the job that it names, or an empty string. */
   @Nullable String match(String rawPath) {
     String[] wanted = path.split("/", -1);

@@ -54,21 +54,16 @@ final class ServedMember implements AutoCloseable {
 
   /** Takes up a renewal first, and tells a member whom no retry can help the true reason. */
   Route guard(Route route) {
-    return new Route(
-        route.method(),
-        route.path(),
-        route.parameters(),
-        route.needsToken(),
-        request -> {
-          inquireIfDue();
-          try {
-            return route.handler().answer(request);
-          } catch (GridException e) {
-            throw explained(Router.explain(e));
-          } catch (Problem problem) {
-            throw explained(problem);
-          }
-        });
+    return route.with(request -> {
+      inquireIfDue();
+      try {
+        return route.handler().answer(request);
+      } catch (GridException e) {
+        throw explained(Router.explain(e));
+      } catch (Problem problem) {
+        throw explained(problem);
+      }
+    });
   }
 
   private Problem explained(Problem problem) {

@@ -3,11 +3,11 @@ package quarry.peer.http;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import quarry.core.Peer;
 import quarry.core.members.Members;
 import quarry.peer.Daemon;
@@ -37,9 +37,9 @@ public final class WebServer implements AutoCloseable {
     System.setProperty("sun.net.httpserver.drainAmount", Long.toString(4L * Upload.MAX_BYTES));
   }
 
-  private final HttpServer server;
+  private final HttpPort port;
   private final Path folder;
-  private final Access access;
+  private final Path cache;
   private final JobRoutes jobs;
   private final Thread watcher;
   private final Campuses campuses;
@@ -54,57 +54,76 @@ public final class WebServer implements AutoCloseable {
    */
   public static WebServer start(Daemon daemon, Profile member, Address listen, Path cache)
       throws IOException {
-    return start(daemon, member, listen, cache, peer -> peer.membership().members());
+    return start(daemon, member, listen, cache, WebServer::membersOf);
   }
 
   static WebServer start(
       Daemon daemon, Profile member, Address listen, Path cache, Function<Peer, Members> members)
       throws IOException {
-    FolderLock lock =
-        FolderLock.acquire(
-            member.folder(),
-            LOCK_FILE_NAME,
-            "another peer already serves HTTP for "
-                + member.folder()
-                + "; stop it, or add --no-http");
+    FolderLock lock = lock(member);
     try {
-      return new WebServer(daemon, member, listen, cache, members, lock);
+      Access.withdraw(member.folder());
+      return new WebServer(daemon, member, new HttpPort(listen), cache, members, lock);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
   }
 
+  /**
+   * Gives the port and the token to a server of the peer that has taken this one's place. Until
+   * then every request gets "no answer". This server is closed, even if that fails.
+   */
+  public synchronized WebServer handOver(Daemon next, Profile member) throws IOException {
+    closeAllButThePort();
+    FolderLock nextLock = null;
+    try {
+      nextLock = lock(member);
+      return new WebServer(next, member, port, cache, WebServer::membersOf, nextLock);
+    } catch (IOException | RuntimeException e) {
+      try (port;
+          FolderLock _ = nextLock) {
+        throw e;
+      }
+    }
+  }
+
+  private static FolderLock lock(Profile member) throws IOException {
+    return FolderLock.acquire(
+        member.folder(),
+        LOCK_FILE_NAME,
+        "another peer already serves HTTP for " + member.folder() + "; stop it, or add --no-http");
+  }
+
+  private static Members membersOf(Peer peer) {
+    return peer.membership().members();
+  }
+
   private WebServer(
       Daemon daemon,
       Profile member,
-      Address listen,
+      HttpPort port,
       Path cache,
       Function<Peer, Members> members,
       FolderLock lock)
       throws IOException {
     this.lock = lock;
+    this.port = port;
+    this.cache = cache;
     folder = member.folder();
-    Access.withdraw(folder);
-    String metricsToken = Access.forMetrics(folder);
-    server = bind(listen);
-    InetSocketAddress bound = server.getAddress();
-    String host = bound.getAddress().isAnyLocalAddress() ? LOOPBACK.host() : listen.host();
-    access = Access.create(new Address(host, bound.getPort()));
     campuses = new Campuses(daemon.profile());
     GridRoutes grid = new GridRoutes(daemon, members, campuses, new LivePeers(daemon, members));
     jobs = new JobRoutes(daemon, member, cache, grid);
-    routes.addAll(jobs.routes());
-    routes.addAll(grid.routes());
-    routes.addAll(new MachineRoutes(daemon, member).routes());
+    Stream.of(jobs.routes(), grid.routes(), new MachineRoutes(daemon, member).routes())
+        .flatMap(List::stream)
+        .forEach(route -> routes.add(Restarts.guard(daemon, route)));
     routes.addAll(Resources.routes());
-    Guard guard = new Guard(listen.host(), access.token(), metricsToken);
-    server.createContext("/", new Router(guard, routes, daemon.metrics()));
-    server.start();
     try {
-      access.write(folder);
+      Guard guard = new Guard(port.hostName, port.access.token(), Access.forMetrics(folder));
+      port.serve(new Router(guard, routes, daemon.metrics()));
+      port.access.write(folder);
     } catch (IOException e) {
-      server.stop(0);
+      port.close();
       throw e;
     }
     watcher = Thread.startVirtualThread(grid::watchCampuses);
@@ -121,7 +140,7 @@ public final class WebServer implements AutoCloseable {
   }
 
   public Access access() {
-    return access;
+    return port.access;
   }
 
   List<Route> routes() {
@@ -130,15 +149,18 @@ public final class WebServer implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    if (closed) {
-      return;
+    if (!closed) {
+      port.close();
+      Access.withdraw(folder);
+      closeAllButThePort();
     }
+  }
+
+  private void closeAllButThePort() {
     closed = true;
-    server.stop(0);
     watcher.interrupt();
     campuses.save();
     jobs.close();
-    Access.withdraw(folder);
     try {
       lock.close();
     } catch (IOException e) {
