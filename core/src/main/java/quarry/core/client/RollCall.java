@@ -34,7 +34,6 @@ final class RollCall {
   private final Map<Integer, Long> calledMs = new HashMap<>();
   private final Set<Integer> waiting = new LinkedHashSet<>();
   private boolean isCalling;
-  private long heardMs = Long.MIN_VALUE;
 
   RollCall(Gateways gateways, Clock clock) {
     this.gateways = gateways;
@@ -50,13 +49,7 @@ final class RollCall {
     return !silent.isEmpty() && !answering.get(gateway);
   }
 
-  /** Whether any gateway has answered anything since then. */
-  boolean hasHeardSince(long sinceMs) {
-    return heardMs >= sinceMs;
-  }
-
   void heard(int gateway) {
-    heardMs = clock.nowMs();
     silent.clear(gateway);
     answering.set(gateway);
   }

@@ -67,6 +67,9 @@ final class SaveRequest extends GatewayRetry<Submitted> {
   /** The part of the overtime in which nothing was seen to move, since the limit was renewed. */
   private long trustedMs;
 
+  /** The part that went on requests with no answer. It is lent only while bytes are lacking. */
+  private long unansweredMs;
+
   /** No quorum of keepers is in reach. Until bytes move again, no time is on trust. */
   private boolean lacksKeepers;
 
@@ -148,22 +151,8 @@ final class SaveRequest extends GatewayRetry<Submitted> {
     }
     long beforeMs = overtimeMs;
     endUpload(0);
-    takeBackIfOthersAnswer(overtimeMs - beforeMs);
+    unansweredMs += overtimeMs - beforeMs;
     new Try(gateway).begin();
-  }
-
-  /** A request with no answer has carried nothing, unless the client's own link held it up. */
-  private void takeBackIfOthersAnswer(long excusedMs) {
-    long missedMs = clock.nowMs();
-    long placedBytes = renewedAtBytes;
-    clock.after(
-        RollCall.GRACE_MS,
-        () -> {
-          if (rotation.roll().hasHeardSince(missedMs) && renewedAtBytes == placedBytes) {
-            overtimeMs -= excusedMs;
-            trustedMs = Math.max(0, trustedMs - excusedMs);
-          }
-        });
   }
 
   private ClientRequest.Save.Builder named(ClientRequest.Save.Builder save) {
@@ -409,6 +398,7 @@ final class SaveRequest extends GatewayRetry<Submitted> {
           && nextBytes <= bytes) {
         renewedAtBytes = placing.placedBytes();
         trustedMs = 0;
+        unansweredMs = 0;
         overtimeMs = Math.max(overtimeMs, clock.nowMs() + LIMIT_MS - deadlineMs);
       }
     }
@@ -487,6 +477,10 @@ final class SaveRequest extends GatewayRetry<Submitted> {
           "%d of the %d keepers that are needed have confirmed%s"
               .formatted(reply.getReceiptsCount(), shape.receipts(), why);
       if (isCurrent()) {
+        if (!reply.getCopying()) {
+          overtimeMs -= unansweredMs;
+          unansweredMs = 0;
+        }
         lacksKeepers = !reply.getCopying() && reply.getReceiptsCount() < shape.quorum();
         resetDeadline(0);
       }

@@ -153,6 +153,11 @@ public final class PayloadStore implements Payloads {
     return claim;
   }
 
+  /** Whether its requests for the job's files have lately brought nothing. */
+  public boolean areFilesStuck(Hash job) {
+    return transfers.areFilesStuck(job);
+  }
+
   /** Gives the fetches of these that are under way more sources. */
   public void addSources(List<Payload> payloads, List<PeerId> sources) {
     for (Payload payload : payloads) {

@@ -659,7 +659,7 @@ final class Download {
     return failingMs() >= retryPolicy.insistsAfterMs();
   }
 
-  private long failingMs() {
+  long failingMs() {
     return failingSinceMs == NEVER ? 0 : clock.nowMs() - failingSinceMs;
   }
 

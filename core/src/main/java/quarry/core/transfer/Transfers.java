@@ -22,6 +22,7 @@ import quarry.wire.TransferMessage;
 /** Moves bytes that are named by hash between one store and its like on other peers. */
 public final class Transfers {
   private static final int REMEMBERED_SOURCES = 256;
+  private static final long STUCK_MS = 1_000;
 
   private record Receipt(PeerId to, int serial) {}
 
@@ -62,7 +63,17 @@ public final class Transfers {
   /** The same for a file, whose crowd is everyone who wants any file of the job. */
   public Fetch fetchFile(Hash job, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
     return fetch(
-        Payload.newBuilder().setHash(job.bytes()).build(), RetryPolicy.FILES, parts, isSpare, done);
+        topicOf(job), RetryPolicy.FILES, parts, isSpare, done);
+  }
+
+  /** A wait for room, or for bytes that arrive slowly, does not count. */
+  public boolean areFilesStuck(Hash job) {
+    Download download = downloads.get(topicOf(job));
+    return download != null && download.failingMs() >= STUCK_MS;
+  }
+
+  private static Payload topicOf(Hash job) {
+    return Payload.newBuilder().setHash(job.bytes()).build();
   }
 
   private Fetch fetch(

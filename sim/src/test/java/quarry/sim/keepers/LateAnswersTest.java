@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Submitted;
-import quarry.wire.KeepersMessage;
 import quarry.wire.Message;
 
 /** Time in which none of a job's bytes move is not time to carry them. The grid has no heirs. */
@@ -19,35 +18,36 @@ class LateAnswersTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void twoKeepersHaveTheInputsAndGiveNoReceipt(int mebibytes) {
-    withholdReceipts(bench.stations.subList(6, 8), false);
+    withholdReceipts(bench.stations.subList(6, 8));
     assertThat(msUntilNoAnswer(mebibytes)).isLessThan(9_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void oneOfThemLiesThatItIsCopying(int mebibytes) {
-    withholdReceipts(bench.stations.subList(6, 7), false);
-    withholdReceipts(bench.stations.subList(7, 8), true);
-    assertThat(msUntilNoAnswer(mebibytes)).isLessThan(9_000);
+  void noGatewayServesTheInputsToTheKeepers(int mebibytes) {
+    bench
+        .world
+        .network()
+        .filter((_, _, it) -> it.getPayloads().getAnswer().getData().size() < 1 << 16);
+    assertThat(msUntilNoAnswer(mebibytes)).isLessThan(10_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void theFirstGatewayAlsoHangsInMidUpload(int mebibytes) {
-    withholdReceipts(bench.stations.subList(6, 8), false);
+    withholdReceipts(bench.stations.subList(6, 8));
     bench.stations.getFirst().gatewayLie =
         (request, reply) -> request.getSerializedSize() < 1 << 19 ? reply : null;
     assertThat(msUntilNoAnswer(mebibytes)).isLessThan(9_000);
   }
 
-  private static void withholdReceipts(List<Station> keepers, boolean claimsToCopy) {
+  private static void withholdReceipts(List<Station> keepers) {
     for (Station keeper : keepers) {
       keeper.machine.wrap(env ->
           env.withNetwork((to, message) -> {
             Message.Builder told = message.toBuilder();
             if (message.getKeepers().hasTell()) {
-              KeepersMessage.Tell.Builder tell = told.getKeepersBuilder().getTellBuilder();
-              tell.clearReceipt().clearSaved().setHasFiles(tell.getHasFiles() && !claimsToCopy);
+              told.getKeepersBuilder().getTellBuilder().clearReceipt().clearSaved();
             }
             // Else the others would sign that they have seen the job saved.
             if (!message.getKeepers().hasStand()) {

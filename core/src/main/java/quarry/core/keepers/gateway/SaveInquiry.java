@@ -2,12 +2,11 @@ package quarry.core.keepers.gateway;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.consensus.ConsensusReplica;
 import quarry.core.keepers.record.Chain;
@@ -37,8 +36,8 @@ final class SaveInquiry extends CommitteeQuery {
 
   private final Map<PeerId, ByteString> witnesses = new LinkedHashMap<>();
 
-  /** The keepers that have the record, and by their last word are still getting its files. */
-  private final Set<PeerId> copying = new HashSet<>();
+  /** The last word of each keeper that has the record, and still lacks some of its files. */
+  private final Map<PeerId, KeepersMessage.Tell> lacking = new HashMap<>();
 
   private Clock.Timer overdue = () -> {};
   private int listed;
@@ -69,9 +68,9 @@ final class SaveInquiry extends CommitteeQuery {
   boolean hear(Chain known, PeerId from, KeepersMessage.Tell tell) {
     int seat = known.committee().seatOf(from);
     if (tell.getHasFiles() || tell.hasRefusal() || !tell.getReceipt().isEmpty()) {
-      copying.remove(from);
+      lacking.remove(from);
     } else {
-      copying.add(from);
+      lacking.put(from, tell);
     }
     if (seat >= 0 && !tell.getSaved().isEmpty()) {
       known.committee().verify(seat, Statements.saved(id), tell.getSaved());
@@ -152,15 +151,16 @@ final class SaveInquiry extends CommitteeQuery {
             peer -> context.send(peer, KeepersMessage.newBuilder().setListing(known.listing())));
   }
 
-  /** Whether it is bytes that the receipts wait for. Only then does the client's clock stop. */
+  /** Whether the receipts wait for bytes that are coming. Only then does the client's clock stop. */
   private boolean isCopying() {
     Committee committee = Objects.requireNonNull(chain).committee();
     FaultTolerance shape = committee.shape();
-    long lacking = committee.seatedPeers().stream().filter(copying::contains).count();
+    List<KeepersMessage.Tell> awaited =
+        committee.seatedPeers().stream().map(lacking::get).filter(Objects::nonNull).toList();
+    // Too few to save the job are waited for only while their bytes are seen to move.
     boolean moves = committee.peers().stream().anyMatch(context.env().network()::isMidTransfer);
-    // Unless bytes are seen to move, it takes the word of more than may lie, and enough to save it.
-    return lacking > (moves ? 0 : shape.lying())
-        && serving.size() + lacking >= (moves ? shape.quorum() : shape.receipts());
+    return awaited.stream().anyMatch(tell -> moves || !tell.getIsStuck())
+        && serving.size() + awaited.size() >= (moves ? shape.quorum() : shape.receipts());
   }
 
   private void answer() {
