@@ -29,8 +29,19 @@
 With those fixes, 2 MiB still got "no answer" after 14.0 s, with six of seven receipts (the liar line, seed 28637). It was a retry, sent within 2 s of the start of all twelve honest peers, on full cores.
 In those seconds other submissions reached only four to six members. The next retry, 3 s after the answer, was saved in 0.3 s.
 
-The replies were not recorded, so the cause is by reading. Six receipts are a quorum, so the client takes no time back. `SaveInquiry.isCopying` counts every keeper that has the record and has given no receipt as copying, whether or not it lacks any bytes.
-That includes a slow one, a liar, and one that is catching up after its restart. The client then allows up to 4.1 s for the second MiB, on top of its 8.5 s and up to 1 s for starting.
-That makes 13.6 s, and slow requests add to it. The promise allows only the time of carrying, so this is open.
+Another line then had 2 MiB answered after 12.9 s, through a gateway that served false bytes. The replies were not recorded, but the simulator gave like times for three causes.
+The rule is now that the clock stops only for bytes that are lacking and coming.
 
-The proposed fix is that a keeper's answer says whether it still lacks bytes, and that only such keepers count as copying. Its test would withhold two keepers' receipts once they have all of 2 MiB, and expect an answer in ten seconds.
+| What was excused | Now | 2 MiB; 3 MiB before | After |
+|---|---|---|---|
+| Keepers that had all the bytes and gave no receipt | A keeper says that it has them | 12.6 s; 16.7 s | 8.5 s |
+| Keepers that asked for the bytes in vain | A keeper says so after 1 s, and one at least must still be getting them | 12.6 s; 16.7 s | at most 9.1 s |
+| A request to a gateway that hung, with the first fix in place | That time is taken back once no bytes are lacking | 10.1 s; 10.3 s | 8.5 s |
+
+**Test.** `LateAnswersTest`.
+
+**What failed.** Taking a hung gateway's time back as soon as another answered ended healthy uploads of 20 MiB between two requests.
+Believing only more keepers than may lie ended an upload in which one honest keeper was still copying.
+
+**What stays.** An upload that moves is never cut short, however much time went before it. So two hung gateways, or starved cores, can make 3 MiB take 11 s, which the promise allows and the audit does not.
+A keeper that lies that it is copying can still add 4 s for each MiB after the first, if its receipt is needed.
