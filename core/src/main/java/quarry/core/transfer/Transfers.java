@@ -62,8 +62,7 @@ public final class Transfers {
 
   /** The same for a file, whose crowd is everyone who wants any file of the job. */
   public Fetch fetchFile(Hash job, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
-    return fetch(
-        topicOf(job), RetryPolicy.FILES, parts, isSpare, done);
+    return fetch(topicOf(job), RetryPolicy.FILES, parts, isSpare, done);
   }
 
   /** A wait for room, or for bytes that arrive slowly, does not count. */

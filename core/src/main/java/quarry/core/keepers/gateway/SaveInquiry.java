@@ -151,7 +151,9 @@ final class SaveInquiry extends CommitteeQuery {
             peer -> context.send(peer, KeepersMessage.newBuilder().setListing(known.listing())));
   }
 
-  /** Whether the receipts wait for bytes that are coming. Only then does the client's clock stop. */
+  /**
+   * Whether the receipts wait for bytes that are coming. Only then does the client's clock stop.
+   */
   private boolean isCopying() {
     Committee committee = Objects.requireNonNull(chain).committee();
     FaultTolerance shape = committee.shape();
