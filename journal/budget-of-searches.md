@@ -22,7 +22,7 @@ The series that was to give three honest runs of each game lost its output, and 
 | `Score 7 6 32`, a liar from its tenth second | | 22.5, 35.7, 40.6 | median 1.3 over 27.5 | 1.3, not shown | The slowest liar went unseen for 10 s, as only 3% of answers are audited, and the guess made 2,500 million visits. In two runs more than one hand was sent away |
 | The same, with the captain killed after 13 s | | 23.8, 24.7, 31.0 | 0.9 to 1.1 | 1.3, met | A new term began within 1.5 s |
 
-**What to do next** is to lend seats as eagerly as needed tasks, and to keep them when the captain changes. Those two cost the large grid four fifths of its cores.
+Since these runs, [seats fill at once and stay when the captain changes](teams.md#filling-the-seats), and [contradictions find a late liar](teams.md#contradictions-find-a-late-liar).
 
 ## Why a team visits twice as much
 

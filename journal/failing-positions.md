@@ -36,3 +36,10 @@ A proof's leaves include positions that one thread never visits. If one of them 
 The conference after a proof now runs whatever became of it, and goes on alone after a failure. The test puts that failure in place of a step. No real process was run out of memory.
 
 A narrower case is left. A probe with a cold table may visit a position that one thread's table spares it. Mending that needs a way to find the position that killed a worker.
+
+A game of seven positions shows it. The root's moves are P and a leaf worth 2, P's are Q and a leaf worth 0, and Q's are a leaf worth 1 and a position that fills the heap.
+`quarry run` gives 2, since its first probe has bounded P. With a bound at the root that makes it begin at the second probe, as a cold worker does, it runs out of memory. This was not run on a grid.
+
+An ordinary task's last try runs without its subtree, so `any` can pass over the one task that is to blame. A probe's last try ignores that cut. Having it spawn its moves was rejected on paper.
+No table can remember a position that kills its worker, so each line to it would cost a dead worker at every ply. A game with a cycle, or with many such positions, would then never end, where it now fails after six minutes.
+A cap on those tries would bound that, and leave the case open. The whole cure is to learn the position from the dying worker, certify that it kills, and let later probes take it as one that throws.

@@ -61,12 +61,66 @@ The late liar misses the aim. An audit believes other hands' claims, so it can b
 Since these runs a claim that contradicts an earlier one is not passed on, and each hand's first answers are audited again in each term. **Neither change has been timed.**
 A liar that aims its claims at other hands' positions can still use up the terms, and so force the private search.
 
+### Contradictions find a late liar
+
+Audits are few, and run on one core. But a liar's claims soon contradict true ones, and the captain was already comparing them. In a log of five runs nearly every contradiction had the liar on one side.
+So a member whose claims have contradicted those of three members now leaves at once. That costs an honest team nothing, and needs no more of the captain in a large team.
+
+These are runs of `Score 6 6 3` on 16 threads of one busy process. One hand turns its claims round from its 41st report on, and four more begin at their own times. Every run ended.
+
+| | Audits alone | With contradictions |
+|---|---|---|
+| One liar: its false reports until its last brief | 10, 11, 28, 40, 55 | 0, 1, 1, 2, 4, 6 |
+| Proofs that failed | in 3 runs of 5 | in none of 6 |
+| Five liars: terms, of the 12 allowed | 12 or more in all four runs | 6, 6, 8, 9 |
+| Searches that went on alone | 2 of 4 | 0 of 4 |
+| Honest hands sent away, in a run | 1 to 3 | 0 or 1 |
+
+The count of opponents outlives a term, so three liars who frame honest hands are gone after three of them. A liar that lies seldom, or only where nobody else looks, is still left to audits and the proof.
+
+## Filling the seats
+
+On 256 real cores a team had 55. The simulator, given a team's graphs, showed the same, and three causes.
+
+1. Seats are speculative, so their lender invited one thief at a time and gave it one seat. That thief then waited up to a second before it asked for its next core.
+2. A seat has spawned, so it was due a hand-over after two seconds. Idle cores got those before free seats.
+3. A seat's task named its captain, so each hand-over of the game cancelled all seats. Idle cores bring hand-overs on, so a thin team stayed thin.
+
+The table has the cores that serve the captain, as a mean over 48 simulated seconds from the submission, on three seeds. A team has 255 seats. The commit "Fill a game's seats at once" has the change, and `TeamSeatsTest` the model.
+
+| Peers and their cores | Before | Now | Captains, before and now |
+|---|---|---|---|
+| 64 of 4 | 45 to 52 | 247, and full after 3.6 s | 6; 1 |
+| 32 of 8 | 46 to 52 | 248 | 6; 1 |
+| 256 of 1 | 23 to 27 | 234 to 236, and full after 8 s | 6; 1 |
+| 128 of 4 | 37 to 41 | 239 to 240 | 6; 7 |
+| 64 of 4, with the captain lost at half time | 43 to 52 | 241 to 242 | 7; 2 |
+
+With one invitation at a time and all else as now, two of the test's three grids had 218 and 57 cores when they should be full. With no rule that a seat runs last, a hand that succeeded a lost captain led only half of the time.
+Beside another researcher's large job on 64 cores, a team had 27 or 33, by who came first.
+
+- **Rejected: seats as needed tasks.** A core in a team does half the good that it would in another job, and the job's other games would lose cores too. So a thief still idles for a moment first.
+- **Rejected: no hand-over of a captain who works.** Nobody can tell that it does, and hand-overs are what bounds a lying one.
+- **A hand learns of its new captain only at its next step.** Its last reports reach the old one too late, which would cost it its term. So it keeps the claims that no brief has confirmed, and tells them again.
+  On five real peers with four seats, a hand kept its term in three hand-overs of four. The machine was crowded, and the fourth was not traced.
+
+## Two more games
+
+`Boxes` and `Clobber` in `benchmarks/games` were written afterwards from the manual, and nothing was tuned on them. Each ran on six real peers under `lab team`, and was compared with a plain Java solver that shares no code with it.
+The machine was too crowded for times.
+
+| Job | Fault | Value, as in plain Java |
+|---|---|---|
+| `Boxes 3 3` | a liar; the captain killed; both | -3 each time |
+| `Clobber 2 12` | the captain killed, and then a liar | -1, with the same move |
+| `Clobber 2 11`, `Clobber 3 7` | none, as they ended first | 1, with the same moves |
+
 ## What is left to try
 
 1. **Blame by colour.** Give each entry a bit for each hand that it rests on. An audit that fails then names its suspects, and a lie voids only the entries with the liar's bit.
 2. **A proof whose first walk is free.** Send each leaf to its finder, whose table holds it, if small results were kept as proved ones. That would halve a proof, and needs a way to lend a task to one peer.
 3. **Plans in levels,** so that neither one core nor one cut limits them. That would help Domineering, and searches of over some tens of core-hours.
-4. **Teams of teams,** for more than 64 cores. Nothing has run on more than 16, or across sites.
+4. **Teams of teams,** for more than 64 cores. One captain's core and line serve all hands.
 
 ## Wrong guesses
 
