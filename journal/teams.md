@@ -94,7 +94,7 @@ The table has the cores that serve the captain, as a mean over 48 simulated seco
 | 32 of 8 | 46 to 52 | 248 | 6; 1 |
 | 256 of 1 | 23 to 27 | 234 to 236, and full after 8 s | 6; 1 |
 | 128 of 4 | 37 to 41 | 239 to 240 | 6; 7 |
-| 64 of 4, with the captain lost at half time | 43 to 52 | 241 to 242 | 7; 2 |
+| 64 of 4, with the captain lost at half time | 43 to 52 | 241 to 242 | 6 or 7; 2 |
 
 With one invitation at a time and all else as now, two of the test's three grids had 218 and 57 cores when they should be full. With no rule that a seat runs last, a hand that succeeded a lost captain led only half of the time.
 Beside another researcher's large job on 64 cores, a team had 27 or 33, by who came first.
