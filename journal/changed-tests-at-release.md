@@ -16,7 +16,7 @@ Verdicts come from reading, unless a row gives a figure. Nobody else has read it
 
 | Test | Now | Today's figure |
 |---|---|---|
-| `FewStartsTest` | The limit of 64 starts is back, **as an expected failure**, beside that of 80. The easing had also shortened a start from 1 s to 0.6 s, so both are tried | 55 to 75 starts in four worlds. The first form of the test passes, by one start or none |
+| `FewStartsTest` | The limit of 64 starts is back, **as an expected failure**, beside that of 80. The easing had also shortened a start from 1 s to 0.6 s, so both are tried | 55 to 75 starts in four worlds. The first form of the test passes on its seed |
 | `DeckTest` | `DrawsTest` now has a liar who claims 64 cores. It must get under twice its share of verdicts, and an even share is **an expected failure**. Only `DeckTest` holds the cap of four | 1.6 times its share |
 | `SimProcess` | `FairSharesTest` has two cases in which peers tick as real ones do. The one that had failed passes, and another is **an expected failure** | 0.79 of a share, for 0.8 |
 | `boundary.txt` | The scratch data without names is **an expected failure** in `ToolchainTest` | It fails at its line, by design |
