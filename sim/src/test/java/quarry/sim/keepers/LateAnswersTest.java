@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Submitted;
 import quarry.wire.Message;
 
@@ -20,6 +22,27 @@ class LateAnswersTest {
   void twoKeepersHaveTheInputsAndGiveNoReceipt(int mebibytes) {
     withholdReceipts(bench.stations.subList(6, 8));
     assertThat(msUntilNoAnswer(mebibytes)).isLessThan(9_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one keeper's word stops the clock",
+      withExceptions = AssertionError.class)
+  void oneOfThemLiesThatItIsCopying() {
+    withholdReceipts(bench.stations.subList(6, 8));
+    bench
+        .stations
+        .get(7)
+        .machine
+        .wrap(env ->
+            env.withNetwork((to, message) -> {
+              Message.Builder told = message.toBuilder();
+              if (message.getKeepers().hasTell()) {
+                told.getKeepersBuilder().getTellBuilder().clearHasFiles();
+              }
+              env.network().send(to, told.build());
+            }));
+    assertThat(msUntilNoAnswer(2)).isLessThan(9_000);
   }
 
   @ParameterizedTest
