@@ -1,0 +1,19 @@
+# Hundreds of jobs do not end on starved keepers
+
+**How it showed.** `crowded` saves 350 tiny jobs on twelve paused peers, and destroys two pairs. On cores that a grid of 70 peers and a simulator were also using, 331 of the jobs had no end four minutes after the pause.
+Their work was done, and `status` said that one to three of eight keepers answered in time. No keeper had lost a job. With eight cores to itself the scenario passed, but took 76 of its 90 s, and the peers used 6.7 cores and sent about 180,000 messages each.
+
+**Found by** `audit.promises`, seed 5971 at cc9cdad7. The simulator shows it too. Twelve peers keep about 250 jobs and lose two pairs 30 s apart. Their cores come back after 60 s, and messages and signatures cost a multiple of `Costs.MEASURED`.
+
+| Costs | With no client | With a client that follows every job |
+|---|---|---|
+| 1 | all end within 15 s of the cores' return | all end within 75 s |
+| 2 | about half of the seats are still taken after 180 s | nearly all are |
+| 4 | as many seats are taken after 180 s as at the start | nearly all are |
+
+**Cause.** [The earlier fix](crowd-of-jobs.md) gave each kind of repeat a fixed rate. Together those rates need most of a core, so on a slower thread the repeats crowd out the votes.
+The largest are the seats' questions, the search for each root's holder, and the questions about ends that a peer asks when a lag of 3 s looks like a sleep.
+
+**What was tried.** Asking one keeper about each end, in place of all, removed the last kind. At twice the costs, all but 52 seats were then free after 105 s. Those 52 were not traced. At four times it changed nothing, since the other repeats filled the room. It was not kept.
+
+**State.** Open. The repeats need one budget that follows the answers, in place of a rate for each.
