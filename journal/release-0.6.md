@@ -72,7 +72,7 @@ The command's time includes its export and `verify`. HTTP and Python include `qu
 
 ## Files as people save them
 
-The tool `variants` wrote each sample again in other encodings, line endings and layouts. This was at cc9cdad7.
+The tool `variants` wrote each sample again with other line endings, spellings and layouts. This was at cc9cdad7.
 
 | Sample | Variants | Result |
 |---|---|---|
@@ -80,6 +80,8 @@ The tool `variants` wrote each sample again in other encodings, line endings and
 | A roster | 65 | None was misread. Seventeen were refused with their cause, among them `6.4E+01` machines |
 | An input, read with `Inputs.lines` and `text` | 54 | The job got other lines only where the text itself was changed |
 | Sources in Java, Python, C and Rust | 23 each | Only broken sources and the endings `.JAVA`, `.PY` and `.RS` were refused |
+
+At f7edc9ff the table, the roster, the input and the sources in Java and Python were also saved with a byte order mark, as UTF-16 and as Windows-1252. Each was read right or refused.
 
 ## Other cases
 
