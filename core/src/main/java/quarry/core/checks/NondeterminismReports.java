@@ -3,7 +3,6 @@ package quarry.core.checks;
 import java.util.List;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
-import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
@@ -58,15 +57,6 @@ final class NondeterminismReports {
 
   static List<Member> likelyKeepers(Members members, Job job) {
     return members.surest(Job.keepersKey(job.id().a()), LIKELY_KEEPERS);
-  }
-
-  /**
-   * For what any host may have to say. In a large grid each costs a new link at one of the few
-   * machines that keep all jobs, so the other keepers must ask these.
-   */
-  static List<PeerId> firstKeepers(Members members, Job job) {
-    int count = members.mayOmitPeers() ? 2 * job.collusion() + 2 : LIKELY_KEEPERS;
-    return likelyKeepers(members, job).stream().limit(count).map(Member::peer).toList();
   }
 
   /** The fewest signers that each of two answers needs. */

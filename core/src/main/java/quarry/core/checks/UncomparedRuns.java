@@ -10,6 +10,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -23,6 +24,9 @@ import quarry.wire.SpecimenMessage;
  */
 final class UncomparedRuns {
   private static final int REMEMBERED = 64;
+
+  /** If every peer has a late check at once, as in a cut. Each is mostly a new link at a keeper. */
+  private static final int NOTICES_PER_GRID = 40_000;
 
   private final Env env;
   private final Members members;
@@ -38,6 +42,11 @@ final class UncomparedRuns {
     this.members = members;
   }
 
+  /** A few machines keep all jobs, so a large grid tells fewer. The others ask them at the end. */
+  static int keepersTold(int peers, int collusion) {
+    return Math.max(2 * collusion + 2, NOTICES_PER_GRID / Math.max(1, peers));
+  }
+
   void tellKeepers(Job job, PendingClaim run) {
     // A dissent has told them already.
     if (!run.isOpen()
@@ -46,7 +55,11 @@ final class UncomparedRuns {
         || Collections.frequency(told.values(), job.id()) >= DissentingVotes.MAX_PER_MEMBER) {
       return;
     }
-    List<PeerId> keepers = NondeterminismReports.firstKeepers(members, job);
+    List<PeerId> keepers =
+        NondeterminismReports.likelyKeepers(members, job).stream()
+            .limit(keepersTold(members.size(), job.collusion()))
+            .map(Member::peer)
+            .toList();
     SpecimenMessage.Builder notice = noticeOf(job, run);
     keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
     told.put(run, job.id());

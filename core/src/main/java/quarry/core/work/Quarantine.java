@@ -103,7 +103,9 @@ final class Quarantine {
     keepers.get().stream().filter(it -> !it.equals(env.self().peer())).forEach(unheardKeepers::add);
   }
 
-  /** In a large grid a host tells only 2f + 2 keepers of a late check, and f of those may lie. */
+  /**
+   * In a large grid a host may tell only 2f + 2 keepers of a late check, and f of those may lie.
+   */
   private boolean mayLackANotice() {
     return members.mayOmitPeers() && unheardKeepers.size() > job.collusion();
   }

@@ -26,13 +26,13 @@ class LateChecksOfLargeGridsTest {
   private final Set<Machine> pursuers = new HashSet<>();
 
   @Test
-  void fourKeepersAreToldAndAQuorumWaitsThoughOnlyOneHasHeard() {
+  void aQuorumWaitsThoughOnlyOneKeeperHasHeard() {
     Order order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 16, 3_000), 1);
     grid.world().runFor(2_000);
     grid.world().network().filter(this::passes);
 
     assertThat(grid.world().runUntil(order::isClosed, 120_000)).isTrue();
-    assertThat(told).hasSize(4);
+    assertThat(told).hasSize(16);
     assertThat(pursuers).hasSizeGreaterThanOrEqualTo(5);
   }
 
