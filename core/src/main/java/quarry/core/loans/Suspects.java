@@ -51,7 +51,9 @@ public final class Suspects {
     long nowMs = env.clock().nowMs();
     long owner = eligibility.ownerOf(peer);
     long leftMs = leftMs(owner);
-    long termMs = 1000L * Timings.SUSPECT_S + (barred && bars(peer) ? leftMs : 0);
+    Name known = names.get(owner);
+    boolean isOwnBar = known != null && known.barred() && !known.heard();
+    long termMs = 1000L * Timings.SUSPECT_S + (barred && isOwnBar ? leftMs : 0);
     long untilMs = nowMs + Math.clamp(termMs, leftMs, 1000L * Timings.LONGEST_BAR_S);
     names.putFirst(owner, new Name(untilMs, barred || bars(peer), false));
     hasNews = true;
@@ -64,15 +66,13 @@ public final class Suspects {
     told.stream().limit(MAX_NAMES).forEach(this::hear);
   }
 
+  /** A longer bar lasts here only while a peer that has seen it for itself keeps telling of it. */
   private void hear(LoanMessage.Suspect suspect) {
+    long leftMs = 1000L * Math.clamp(suspect.getLeftS(), 0, Timings.SUSPECT_S);
     boolean barred = suspect.getBarred();
-    long leftMs =
-        1000L
-            * Math.clamp(suspect.getLeftS(), 0, barred ? Timings.LONGEST_BAR_S : Timings.SUSPECT_S);
     Name known = names.get(suspect.getOwner());
-    boolean isNews = known == null || (barred && !known.barred());
-    if (leftMs > 0 && isNews && ((known != null && known.heard()) || makeRoom(barred))) {
-      hasNews = true;
+    if (leftMs > 0 && (known == null ? makeRoom(barred) : known.heard() && barred)) {
+      hasNews |= known == null;
       long untilMs = env.clock().nowMs() + Math.max(leftMs, leftMs(suspect.getOwner()));
       names.put(suspect.getOwner(), new Name(untilMs, barred, true));
     }

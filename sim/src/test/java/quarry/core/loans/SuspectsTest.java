@@ -22,10 +22,27 @@ class SuspectsTest {
 
   @Test
   void aLiarWhoWasOnlyDoubtedIsBarredButCannotShortenItsTime() {
-    suspects.add(script.id(1), false);
-    suspects.hear(List.of(name(1, true, 1)));
+    suspects.hear(List.of(name(1, false, Timings.SUSPECT_S), name(1, true, 1)));
 
     assertThat(suspects.toTell()).containsExactly(name(1, true, Timings.SUSPECT_S));
+  }
+
+  @Test
+  void hearsayNeverReplacesWhatThisPeerHasSeen() {
+    suspects.add(script.id(1), false);
+    suspects.hear(List.of(name(1, true, 1)));
+    suspects.forgetHeard();
+
+    assertThat(suspects.doubts(script.id(1))).isTrue();
+  }
+
+  @Test
+  void aHeardBarLastsTwoMinutesFromItsLatestTelling() {
+    for (int i = 0; i < 2; i++) {
+      script.grid.world().runFor(100_000);
+      suspects.hear(List.of(name(1, true, Integer.MAX_VALUE)));
+      assertThat(suspects.toTell()).containsExactly(name(1, true, Timings.SUSPECT_S));
+    }
   }
 
   @Test
@@ -34,12 +51,9 @@ class SuspectsTest {
       suspects.add(script.id(1), true);
       suspects.add(script.id(2), false);
     }
-    Suspects other = new Suspects(script.env, script.standing);
-    other.hear(suspects.toTell());
 
     assertThat(suspects.toTell())
         .containsExactly(name(2, false, Timings.SUSPECT_S), name(1, true, 3 * Timings.SUSPECT_S));
-    assertThat(other.toTell()).containsExactly(name(1, true, 3 * Timings.SUSPECT_S));
   }
 
   @Test
