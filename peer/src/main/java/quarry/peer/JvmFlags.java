@@ -49,8 +49,8 @@ public final class JvmFlags {
         "-XX:MinHeapFreeRatio=40",
         "-XX:MaxHeapFreeRatio=45",
         "-XX:MarkSweepDeadRatio=0",
-        // Reading a value that is nested 400 deep takes a good part of half this.
-        "-Xss1m",
+        // Compiled, the reader of a value that is nested 400 deep needs over 512 KiB.
+        "-Xss2m",
         "-XX:+UseCompactObjectHeaders",
         "-XX:-UsePerfData",
         // Moved to a random address, the class archive would be 60 MB of private memory.
@@ -60,7 +60,8 @@ public final class JvmFlags {
         "-XX:CICompilerCount=1",
         // Most of a peer's code runs a few times a second, and would stay interpreted for minutes.
         "-XX:CompileThresholdScaling=0.1",
-        "-XX:C1MaxInlineSize=10",
+        // In the usual 48 MB, each few MB of new code set off a full collection.
+        "-XX:ReservedCodeCacheSize=200m",
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
