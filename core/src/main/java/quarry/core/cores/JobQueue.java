@@ -87,14 +87,7 @@ public final class JobQueue {
    * that follows a hundred large ones would wait until each had had as much as it needs.
    */
   long servedMicros() {
-    return isFresh() ? attainedMicros / LATEST_FACTOR : turnMicros();
-  }
-
-  public boolean isNarrow;
-  private static final int NARROW = Integer.getInteger("narrow", 1);
-
-  public long turnMicros() {
-    return isNarrow && attainedMicros > 3_000_000 ? 3_000_000 + (attainedMicros - 3_000_000) / NARROW : attainedMicros;
+    return isFresh() ? attainedMicros / LATEST_FACTOR : attainedMicros;
   }
 
   boolean isFresh() {

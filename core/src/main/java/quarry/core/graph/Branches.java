@@ -82,7 +82,6 @@ final class Branches implements Join.Listener {
   private @Nullable TaskIds earlierIds;
   private Set<ByteString> earlierBodies = Set.of();
 
-  private static final boolean STRICT = Boolean.getBoolean("strict");
   private final Graph graph;
   private final @Nullable Edge[] edges;
 
@@ -372,7 +371,7 @@ final class Branches implements Join.Listener {
       Vertex.Kind kind = graph.getVertices(v).getKind();
       boolean search = kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST;
       int open = kind == Vertex.Kind.FIRST ? FIRST_INPUTS_AT_ONCE : inputs.size();
-      if ((kind == Vertex.Kind.ANY && STRICT) || (search && !inputs.isEmpty() && join.outcome(inputs.getFirst()) == null)) {
+      if (search && !inputs.isEmpty() && join.outcome(inputs.getFirst()) == null) {
         open = 1;
       }
       for (int i = 0; i < inputs.size() && open > 0; i++) {

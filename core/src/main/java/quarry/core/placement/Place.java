@@ -203,7 +203,7 @@ final class Place implements QueuedStep.Errand {
     }
     boolean movable = isMovable();
     if (movable) {
-      placement.shelf.addReady(this, isSpeculative());
+      placement.shelf.addReady(this, node.isSpeculative());
     }
     if (!unread.isEmpty()) {
       placement.recovery.readSoon(this);
@@ -213,7 +213,7 @@ final class Place implements QueuedStep.Errand {
     } else if (movable && !wasOutrun && jobContext.services().isOutrun().test(jobContext.job())) {
       wasOutrun = true;
       timer = jobContext.env().clock().after(1, this::makeReady);
-    } else if (!movable || !isSpeculative() || placement.trials.has(this)) {
+    } else if (!movable || !node.isSpeculative() || placement.trials.has(this)) {
       if (keptMs() > 0) {
         timer = jobContext.env().clock().after(keptMs(), this::makeReady);
       }
@@ -232,15 +232,6 @@ final class Place implements QueuedStep.Errand {
               this);
       jobContext.services().scheduler().queue(queuedStep);
     }
-  }
-
-  /** Whether an elder sibling may make it needless: its own, or that of the task it came from. */
-  boolean isSpeculative() {
-    return node.isSpeculative() || isPartOfSpeculativeTrial();
-  }
-
-  boolean isPartOfSpeculativeTrial() {
-    return queuedAs != node && !queuedAs.isDropped() && queuedAs.isSpeculative();
   }
 
   boolean isQueued() {
@@ -333,7 +324,7 @@ final class Place implements QueuedStep.Errand {
   }
 
   boolean isLentAhead() {
-    return state == State.LENT && node.outcome() == null && isSpeculative();
+    return state == State.LENT && node.outcome() == null && node.isSpeculative();
   }
 
   /** Holds a task that this machine could not finish. */

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cores.Standoffs;
 import quarry.core.facts.Certified;
@@ -336,7 +335,7 @@ public final class Placement implements Placer {
       jobContext.env().clock().after(1, () -> widening = false);
     }
     if (graph.search().isExhaustive()) {
-      shelf.speculative().forEach(place -> promote(place, graph::promote));
+      shelf.speculative().forEach(place -> graph.promote(place.node));
     }
   }
 
@@ -355,8 +354,6 @@ public final class Placement implements Placer {
     taskOrder.tick(running);
     tiler.tick();
     trials.tick(places.values(), jobContext.nowMs());
-    // The graph tells only of a node's own elders, and not of those of the trial that spawned it.
-    shelf.speculative().stream().filter(it -> !it.isSpeculative()).forEach(Place::makeReady);
     boolean newSuspects = jobContext.suspects().tick();
     long nowMs = jobContext.nowMs();
     for (Place place : List.copyOf(places.values())) {
@@ -587,15 +584,8 @@ public final class Placement implements Placer {
         .clock()
         .after(Math.max(1, dueMs - jobContext.nowMs()), () -> isSpeculationTimed = false);
     if (jobContext.nowMs() >= dueMs) {
-      shelf.speculative().stream().limit(idle).forEach(place -> promote(place, graph::runAhead));
+      shelf.speculative().stream().limit(idle).forEach(place -> graph.runAhead(place.node));
     }
-  }
-
-  private void promote(Place place, Consumer<Node> how) {
-    if (place.isPartOfSpeculativeTrial()) {
-      graph.promote(place.queuedAs);
-    }
-    how.accept(place.node);
   }
 
   private void queueChildrenAs(Place trial) {

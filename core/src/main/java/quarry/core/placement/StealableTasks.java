@@ -33,7 +33,6 @@ final class StealableTasks implements Offering {
   /** Tasks far to the right of a leftmost answer are seldom needed. Only idle cores get more. */
   private static final int MAX_LENT_AHEAD = 8;
 
-  private static final boolean NOBUSY = Boolean.getBoolean("nobusy");
   private static final int MAX_TILE_HOLDERS = 256;
 
   private final Locality locality = new Locality();
@@ -76,9 +75,6 @@ final class StealableTasks implements Offering {
 
   void addReady(Place place, boolean isSpeculative) {
     (isSpeculative ? speculative : ready).add(place);
-    if (isSpeculative && !place.node.task().getSeat() && !search.isLeftToRight()) {
-      jobQueue.isNarrow = true;
-    }
     if (isSpeculative && place.node.task().getSeat()) {
       seats.add(place);
     }
@@ -170,7 +166,7 @@ final class StealableTasks implements Offering {
   public boolean lendToBusyCore(Identity thief) {
     lentAhead.removeIf(place -> !place.isLentAhead());
     return lendNeeded(thief, true)
-        || ((!NOBUSY || search.isLeftToRight() || !seats.isEmpty()) && lentAhead.size() < MAX_LENT_AHEAD && lendFrom(speculative.descendingSet(), thief));
+        || (lentAhead.size() < MAX_LENT_AHEAD && lendFrom(speculative.descendingSet(), thief));
   }
 
   /**

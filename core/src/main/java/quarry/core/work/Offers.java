@@ -188,6 +188,6 @@ final class Offers implements Workload {
   }
 
   private static Demand demandOf(JobQueue jobQueue) {
-    return new Demand(jobQueue.job(), jobQueue.turnMicros());
+    return new Demand(jobQueue.job(), jobQueue.attainedMicros());
   }
 }
