@@ -6,14 +6,12 @@ A ROW is a name or a pattern, such as 'sim-*'.
 
 import argparse
 import json
-import os
 import re
 import shlex
 import subprocess
 import sys
-import time
 import tomllib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from fnmatch import fnmatch
 from pathlib import Path
@@ -22,6 +20,7 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 PLACEHOLDER = re.compile(r"\{([^:{}]+):([^{}]*)\}")
+RELEASE = re.compile(r"benchmarks/released \S+")
 BLOCK = re.compile(r"(<!-- figures: (\S+) -->\n).*?(<!-- end -->)", re.DOTALL)
 
 
@@ -35,6 +34,10 @@ class Row:
     headline: str = ""
     repeats: int = 1
     minutes: float = 1
+
+    def paths(self) -> list[str]:
+        named = PLACEHOLDER.findall(" ".join([*self.cells, self.headline]))
+        return list(dict.fromkeys(path for path, _ in named))
 
 
 def load() -> tuple[dict[str, list[str]], list[Row]]:
@@ -58,22 +61,46 @@ def shell(command: str) -> subprocess.CompletedProcess[str]:
 
 def measure(command: str) -> dict[str, Any]:
     """One run. Each line of its output is JSON, and several lines make a list."""
-    commit = shell("git rev-parse --short HEAD").stdout.strip() + ("+" if is_changed() else "")
-    start = time.monotonic()
+    commit = commit_here()
     done = shell(command)
     lines = [json.loads(line) for line in done.stdout.splitlines() if line.startswith("{")]
     return {
         "command": command,
         "commit": commit,
-        "cores": len(os.sched_getaffinity(0)),
-        "took_s": round(time.monotonic() - start),
         "status": done.returncode,
         "report": lines[0] if len(lines) == 1 else lines,
     }
 
 
-def is_changed() -> bool:
-    return bool(shell("git status --porcelain -- . ':!*.md' ':!benchmarks/results'").stdout)
+def commit_here() -> str:
+    """With a + if the checkout has changes."""
+    if not (ROOT / ".git").exists():
+        return "unknown"
+    changes = shell("git status --porcelain -- . ':!*.md' ':!benchmarks/results'").stdout
+    return shell("git rev-parse --short=8 HEAD").stdout.strip() + ("+" if changes else "")
+
+
+def line_of(row: Row, run: dict[str, Any]) -> str:
+    """A run as one short line for `add`: its row, its status and the figures that the row names."""
+    figures = []
+    for path in row.paths():
+        try:
+            figures.append(look_up(run["report"], path))
+        except (LookupError, TypeError):
+            figures.append(None)
+    return json.dumps([row.name, run["status"], *figures], separators=(",", ":"))
+
+
+def add(lines: Iterable[str], commit: str, results: Path) -> None:
+    """Keeps runs that were printed elsewhere, in place of their rows' earlier ones."""
+    rows = {row.name: row for row in load()[1]}
+    runs: dict[str, list[dict[str, Any]]] = {}
+    for name, status, *figures in map(json.loads, lines):
+        report = dict(zip(rows[name].paths(), figures, strict=True))
+        run = {"command": rows[name].command, "commit": commit, "status": status, "report": report}
+        runs.setdefault(name, []).append(run)
+    for name, each in runs.items():
+        keep(results, rows[name], each)
 
 
 def keep(results: Path, row: Row, runs: list[dict[str, Any]]) -> None:
@@ -88,6 +115,8 @@ def runs_of(results: Path, row: Row) -> list[dict[str, Any]]:
 
 
 def look_up(report: Any, path: str) -> Any:
+    if path in report:
+        return report[path]
     for key in path.split("."):
         if key == "max" and isinstance(report, list):
             report = max(report)
@@ -101,7 +130,8 @@ def fill(cell: str, reports: list[Any]) -> str:
 
     def spread(match: re.Match[str]) -> str:
         values = [look_up(report, match[1]) for report in reports]
-        values.sort(key=lambda value: float(str(value).lstrip("<>")))  # A METG may be ">64".
+        # A METG may be ">64".
+        values.sort(key=lambda it: float(it.lstrip("<>") if isinstance(it, str) else it))
         least, most = format(values[0], match[2]), format(values[-1], match[2])
         return least if least == most else f"{least} to {most}"
 
@@ -128,7 +158,9 @@ def table(heading: list[str], rows: list[Row], results: Path) -> str:
     """Empty if none of the rows has been measured."""
     runs = [runs_of(results, row) for row in rows]
     commits = sorted({f"`{run['commit']}`" for each in runs for run in each})
-    lines = [heading, ["---"] * len(heading), *map(cells_of, rows, runs)]
+    cells = [cell for each in map(cells_of, rows, runs) for cell in each]
+    body = [cells[at : at + len(heading)] for at in range(0, len(cells), len(heading))]
+    lines = [heading, ["---"] * len(heading), *body]
     text = "".join(f"| {' | '.join(line)} |\n" for line in lines)
     return f"{text}\nMeasured at {' and '.join(commits)}.\n" if commits else ""
 
@@ -163,8 +195,8 @@ def run_here(rows: list[Row], repeats: int | None, results: Path) -> bool:
     """Round by round, so that rows which are compared take turns."""
     # Builds need the network, which isolated.sh takes away.
     shell("./quarry --version").check_returncode()
-    if any("benchmarks/released" in row.command for row in rows):
-        shell("benchmarks/released --version").check_returncode()
+    for release in {it for row in rows for it in RELEASE.findall(row.command)}:
+        shell(f"{release} --version").check_returncode()
     runs: dict[str, list[dict[str, Any]]] = {row.name: [] for row in rows}
     for turn in range(repeats or max(row.repeats for row in rows)):
         for row in rows:
@@ -172,6 +204,7 @@ def run_here(rows: list[Row], repeats: int | None, results: Path) -> bool:
                 print(f"{row.name}, run {turn + 1}: {row.command}", file=sys.stderr)
                 runs[row.name].append(measure(row.command))
                 keep(results, row, runs[row.name])
+                print(line_of(row, runs[row.name][-1]), flush=True)
     return all(run["status"] == 0 for each in runs.values() for run in each)
 
 
@@ -189,7 +222,9 @@ def parser() -> argparse.ArgumentParser:
     merge = verbs.add_parser("merge", help="judge and keep such a row's records")
     merge.add_argument("row", metavar="ROW")
     merge.add_argument("folders", nargs="+", type=Path, metavar="FOLDER")
-    verbs.add_parser("write", help="write the tables from the kept results; run and merge do too")
+    printed = verbs.add_parser("add", help="keep the lines that `run` printed, from standard input")
+    printed.add_argument("commit", metavar="COMMIT", help="the one that was measured")
+    verbs.add_parser("write", help="write the tables from the kept results; the others do too")
     return main
 
 
@@ -205,6 +240,8 @@ def main() -> int:
     elif options.verb == "run":
         chosen = choose([row for row in rows if row.command], options.rows)
         ok = run_here(chosen, options.repeats, options.results)
+    elif options.verb == "add":
+        add(sys.stdin, options.commit, options.results)
     elif options.verb != "write":
         row = choose([row for row in rows if row.share], [options.row])[0]
         if options.verb == "node":

@@ -29,6 +29,14 @@ class FiguresTest(unittest.TestCase):
         self.assertIn("1 of 2 runs failed", page)
         self.assertNotIn("work resumes", page)
 
+    def test_printed_runs_give_the_same_table_elsewhere(self) -> None:
+        row = self.rows["sim-overload"]
+        run = figures.measure("""echo '{"refused": 7, "jobs": 9, "answer_s": {"max": 0.61}}'""")
+        figures.add([figures.line_of(row, run)], "abc", self.folder)
+        added = figures.runs_of(self.folder, row)
+        self.assertEqual(figures.cells_of(row, added), figures.cells_of(row, [run]))
+        self.assertEqual(added[0]["commit"], "abc")
+
     def test_a_table_with_no_results_stays(self) -> None:
         self.assertIn("\nold\n", self.page_after())
 
@@ -37,4 +45,4 @@ class FiguresTest(unittest.TestCase):
         docs = "".join(page.read_text() for page in (figures.ROOT / "docs").glob("*.md"))
         self.assertCountEqual([match[2] for match in figures.BLOCK.finditer(docs)], headings)
         for row in self.rows.values():
-            self.assertEqual(len(row.cells), len(headings[row.table]), row.name)
+            self.assertEqual(len(row.cells) % len(headings[row.table]), 0, row.name)
