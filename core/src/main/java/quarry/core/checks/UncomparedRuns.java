@@ -25,9 +25,6 @@ import quarry.wire.SpecimenMessage;
 final class UncomparedRuns {
   private static final int REMEMBERED = 64;
 
-  /** If every peer has a late check at once, as in a cut. Each is mostly a new link at a keeper. */
-  private static final int NOTICES_PER_GRID = 40_000;
-
   private final Env env;
   private final Members members;
 
@@ -42,11 +39,6 @@ final class UncomparedRuns {
     this.members = members;
   }
 
-  /** A few machines keep all jobs, so a large grid tells fewer. The others ask them at the end. */
-  static int keepersTold(int peers, int collusion) {
-    return Math.max(2 * collusion + 2, NOTICES_PER_GRID / Math.max(1, peers));
-  }
-
   void tellKeepers(Job job, PendingClaim run) {
     // A dissent has told them already.
     if (!run.isOpen()
@@ -56,10 +48,7 @@ final class UncomparedRuns {
       return;
     }
     List<PeerId> keepers =
-        NondeterminismReports.likelyKeepers(members, job).stream()
-            .limit(keepersTold(members.size(), job.collusion()))
-            .map(Member::peer)
-            .toList();
+        NondeterminismReports.likelyKeepers(members, job).stream().map(Member::peer).toList();
     SpecimenMessage.Builder notice = noticeOf(job, run);
     keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
     told.put(run, job.id());

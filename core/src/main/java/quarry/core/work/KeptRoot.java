@@ -129,15 +129,7 @@ final class KeptRoot implements LendableTask, Offering {
     jobQueue = services.scheduler().open(job);
     discords = new NondeterminismTally(env, services.standing().members(), job);
     quarantine =
-        new Quarantine(
-            env,
-            services.standing().members(),
-            job,
-            selfTest,
-            provenance,
-            disputes,
-            () -> committee,
-            this::released);
+        new Quarantine(env, job, selfTest, provenance, disputes, () -> committee, this::released);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     costs = new RootCosts(env.clock().nowMs());

@@ -15,7 +15,6 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Members;
 import quarry.core.work.RollCall.Held;
 import quarry.model.Hash;
 import quarry.wire.AuditNotice;
@@ -52,7 +51,6 @@ final class Quarantine {
   private record Audit(PeerId sender, long number) {}
 
   private final Env env;
-  private final Members members;
   private final Job job;
   private final Provenance provenance;
   private final Supplier<List<PeerId>> keepers;
@@ -65,7 +63,6 @@ final class Quarantine {
   private final List<PeerId> unheardKeepers = new ArrayList<>(0);
 
   private @Nullable Hold hold;
-  private boolean isAwaitingKeepers;
   private boolean isCallingRoll;
 
   private Clock.Timer timer = () -> {};
@@ -73,7 +70,6 @@ final class Quarantine {
   /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
   Quarantine(
       Env env,
-      Members members,
       Job job,
       SelfTest selfTest,
       Provenance provenance,
@@ -81,7 +77,6 @@ final class Quarantine {
       Supplier<List<PeerId>> keepers,
       Runnable over) {
     this.env = env;
-    this.members = members;
     this.job = job;
     this.provenance = provenance;
     this.keepers = keepers;
@@ -93,21 +88,9 @@ final class Quarantine {
 
   /** This keeper is new to the job or has restarted, and those who know more may go next. */
   void catchUp() {
-    markAllUnheard();
+    keepers.get().stream().filter(it -> !it.equals(env.self().peer())).forEach(unheardKeepers::add);
     askForDisputes();
     rollCall.catchUp();
-  }
-
-  private void markAllUnheard() {
-    unheardKeepers.clear();
-    keepers.get().stream().filter(it -> !it.equals(env.self().peer())).forEach(unheardKeepers::add);
-  }
-
-  /**
-   * In a large grid a host may tell only 2f + 2 keepers of a late check, and f of those may lie.
-   */
-  private boolean mayLackANotice() {
-    return members.mayOmitPeers() && unheardKeepers.size() > job.collusion();
   }
 
   private void askForDisputes() {
@@ -126,9 +109,6 @@ final class Quarantine {
     } else if (unheardKeepers.remove(keeper)) {
       disputes.learn(told.getNoticesList());
       rollCall.catchUp();
-      if (isAwaitingKeepers && !mayLackANotice()) {
-        review();
-      }
     }
   }
 
@@ -162,12 +142,8 @@ final class Quarantine {
     long stepMs = stepMs(report);
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
-    unheardKeepers.retainAll(keepers.get());
-    boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
-    if (members.mayOmitPeers()) {
-      markAllUnheard();
-    }
     askForDisputes();
+    boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
     long graceMs = outcome.getContested() || isBehind ? Timings.BULLETIN_MS : auditMs;
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
@@ -255,10 +231,6 @@ final class Quarantine {
     Held held = disputed.held();
     long nowMs = env.clock().nowMs();
     long untilMs = leasedUntilMs.values().stream().reduce(disputed.leastUntilMs(), Math::max);
-    isAwaitingKeepers = mayLackANotice() && nowMs < disputed.sinceMs() + Timings.BULLETIN_MS;
-    if (isAwaitingKeepers) {
-      return disputed.sinceMs() + Timings.BULLETIN_MS - nowMs;
-    }
     long firstLimitMs = Math.min(disputed.loneUntilMs(), disputed.mostUntilMs());
     if (disputes.pursue(held.stepMs(), nowMs - disputed.sinceMs() >= firstLimitMs - nowMs)) {
       untilMs =
