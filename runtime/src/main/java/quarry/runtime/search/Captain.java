@@ -61,9 +61,6 @@ final class Captain {
   /** Whether a team cannot search this game, or has met too many lies. */
   boolean isStuck;
 
-  /** Whether it has led its latest team yet. */
-  volatile boolean hasLed;
-
   Claims claims = new Claims(Claims.FIRST_EFFORT);
 
   /** On whose word each leaf of its latest plan rests. */
@@ -80,7 +77,7 @@ final class Captain {
   private @Nullable Heir heir;
 
   /** Null unless the captain after it has asked for its own. */
-  private @Nullable Estate estate;
+  private volatile @Nullable Estate estate;
 
   /** Whether a later captain waits for this step to end. */
   private volatile boolean isAsked;
@@ -121,6 +118,11 @@ final class Captain {
     return teamNumber == number && asked.equals(round);
   }
 
+  /** Whether it has left its claims to another, who may have gone further. */
+  boolean isSucceeded() {
+    return estate != null;
+  }
+
   /** The score, or if that is known, 1 if the round's move gets it. Null while it has none. */
   @Nullable Integer guessFor(SearchTask.Narrow asked) {
     return asked.equals(round) && heir == null ? guess : null;
@@ -129,7 +131,6 @@ final class Captain {
   void callTeam(int teamNumber, SearchTask.Narrow asked) {
     number = teamNumber;
     round = asked;
-    hasLed = false;
     forgetTop();
   }
 
@@ -162,7 +163,6 @@ final class Captain {
 
   private boolean lead(Shift lent, long stepNanos) throws InterruptedException {
     shift = lent;
-    hasLed = true;
     estate = null;
     isAsked = false;
     team.follow(ByteString.EMPTY);

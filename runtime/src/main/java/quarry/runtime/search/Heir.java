@@ -17,7 +17,8 @@ final class Heir {
   private static final long ALL_PAGES_NANOS = 15_000 * Timer.MS;
 
   private final ByteString from;
-  private final long bornNanos;
+  private boolean hasAsked;
+  private long firstAskNanos;
   private long askNanos;
   private int taken;
 
@@ -26,7 +27,6 @@ final class Heir {
 
   Heir(ByteString from, long nowNanos) {
     this.from = from;
-    bornNanos = nowNanos;
     askNanos = nowNanos;
   }
 
@@ -40,11 +40,13 @@ final class Heir {
 
   /** Asks for the next page if that is due. False once it has given up. */
   boolean keepsAsking(Team team, long nowNanos, Consumer<Note> post) {
+    firstAskNanos = hasAsked ? firstAskNanos : nowNanos;
+    hasAsked = true;
     if (nowNanos - askNanos >= 0) {
       askNanos = nowNanos + RETRY_NANOS;
       team.send(from, TeamNote.newBuilder().setWanted(taken), post);
     }
-    return nowNanos - bornNanos < (hasBegun() ? ALL_PAGES_NANOS : FIRST_PAGE_NANOS);
+    return nowNanos - firstAskNanos < (hasBegun() ? ALL_PAGES_NANOS : FIRST_PAGE_NANOS);
   }
 
   /** Whether the note is the next page. */

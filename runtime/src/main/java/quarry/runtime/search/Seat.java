@@ -71,9 +71,11 @@ final class Seat {
             order.getServed().equals(order.getHost()) ? ByteString.EMPTY : order.getServed());
         serve(team, guessing, timer, post);
         return ByteString.EMPTY;
-      } else if (isTakenOver(team.captain)) {
+      } else if (mustSucceed(team.captain)) {
         Captain.succeeding(seat.getCaptain(), team, order)
             .callTeam(seat.getTeam(), seat.getRound());
+        return order.getHost();
+      } else if (!seat.getCaptain().equals(order.getHost())) {
         return order.getHost();
       }
       led = team.captain;
@@ -85,10 +87,18 @@ final class Seat {
     }
   }
 
-  /** Each new holder begins with the first step, which has an input. It may have led before. */
-  private boolean isTakenOver(@Nullable Captain own) {
-    return !seat.getCaptain().equals(order.getHost())
-        || (step.engine.hasInput() && own != null && own.hasLed);
+  /**
+   * Each new holder begins with the first step, which has an input. So does one that had to drop
+   * its steps. Either may have led before, and may be the peer that called the team.
+   */
+  private boolean mustSucceed(@Nullable Captain own) {
+    boolean isNamed = seat.getCaptain().equals(order.getHost());
+    if (isNamed && !step.engine.hasInput()) {
+      return false;
+    } else if (own != null && own.hasTeam(seat.getTeam(), seat.getRound())) {
+      return own.isSucceeded();
+    }
+    return !isNamed || !order.getPredecessor().isEmpty();
   }
 
   private void serve(Team team, Guessing guessing, Timer timer, Consumer<Note> post)

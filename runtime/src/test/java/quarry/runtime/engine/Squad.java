@@ -171,6 +171,11 @@ final class Squad {
       finish(node, report);
     }
 
+    /** One more step, from within a {@link #watcher}. */
+    StepReport again(Task task) {
+      return run(program, this, TestHost.order(task).setHost(name()));
+    }
+
     private StepReport run(Program by, Host host, StepOrder.Builder order) {
       return new StepRunner(by, Limits.STANDARD, host, depot, _ -> {}).run(order.build());
     }

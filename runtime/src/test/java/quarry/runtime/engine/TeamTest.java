@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.model.Hash;
 import quarry.model.Join;
 import quarry.model.Rope;
 import quarry.model.Values;
@@ -295,6 +296,38 @@ class TeamTest {
     assertThat(inherited.get() > 0).isEqualTo(isAnswered);
     assertThat(keepsTerm.get()).isEqualTo(isAnswered);
     assertThat(proofs(squad)).isOne();
+  }
+
+  /** A peer runs a team's steps again from the first, if they could not be certified. */
+  @Test
+  void aCaptainThatBeginsAgainStillHasItsGuess() throws Exception {
+    Squad squad = new Squad(program, 1, 1);
+    squad.skipsTrials = true;
+    Squad.Worker captain = squad.workers.getFirst();
+    List<Task> seats = new ArrayList<>();
+    List<StepReport> again = new ArrayList<>();
+    squad.watcher =
+        (task, report) -> {
+          if (Squad.searchIn(task).hasSeat()) {
+            seats.add(task);
+            if (report.hasOutcome()) {
+              again.add(captain.again(seats.getFirst()));
+            }
+          }
+        };
+    assertThat(squad.solve(game.root())).isEqualTo(expected);
+    assertThat(again).singleElement().matches(StepReport::hasOutcome);
+  }
+
+  /** Its worker has made way for another researcher's, while another peer led. */
+  @Test
+  void aPeerThatGetsItsTeamBackTakesItOverLikeAnyOther() throws Exception {
+    Squad.Worker first = new Squad(program, 2, 1).workers.getFirst();
+    StepOrder.Builder order = TestHost.order(first(program, game, SearchTask::hasSeat));
+    order.setHost(first.name()).setPredecessor(new Hash(1, 0, 0, 0).bytes());
+    StepReport report =
+        TestJobs.with(first.program, _ -> TestHost.run(first.program, order, () -> 0).getFirst());
+    assertThat(report.getCut()).isEqualTo(first.name());
   }
 
   @Test
