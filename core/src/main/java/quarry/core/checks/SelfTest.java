@@ -50,6 +50,9 @@ public final class SelfTest implements Certifier.Screening {
   /** In the long run, the specimens that no fact waits for get one part in so many of a slot. */
   private static final int TIME_PER_TRIAL_TIME = 100;
 
+  /** Before their jobs end, items in doubt get one part in so many of a keeper's cores. */
+  private static final int TIME_PER_ARBITRATION_TIME = 4;
+
   /** Fetching counts as a trial's time, at the pace of a slow link. */
   private static final long BYTES_PER_MS = 2_000;
 
@@ -128,6 +131,8 @@ public final class SelfTest implements Certifier.Screening {
   private final Set<Hash> outvoted = new HashSet<>();
 
   private final RateLimit trialTime = new RateLimit(TIME_PER_TRIAL_TIME, 0);
+  private final RateLimit arbitrationTime =
+      new RateLimit(TIME_PER_ARBITRATION_TIME, Timings.LONGEST_STEP_MS);
 
   private boolean polling;
 
@@ -341,13 +346,27 @@ public final class SelfTest implements Certifier.Screening {
    */
   public void arbitrate(
       Job job, LieProof votes, CheckItem item, long longestStepMs, Consumer<Boolean> ran) {
-    SpecimenRun.Listener listener =
-        (fact, run) ->
-            ran.accept(
-                fact != null && !certifier.contradicts(job, run.withTrueBounds(), fact, votes));
     long maxMs = longestItemMs(longestStepMs);
+    // Paid for in advance, since the item's own claim may be false.
+    chargeArbitration(maxMs);
+    SpecimenRun.Listener listener =
+        (fact, run) -> {
+          chargeArbitration(run.cpuMicros / 1000 - maxMs);
+          ran.accept(
+              fact != null && !certifier.contradicts(job, run.withTrueBounds(), fact, votes));
+        };
     new SpecimenRun(certifier, job, votes, item, maxMs, maxMs, listener)
         .start(votes.getPanelCount() > 0 ? votes.getPanel(0) : votes.getLie());
+  }
+
+  /** Whether there is time for an item that no job's end waits for yet. Anyone can make one up. */
+  public boolean hasTimeToArbitrate() {
+    return arbitrationTime.delayMs(env.clock().nowMs()) == 0;
+  }
+
+  private void chargeArbitration(long ms) {
+    int slots = Math.max(1, certifier.scheduler.slots().count());
+    arbitrationTime.charge(env.clock().nowMs(), (double) ms / slots);
   }
 
   /** What an honest item takes at most, even on a slow machine. */

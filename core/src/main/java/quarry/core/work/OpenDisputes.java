@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.checks.DissentingVotes;
 import quarry.core.checks.Items;
 import quarry.core.checks.PendingClaim;
@@ -84,9 +85,6 @@ final class OpenDisputes {
     /** A run before the job's end found no answer. It may have lacked the time or the data. */
     boolean hasFailedEarly;
 
-    /** It holds nothing up, but keeps its place, or a liar could keep the keepers at work. */
-    boolean isCompared;
-
     int unanswered;
 
     Dispute(List<Identity> parties, LieProof votes, long sinceMs) {
@@ -97,6 +95,11 @@ final class OpenDisputes {
 
     long claimedMs() {
       return item == null ? 0 : Math.clamp(item.getCpuMicros() / 1000, 0, Integer.MAX_VALUE);
+    }
+
+    /** The first to tell of it. */
+    PeerId informant() {
+      return parties.getLast().peer();
     }
 
     boolean hasParty(Identity member) {
@@ -114,12 +117,18 @@ final class OpenDisputes {
     }
   }
 
+  private record Run(Key key, PeerId host) {}
+
   private final Env env;
   private final Job job;
   private final SelfTest selfTest;
   private final DisputeStore store;
   private final Supplier<List<PeerId>> keepers;
   private final Map<Key, Dispute> open = new LinkedHashMap<>();
+
+  /** A keeper that has missed their end may tell of them again. */
+  private final Lru<Run, Boolean> compared = new Lru<>(MAX_OPEN);
+
   private List<Identity> lastSettled = List.of();
   private long settledMs = Long.MIN_VALUE;
 
@@ -182,11 +191,7 @@ final class OpenDisputes {
   }
 
   private void save() {
-    store.set(job.id(), pending().flatMap(it -> it.notices.stream()).toList());
-  }
-
-  private Stream<Dispute> pending() {
-    return open.values().stream().filter(it -> !it.isCompared);
+    store.set(job.id(), open.values().stream().flatMap(it -> it.notices.stream()).toList());
   }
 
   private void take(ByteString specimen) {
@@ -213,7 +218,8 @@ final class OpenDisputes {
     }
     dropSettled();
     Key key = Key.of(votes);
-    if (!open.containsKey(key) && !hasRoomFor(key, from.person())) {
+    if (compared.containsKey(new Run(key, from.peer()))
+        || (!open.containsKey(key) && !hasRoomFor(key, from.person()))) {
       return;
     }
     Dispute dispute = open.getOrDefault(key, new Dispute(parties, votes, env.clock().nowMs()));
@@ -253,16 +259,18 @@ final class OpenDisputes {
       if (dispute != null
           && dispute.informants.removeIf(it -> it.who.peer().equals(informant))
           && dispute.informants.isEmpty()) {
-        close(key, dispute);
+        open.remove(key);
+        save();
       }
     }
   }
 
   /** Another keeper has run the item, and found what its host has. */
-  void compared(Identity keeper, Hash basis) {
+  void compared(Identity keeper, Hash basis, PeerId host) {
     Key key = new Key(basis, true);
     Dispute dispute = open.get(key);
     if (dispute != null
+        && dispute.informant().equals(host)
         && keepers.get().contains(keeper.peer())
         && !dispute.hasParty(keeper)
         && dispute.agreeing.add(keeper.person())
@@ -272,12 +280,8 @@ final class OpenDisputes {
   }
 
   private void close(Key key, Dispute dispute) {
-    dispute.isCompared =
-        key.isUncompared()
-            && (dispute.isTakenUp || dispute.hasFailedEarly || !dispute.agreeing.isEmpty());
-    if (!dispute.isCompared) {
-      open.remove(key, dispute);
-    }
+    open.remove(key, dispute);
+    compared.put(new Run(key, dispute.informant()), true);
     save();
   }
 
@@ -288,10 +292,10 @@ final class OpenDisputes {
         .forEach((key, dispute) -> {
           long turnMs = PendingClaim.seenThroughMs(Math.min(dispute.claimedMs(), longestStepMs));
           if (key.isUncompared()
-              && !dispute.isCompared
               && !dispute.hasFailedEarly
               && env.clock().nowMs() >= dispute.sinceMs + turnMs
-              && isForsaken(key, dispute, turnMs, false)) {
+              && isForsaken(key, dispute, turnMs, false)
+              && selfTest.hasTimeToArbitrate()) {
             takeUp(key, dispute, longestStepMs, true);
           }
         });
@@ -307,12 +311,11 @@ final class OpenDisputes {
     new LinkedHashMap<>(open)
         .forEach((key, dispute) -> {
           long turnMs = BackupDeadline.ofStep(Math.min(dispute.claimedMs(), longestStepMs));
-          if (!dispute.isCompared
-              && (isForsaken(key, dispute, turnMs, isTimeShort) || isTimeShort)) {
+          if (isForsaken(key, dispute, turnMs, isTimeShort) || isTimeShort) {
             takeUp(key, dispute, longestStepMs, false);
           }
         });
-    return pending().findAny().isPresent();
+    return !open.isEmpty();
   }
 
   /** Asks about it again, as is done once a tick, and says whether this keeper is to run it. */
@@ -368,8 +371,8 @@ final class OpenDisputes {
 
   private void confirm(Key key, Dispute dispute) {
     close(key, dispute);
-    var news =
-        SpecimenMessage.newBuilder().setBasis(key.basis().bytes()).setCompared(job.id().bytes());
+    var news = SpecimenMessage.newBuilder().setBasis(key.basis().bytes());
+    news.getComparedBuilder().setJobId(job.id().bytes()).setHost(dispute.informant().bytes());
     keepers.get().stream()
         .filter(it -> key.isUncompared() && !it.equals(env.self().peer()))
         .forEach(it -> WorkMessages.send(env, it, news));

@@ -185,7 +185,7 @@ final class Quarantine {
       case DISPUTE -> message.getDispute().getJobId();
       case DISPUTES -> message.getDisputes().getJobId();
       case DROPPED -> message.getDropped();
-      case COMPARED -> message.getCompared();
+      case COMPARED -> message.getCompared().getJobId();
       case TESTED -> message.getTested().getJobId();
       case WANT_PASSES -> message.getWantPasses();
       case PASSES -> message.getPasses().getJobId();
@@ -199,7 +199,9 @@ final class Quarantine {
       case DISPUTE -> disputes.hear(from, message.getDispute());
       case DISPUTES -> learn(from.peer(), message.getDisputes());
       case DROPPED -> disputes.dropped(from.peer(), Hash.from(message.getBasis()));
-      case COMPARED -> disputes.compared(from, Hash.from(message.getBasis()));
+      case COMPARED ->
+          disputes.compared(
+              from, Hash.from(message.getBasis()), PeerId.from(message.getCompared().getHost()));
       default -> {
         rollCall.hear(from, message);
         if (isCallingRoll && hold != null && rollCall.doubts(hold.held()).isEmpty()) {
