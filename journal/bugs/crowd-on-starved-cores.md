@@ -16,4 +16,11 @@ The largest are the seats' questions, the search for each root's holder, and the
 
 **What was tried.** Asking one keeper about each end, in place of all, removed the last kind. At twice the costs, all but 52 seats were then free after 105 s. Those 52 were not traced. At four times it changed nothing, since the other repeats filled the room. It was not kept.
 
-**State.** Open. The repeats need one budget that follows the answers, in place of a rate for each.
+**Fix.** A peer takes itself to have slept only if it handled no event for 3 s, where a late tick was enough. At twice the costs, with a client that follows 250 jobs, all now end 93 s after the cores' return. Before, one had ended after 240 s.
+
+**Test.** `CrowdOfJobsTest.jobsEndAfterTwoPairsOfLossesThoughEachKeeperHasHalfACore`.
+
+**What failed.** Giving a beat of seats or roots an eighth of its questions while the thread is behind brought those 93 s down to 46. But it also slows hand-overs.
+On real, overloaded cores, 97 of 388 jobs then had no end, and the four that were looked at were stranded by the second pair of losses. It was not kept: a delay is better than that.
+
+**What stays.** At four times the costs, no job had ended after 120 s. Most messages are then the gateways' questions about ends, and their answers. The repeats need one budget that follows the answers, and in which hand-overs go first.

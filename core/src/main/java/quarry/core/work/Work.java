@@ -350,8 +350,10 @@ public final class Work {
 
   /** A peer that has slept would go on running and lending jobs that have ended meanwhile. */
   private void noticeSleep() {
-    if (ticking && env.clock().wallMs() - awakeAtMs > Timings.LOST_TICKS * Timings.TICK_MS) {
-      awakeAtMs = env.clock().wallMs();
+    // Since the last event, not the last tick, which a backlog also makes late.
+    long stillMs = env.clock().wallMs() - awakeAtMs;
+    awakeAtMs += stillMs;
+    if (ticking && stillMs > Timings.LOST_TICKS * Timings.TICK_MS) {
       Stream.concat(
               holdings.shares().stream().map(it -> it.job), roots.all().stream().map(KeptRoot::job))
           .forEach(job -> maybeEnded.putIfAbsent(job.id(), job));
@@ -359,7 +361,7 @@ public final class Work {
     }
   }
 
-  /** A few at a time: a busy peer also seems to have slept, and must not get busier for it. */
+  /** A few at a time: a starved peer also seems to have slept, and must not get busier for it. */
   private void askAfterEnds() {
     for (Job job : maybeEnded.values().stream().limit(ENDS_ASKED_AT_ONCE).toList()) {
       maybeEnded.remove(job.id());

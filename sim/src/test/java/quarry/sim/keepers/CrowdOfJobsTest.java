@@ -20,6 +20,7 @@ import quarry.sim.grid.Order;
 import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.Costs;
 import quarry.sim.world.Machine.SleepClock;
 import quarry.sim.world.World;
 import quarry.wire.ClientRequest;
@@ -74,7 +75,7 @@ class CrowdOfJobsTest {
 
   @Test
   void keepersAskWhoHoldsTheRootsAtABoundedRate() {
-    Grid grid = pausedGrid();
+    Grid grid = pausedGrid(6);
     int asked = sent(grid.world(), 2_000, it -> it.getWork().getLoan().hasRoot());
     assertThat(asked / 2 / grid.hosts().size()).as("from each peer in a second").isLessThan(300);
 
@@ -84,7 +85,7 @@ class CrowdOfJobsTest {
 
   @Test
   void aKeeperThatWasHeldUpAsksAfterItsJobsAFewAtATime() {
-    Grid grid = pausedGrid();
+    Grid grid = pausedGrid(6);
     Host keeper = grid.hosts().getFirst();
     keeper.machine().pause(SleepClock.STANDS_STILL);
     grid.world().runFor(5_000);
@@ -105,6 +106,22 @@ class CrowdOfJobsTest {
   }
 
   @Test
+  void jobsEndAfterTwoPairsOfLossesThoughEachKeeperHasHalfACore() {
+    Grid grid = pausedGrid(12);
+    Costs whole = Costs.MEASURED;
+    grid.world()
+        .setCosts(
+            new Costs(2 * whole.messageUs(), 2 * whole.signUs(), 2 * whole.verifyUs(), 0, 0, 0));
+    for (int first = 8; first < 12; first += 2) {
+      grid.hosts().subList(first, first + 2).forEach(host -> host.machine().powerOff());
+      grid.world().runFor(30_000);
+    }
+    grid.hosts().subList(0, 8).forEach(host -> host.peer().work().setSlots(1));
+    assertThat(grid.finish(180_000)).isTrue();
+    assertThat(grid.orders()).noneMatch(Order::hasNotFinalOutcome);
+  }
+
+  @Test
   void aGatewayWithManyFollowersRepeatsItsQuestionsSeldom() {
     Bench bench = new Bench(1, 8).start();
     List<Chain> jobs = Stream.generate(bench::save).limit(200).toList();
@@ -121,8 +138,8 @@ class CrowdOfJobsTest {
     assertThat(asks / jobs.size() / 7).as("to each keeper about each job").isBetween(3, 8);
   }
 
-  private static Grid pausedGrid() {
-    Grid grid = new Grid(1, Fleet.uniform(6)).start();
+  private static Grid pausedGrid(int peers) {
+    Grid grid = new Grid(1, Fleet.uniform(peers)).start();
     grid.hosts().forEach(host -> host.peer().work().setSlots(0));
     Researcher researcher = grid.newResearcher(0);
     for (int i = 0; i < 250; i++) {
