@@ -45,6 +45,13 @@ Honest holders engage a stranger for a check once or twice an hour.
 **One liar decides the median of such a run.** If a member who floods checks holds the large job, each of its acquaintances fetches that, dissents, and calls a panel, whose members fetch it too.
 That took the median from about 2,500 to between 4,100 and 13,700 in six of 16 runs, with half of the peers on course for a cap. It follows the liar's acquaintances, so it should weigh less in a larger grid.
 
+**Seed 4071 has a median of 16,622, and I blamed that liar wrongly.** At `cc9cdad7`, peers served 2,432 MiB of payloads in the window, and the two jobs in which the flooder was convicted had 64 of them.
+The job with 20 MB of code had 1,384, and another's inputs 949. Of the peers that began to fetch that code, 27 had loans, 24 had honest members' checks, 3 a specimen, and 18 the panels of a false accuser, who was then convicted.
+The median jumps once half of the peers have moved one such file in 90 s. A run that differed by chance served 1,505 MiB, and had a median of 2,816.
+
+What lasts is a flooder who is never convicted. It could have each peer fetch a large job every ten minutes, which is 2,900 MiB a day with jars of 20 MB. That is now once an hour, or 480, by arithmetic. It changes no first fetch, and so not this seed.
+Two ways to bound those were not built: an outsider fetches from the asker alone, or only a drawn part of the grid may be asked. Both would change who can sit on a panel.
+
 ## What was changed
 
 Three minutes of load, on seeds 11, 12 and 13. The rows are of different builds, which other changes also reached, so small differences mean nothing.

@@ -65,6 +65,25 @@ In about one such split in fifteen, the four faulty machines make a panel of the
 - The list of voters is unsigned. A member who pads it, in a small job that has a conviction, could have that job done again, once. [An alarm now needs a confirmed voter](small-sides.md).
 - Two plotters can sign alarms in any job that has a conviction, and neither is shunned. So alarms lapse when the job is 12 hours old.
 
+## Runs that nobody compared
+
+A host tells the keepers of a [run whose check is late](bugs/overtaken-runs-are-not-compared.md). At 3,000 peers such notices [held most jobs for minutes](thirty-thousand.md). A throwaway probe followed each in `fleet`, on 600 peers with seed 1, three minutes of load and a cut.
+Over 95% are dropped again once their checks come. Of the honest ones that stayed, four in five were of hosts that never reported again, as when a laptop sleeps, and the others' drops were lost. At the end, every keeper ran every such item.
+
+Now a keeper asks the host once it has had time for its check, and the host repeats a lost drop. Otherwise the keepers run the item while the job goes on, in an order that depends on the item, until f + 1 agree with it. One's word would not do, since it may lie.
+
+| One run each | Seconds of items that keepers ran | The three longest holds, in seconds | Drain |
+|---|---|---|---|
+| Before | 3,144 | 29, 43, 111 | 453 s |
+| A compared notice keeps its place | 468 | 36, 44, 63 | 356 s |
+| **It frees its place, and early runs get a quarter of a keeper's cores** | 1,349 | 66, 295, 337 | 586 s |
+
+The runs have different convictions, and the last has other changes too. So they show less work for the keepers, and no shorter drain at this size.
+The second row bounded what a liar can make keepers run, but a member's third late run then held no end. That weakened the defence, so it was replaced.
+
+The two long holds were each for one liar's notice of an item of over 32 KiB, which no keeper can run. That holds a job for eight steps, as it always did. Laptops that wake also tell of more runs during a hold, and each can add a step.
+After those, a job with a conviction waits for its roll call, for up to 80 s here, and for a repair of 40 to 100 s. A liar who is caught during the repair brings both again.
+
 ## Still open
 
 - A job of over ten CPU hours is wrong if every other faulty machine stays away from the conviction until the end.

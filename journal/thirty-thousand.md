@@ -35,7 +35,7 @@ While 10,000 filled, there were two offers to idle peers for three dials, and ni
 It was stopped 22 s after the load, with 63 jobs whose cancellation had not yet come through. That was not traced.
 
 **The drain at 3,000 waits for the keepers.** In a run of `fae220a6`, the trees had done all their work about 85 s after the load. 165 s later, twelve were still [held for disputes](quarantine.md), most of them far into the limit of eight steps, or 320 s.
-All 272 open disputes were notices of late checks that nobody had dropped, a quarter of them from liars. The keepers were running those items themselves, on their own few cores. Why the honest notices stayed was not traced.
+All 272 open disputes were notices of late checks that nobody had dropped, a quarter of them from liars. The keepers were running those items themselves, on their own few cores. [Their hosts had gone, or the drops were lost](quarantine.md#runs-that-nobody-compared).
 Recalls and repairs follow that wait. In the later run, one laptop that held the top of a repaired job was sent recalls over and over, and verified each anew, and its ready tasks waited 13 s.
 
 **Traffic** at 3,000 is half payloads, as at 1,000. Jobs in rounds get half their share on average. The poorest job, at 0.07, was not traced.

@@ -103,7 +103,7 @@ Every machine has some of a fleet's last steps, so the tail is one of jobs:
 
 - **Recalls** took the longer run's goodput from 0.47 to between 0.11 and 0.23 in its last 150 s of load. [The cause](ration-of-specimens.md) is mended.
 - **The unfinished job was one in rounds.** It had its result after about 1,750 s, was recalled, and was repairing one round after another on about a tenth of the slots. The lab counts it as lost.
-  Before its recall it had already run whole earlier rounds again, at least five times. The simulator shows [a false hint that has that effect](bugs/false-hint-cancels-a-round.md), which is not mended. The real run's records of steps were not kept, so that cause is not proven for it.
+  Before its recall it had already run whole earlier rounds again, at least five times. The simulator shows [a false hint that has that effect](bugs/false-hint-cancels-a-round.md), which has since been mended. The real run's records of steps were not kept, so that cause is not proven for it.
 - **A job's end leaves the grid idle.** In the shorter run most slots were idle from 330 s on, while jobs waited for steps of up to 30 s, their checks, a roll call, and then a repair with such steps again.
 - **A job in rounds gets 0.6 of its share.** In the simulator its root's holder kept 19 to 27 ranges on offer for a minute in the full grid.
 - **Uploads.** One job was saved only after 167 s, and another after 137 s.

@@ -1,41 +1,46 @@
-# One false hint cancels finished parts of a round (open)
+# One false hint cancelled finished parts of a round
 
-**How it showed.** On [1,000 real peers](../where-the-time-goes.md#the-fleet-on-1000-processes), a job in rounds spent minutes on end almost wholly on steps that had run before. That was long before its recall. The fleet's other job in rounds repeated 6%.
+**How it showed.** On [1,000 real peers](../where-the-time-goes.md#the-fleet-on-1000-processes), a job in rounds spent minutes on end almost wholly on steps that had run before. The run had a `FALSE_HINTS` liar, but only sums for each minute were kept.
+So this bug gives that symptom, with a liar that was there. It is not shown to be what happened there, or all of it.
 
-**What is known of that run.** Only sums for each minute were kept. It had a `FALSE_HINTS` liar, which told 13,488 lies, and which all honest peers came to shun at a time that the report does not give.
-So the bug below gives that symptom, with a liar that was there. It is not shown to be what happened there, or all of it.
+**Found by** a model tracing that run in the simulator.
 
-**Cause.** A lender goes ahead on a hinted value, but not on a hinted failure, since that would cancel work. But a value can make a failure.
+**Causes.** There were three.
 
-1. A liar hints `true` for a range of a wide join, where a list is due. `TaskGraph.hint` takes it.
-2. The `CONCAT` above it fails with "a range of a wide join did not give a list". One step's graph holds several levels of ranges, so that failure decides the outer `CONCAT` at once.
-3. `TaskGraph.grow` drops all ranges to the right, and releases their holders as not needed. Their certified parts are put in no store.
-4. The true certificate overturns the hint. The join is opened again, and those ranges are lent as new tasks, whose homes nobody reads.
+1. A lender goes ahead on a hinted value, but not on a hinted failure, since that would cancel work. But a value can make a failure. A liar hints `true` where a list is due, the `CONCAT` above it fails, and all ranges to the right are dropped with their certified parts.
+2. A false leaf starts the next round on a false value. Everyone who passed it up then became a suspect. A peer takes only one name on hearsay for each 16 members, so those names kept the liar's out, and it went on getting loans.
+3. A bar ended after two minutes. The liar is always idle, so it took tens of tasks each time that it came back.
 
-**Evidence.** The simulator ran d0879ac7 with 60 peers of two slots on six campuses, at f = 1. The job was `WIDE_ROUNDS`, with ten rounds of 2,000 leaves of 0.2 to 30 s. One peer lied from the start, and each dropped node was printed.
-On seed 2, the root's holder failed its third round in this way, and released three ranges that had 611 s of certified work. Within a minute the same ranges were at work again, and 0.54 of a round's runs had been repeated.
+**Fixes.**
 
-| Seeds 1 to 4 | Today | If such hints are refused |
-|---|---|---|
-| Joins that failed so, and dropped tasks | 4, 5, 11, 3 | 0, 1, 0, 0 |
-| Runs beyond a step's two, over twice the work | 0.17, 0.21, 0.11, 0.04 | 0.03, 0.03, 0.03, 0.01 |
-| First runs, over the work | 1.17, 1.12, 1.21, 1.19 | 1.29, 1.71, 1.08, 1.85 |
-| Seconds | 952, 928, 903, 729 | 761, 971, 706, 859 |
+1. Outside a search, a join that would drop tasks while it has taken unproven values starts again, and takes only proven ones. It is then as if the hints had never come, so the rules for a late holder cover it.
+2. A barred name takes the place of one that is only doubted. A member is barred if a backup had to correct its hint, and an honest one corrects its own.
+3. One lender's bars add up, to 20 minutes. Hearsay still lasts two, but each telling renews it.
 
-With no liar, seeds 1 and 2 took 451 and 444 s. Every job ended, and the trial did not compare its value.
-Other faults repeated only 0.01, in one or two runs each: sleepers, `NO_CERTIFICATES`, `INVENTED_RESULTS`, and that with `ALWAYS_WRONG`, `GUESSES` and `RARELY_WRONG`.
+**Measured.** The simulator ran 60 peers of two slots on six campuses, at f = 1. The job had ten rounds of 2,000 leaves of 0.2 to 30 s, and takes 445 s with no liar. Every value was right.
+The liar's notices to the keepers were dropped, since [keepers now convict it on those](../quarantine.md#runs-that-nobody-compared), and the job then takes 470 to 482 s.
 
-That commit has 3a982aeb, f327056d and 5f86b4b8, so **they do not cover this.** The first two concern late notes in ledgers, and the third a reading that hangs. Whether those bugs added to the real run's repeats is not known.
+| Seeds 1 to 4 | Seconds | Runs beyond a step's two, over twice the work | First runs, over the work |
+|---|---|---|---|
+| Before | 857, 826, 1,004, 812 | 0.06, 0.04, 0.16, 0.12 | 1.31, 1.49, 1.26, 1.01 |
+| The first fix alone | 1,178, 1,038, 924, 888 | 0.04, 0.05, 0.02, 0.06 | 1.47, 1.49, 1.57, 1.16 |
+| The second alone, in a first form | 716, 801, 812, 706 | 0.08, 0.23, 0.04, 0.01 | 1.10, 1.31, 1.35, 1.26 |
+| Those two | 652, 707, 769, 706 | 0.02, 0.01, 0.02, 0.01 | 1.09, 1.36, 1.35, 1.26 |
+| **All three, as they are now** | 552, 583, 659, 584 | 0.01, 0.01, 0, 0 | 1.08, 1.32, 1.20, 1.01 |
 
-**A fix that is not enough.** In `TaskGraph.hint`, if `node.width() > 0` and the hinted value fails `Values.isList`, call `want(node)` and leave the hint. That is the table's last column.
-Its test goes in `TaskGraphTest`: a graph `CONCAT(CONCAT(left), right)` gets a certificate for `right`, the hint `true` for `left`, and then the certificate for `left`. Today `right` is placed twice.
-It ends most repeats, but first runs rise on three seeds, and two seeds are slower. The likely reason is that the liar's false leaves now reach the next round, which runs on a false value. So it was not kept.
+The first fix alone ends most repeats and is slower, probably because more false leaves reach the next round. The time was in the blame.
 
-**The proposed fix** adds two things to that, neither of which was built.
+**What failed.**
 
-- When a join drops tasks on the strength of a hint, keep their certified facts, as `Recovery.salvage` does. Lend them again as tasks with a history, so that their homes are read. That also covers false values of the right type.
-- Blame the liar. `TaskGraph.tell` suspects whoever passed the hint up. On seed 2 the root's holders named over 20 different peers for the one liar.
+- Holding back a child's failure while it rested on hints changed nothing, since such a failure arises and decides within one graph.
+- Refusing a hint that is no list covers only that one way to fail.
+- Keeping the join's tasks running until its hints were proven gave much the same figures. But the task that the job waits for then counts as finished, so needless endless tasks could starve its backup.
+- At first a heard bar lasted 20 minutes too. One message could then bar an honest member for that long.
 
-**What failed.** My first fix held back a child's failure while it rested on hints. That changed neither of the two failures that I had traced, since each arises and decides within one graph.
+Salvaging the dropped facts was proposed and not built. It would still lose the running steps, and depend on the homes.
 
-**Not traced.** On seed 2, another half round ran twice while two peers both held the root, for 67 s. Nor was the one failure that is left in the last column.
+**Still open.** A liar can start one round on a false value each time that its bar has ended. One who fills the room for hearsay with false bars must be found out by each lender alone, as before. A false hint in an `any` or `first` still drops its siblings.
+
+**Tests.** `TaskGraphTest.aHintThatWouldFailAJoinDropsNoneOfItsTasks` and the two after it, and `SuspectsTest`.
+
+**Cost.** A true failure cancels its siblings only once it and the values to its left are proven, which takes one check.

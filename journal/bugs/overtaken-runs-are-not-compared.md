@@ -9,7 +9,7 @@
 
 **Fix.** A release now says if another run won that is not known to agree. A holder that has finished then sees its checks through, as does one that finds another outcome certified.
 
-**The end did not wait for that check.** Now the holder sends the keepers its vote and the item, as in a dispute with one party. They hold the end, and run the item themselves if no check comes.
+**The end did not wait for that check.** Now the holder sends the keepers its vote and the item, as in a dispute with one party. They hold the end, and [run the item themselves](../quarantine.md#runs-that-nobody-compared) if no check comes.
 At first it told them only when it was released. That gave wrong values on some seeds, since a holder whose lender is gone hears nothing until after the end. So it also tells them when a checker goes silent.
 
 **Still open.** Finished steps below an unfinished task are dropped with it, unless their checks were late. The grid has then seen no difference.
