@@ -102,7 +102,7 @@ Beside another researcher's large job on 64 cores, a team had 27 or 33, by who c
 - **Rejected: seats as needed tasks.** A core in a team does half the good that it would in another job, and the job's other games would lose cores too. So a thief still idles for a moment first.
 - **Rejected: no hand-over of a captain who works.** Nobody can tell that it does, and hand-overs are what bounds a lying one.
 - **A hand learns of its new captain only at its next step.** Its last reports reach the old one too late, which would cost it its term. So it keeps the claims that no brief has confirmed, and tells them again.
-  On five real peers with four seats, a hand kept its term in three hand-overs of four. The machine was crowded, and the fourth was not traced.
+  On five real peers with four seats, a hand kept its term in three hand-overs of four. That was before [three faults of a change of captain](bugs/new-captains-lost-the-claims.md) were mended.
 
 ## Two more games
 
