@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import quarry.model.PayloadHash;
 import quarry.model.inputs.InputIndex;
 import quarry.peer.http.Problem.Kind;
+import quarry.peer.keys.DiskWait;
 import quarry.peer.keys.Presence;
 import quarry.peer.keys.PrivateFiles;
 
@@ -107,13 +108,16 @@ public final class StagedUploads {
     return Reply.json(Map.of("size", size(name), "placed", placed.getOrDefault(name, 0.0)));
   }
 
-  private Reply alone(Request request, Route.Handler change)
-      throws IOException, InterruptedException {
+  private Reply alone(Request request, Route.Handler change) throws InterruptedException {
     if (!changing.add(request.job())) {
       throw Problem.busy("another request is changing this upload", 1);
     }
     try {
       return change.answer(request);
+    } catch (DiskWait.Overdue hung) {
+      throw Problem.of(Kind.NO_ANSWER, hung);
+    } catch (IOException e) {
+      throw Problem.busy("this peer cannot change the upload: " + e, 60);
     } finally {
       changing.remove(request.job());
     }

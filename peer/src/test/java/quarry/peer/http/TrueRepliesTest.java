@@ -117,6 +117,16 @@ class TrueRepliesTest {
   }
 
   @Test
+  void anUploadThatCannotBeWrittenIsBusyUntilItCan() throws IOException {
+    Path file = daemon.profile().folder().resolve(StagedUploads.FOLDER_NAME).resolve("u-stuck");
+    api.send("PUT", "/v1/uploads/other", "one");
+    Files.createDirectory(file);
+    assertThat(api.send("PUT", "/v1/uploads/stuck", "one").statusCode()).isEqualTo(503);
+    Files.delete(file);
+    assertThat(api.send("PUT", "/v1/uploads/stuck", "one").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   @Timeout(30)
   void aRequestDoesNotWaitForItsKeyWithoutEnd() throws InterruptedException {
     Retries retries = new Retries(daemon.profile().folder());
