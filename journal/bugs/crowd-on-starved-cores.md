@@ -20,7 +20,9 @@ The largest are the seats' questions, the search for each root's holder, and the
 
 **Test.** `CrowdOfJobsTest.jobsEndAfterTwoPairsOfLossesThoughEachKeeperHasHalfACore`.
 
-**What failed.** Giving a beat of seats or roots an eighth of its questions while the thread is behind brought those 93 s down to 46. But it also slows hand-overs.
-On real, overloaded cores, 97 of 388 jobs then had no end, and the four that were looked at were stranded by the second pair of losses. It was not kept: a delay is better than that.
+**What failed.** Giving a beat of seats or roots an eighth of its questions while the thread is behind brought those 93 s down to 46. But it also slows the ticks that begin hand-overs, so it was not kept.
+
+**On real processes the crowd also strands jobs.** `crowded` ran twice on eight cores that other work was using, with a load of 50 to 80 on sixteen. With the short beats, 97 of 388 jobs had no end, and with only the fix above 50 of 364.
+The four that the audit looked at in each run had four of eight keepers left. So their hand-overs had not been decided in the 30 s between the pairs of losses. The seeds and loads differed, so the runs do not compare the two versions.
 
 **What stays.** At four times the costs, no job had ended after 120 s. Most messages are then the gateways' questions about ends, and their answers. The repeats need one budget that follows the answers, and in which hand-overs go first.
