@@ -9,7 +9,7 @@ Verdicts come from reading, unless a row gives a figure. Nobody else has read it
 |---|---|
 | `RevisionTest`, 18 more fuel for `Integrate` (54019129) | As strict. A forward now calls `work()` on both tasks, and that root is the one such forward among the jobs. Tasks and steps are the same, and the runtime was not released |
 | `test_grid.py` (54019129) | As strict. It makes its folder in another way |
-| The deepest value over HTTP (fd723771) | Sound, and only adds. It reads 398 levels twenty times, and relies on the JIT compiler to meet the fault. It was not run without the fix here |
+| The deepest value over HTTP (fd723771) | Sound, and only adds. It reads 398 levels twenty times, which is enough: with today's inlining it passes on a stack of 2 MiB, and fails on one of 512 KiB |
 | No fourth holder of a root from an idle core (9ff9fdfc) | Sound: the fourth still comes once the root is overdue. It costs time, 32 s for 20 when three holders get no checks. `WarrantsTest` passes without the rule, so no test held it. `FourthHolderTest` now does |
 
 ## Tests that had been eased
@@ -43,15 +43,32 @@ Seven were caught, and six were not. All thirteen are now.
 
 ## Since cc9cdad7
 
+The mechanical rename f499d380 was not read. Test files that only gained lines are left out.
+
 | Test | Verdict | Why |
 |---|---|---|
+| `LateAnswersTest` (dc8d5358) | **Was weaker, and is restored as an expected failure** | The case of a keeper that lies that it is copying went with its rule. The answer comes after 12.6 s, for 9 |
+| `test_figures.py` (9ec1df77) | A little weaker, with need | A row may now fill several lines of its table, so its cells are any multiple of the headings |
+| `SuspectsTest` (48821f23) | Stricter | It no longer pins that hearsay bars a member for over two minutes, and has two more cases |
+| `UncomparedRunsTest` (6b319e40) | Stricter | Three more cases. The job is longer, and the old limits are the same |
+| `LateChecksOfLargeGridsTest`, the `UncomparedRunsTest` of `core` (8e25a0fd) | Went with their rule | The code is again as it was before they came |
 | `TeamTest` (4e7176ff) | As strict | A hand-over calls no second team any more. It demands that the heir has led, and that there was one team |
 | `Squad`, `Pool` (4e7176ff) | As strict | They name the peer that a seat serves, and a count of seats |
 | `SignedBodiesTest` (4e7176ff) | As strict | It pins field 6 of a task, which only protocol 6 sets |
-| `OrphansOfLargeGridsTest` (ccacc950) | Stricter | A shared helper, and a new test |
+| `OrphansOfLargeGridsTest`, `SlowHeirsTest`, `CrowdOfJobsTest`, `FleetTest` | Stricter | Each gains a test or an assertion. The old cases have the same grids and bytes |
+| `FleetFigures`, `Report` (89c66fd5) | No measure changed | The interim report no longer shows counts that nothing has checked |
+| `sweeps.py` (4359df23) | Stricter, and its old debt is paid | It compares the earlier output's bytes, and judges the rows of both files |
+| `answers.py`, `run.py`, `scenarios/__init__.py` (4359df23) | Stricter | New kinds and scenarios. The old ones expect the same answers |
+| `audit/PROMISES.md` (4359df23) | Stricter | Eight new promises. P29 allows the operator's stop, and P90 follows today's updates. A table that compared two old commits went |
 | `test-released` (a6453246) | As strict | A search that finds no runtime no longer prints an error |
+| `benchmarks/searches`, `versus`, `released`, `figures.toml` (9ec1df77) | Other measures | Searches are now compared with one thread's values. Their list of jobs has changed, and the baseline is 0.5.0 |
 
-**The product.** Reading found no wrong value and no loss with up to f liars. The defence against a bug that more machines share is thinner in two places.
+**The product.** Reading found no wrong value, no loss, and nothing that 0.5.0 cannot read. No peer of 0.5.0 was run.
 
-- In a grid that lists over 128 peers, only 2f + 2 likely keepers hear of a late check (c07b9723). They need not hold seats, and the others wait for them for only a second.
-- A late run that keepers have compared keeps its place (d634d94b). After two of one member, or 16 in all, no later one holds the job's end.
+| Find | State |
+|---|---|
+| In a large grid only 2f + 2 likely keepers heard of a late check, and those need not hold seats (c07b9723) | Taken back in 8e25a0fd |
+| A late run that keepers had compared kept its place, so a member's third held no end (d634d94b) | Fixed in 6b319e40. It stays that f + 1 keepers run it, where all did |
+| One unsigned message could bar an honest member for 20 minutes, and replace what a peer had seen for itself (be48f864) | Fixed in 48821f23. Made-up names can still fill the room for hearsay, for two minutes at a time |
+| A log that reads as garbled is set aside after 2 s, where it had 30 to recover (0a81a7c2) | Meant. Zeros still get 30 s |
+| A tile's ID ignores the mark of a seat, so a lying lender can have a holder run that tile last and keep no ledger of it (4e7176ff) | Open, and only time. A tile's step does not read the mark |
