@@ -535,7 +535,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A wrong date deleted every copy of a result](wrong-date-deletes-results.md)
 - [A test's first save failed on full cores](cold-save-in-a-test.md)
 - [An `any` took copies for shared data](copies-taken-for-shared-data.md)
-- [A garbled log holds up a start for 30 s (open)](garbled-log-holds-up-a-start.md)
+- [A garbled log held up a start for 30 s](garbled-log-holds-up-a-start.md)
 - [Ledgers filled the heap beside a liar](ledgers-fill-the-heap.md)
 - [On two members, `list` lacked saved jobs](list-of-two-members-lacks-jobs.md)
 - [A NUL cut an argument of a C job](nul-cuts-a-c-argument.md)
@@ -567,6 +567,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A holder sat on the task left of a needless tree](sitter-beside-a-needless-tree.md)
 - [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
-- [One false hint cancels finished parts of a round (open)](false-hint-cancels-a-round.md)
-- [A job's keepers were not replaced on starved cores (open)](stranded-on-starved-cores.md)
+- [One false hint cancelled finished parts of a round](false-hint-cancels-a-round.md)
+- [An heir's copy waited behind a newcomer's other copies](stranded-on-starved-cores.md)
 - [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)
+- [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
+- [On a crowded grid, a game started again at most changes of captain](new-captains-lost-the-claims.md)

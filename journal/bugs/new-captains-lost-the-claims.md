@@ -11,5 +11,6 @@
 **Test.** `HeirTest`, and in `TeamTest` the captain that begins again and the peer that gets its team back.
 
 **Still open.** The one run after the fix met cores that were shared six times over, and three jobs did not end in time: two games and a `Lattice`. No value was wrong. One of those games kept its range through both changes of captain, and was in its proof.
-The other lost a minute to the proof of a false guess, and began again. Near its end its range widened once more, which was not traced. The scenario has not run on quiet cores since.
+The other lost a minute to the proof of a false guess, and began again. Near its end its range widened once more, which was not traced.
+On ten cores that were shared about one and a half times over, two later runs at dd5342b7 ended all 30 jobs rightly, in 95 and 101 s (seeds 1 and 8123).
 While a captain waits for its peer's core, its hands hold theirs and do nothing.
