@@ -141,7 +141,7 @@ def solver():
 
 SETS_THE_MODEL = """
 import fractions, model
-from quarry import Client, Refused
+from quarry import Client
 
 model.CONFIG.rate, model.CONFIG.limits, model.Config.gain = 2, model.Limits(3), 4
 model.OPTIONS.size, model.SCALE, model.METHOD = 5, fractions.Fraction(1, 6), model.Method.EXACT
@@ -150,10 +150,8 @@ assert found == model.settings(), found
 
 for name, other in ("solver", lambda: "other"), ("DEFAULT", model.Config(7)):
     setattr(model, name, other)
-    try:
-        raise AssertionError(Client().submit(model.settings).result())
-    except Refused as refusal:
-        assert f"replaced model.{name}" in str(refusal), refusal
+    found = Client().submit(model.settings).result()
+    assert found == model.settings(), found
 """
 
 
@@ -200,28 +198,6 @@ class GridTest(JobCase):
     def test_a_module_gets_the_settings_in_its_objects_and_classes(self):
         folder = self.folder({"script.py": SETS_THE_MODEL, "model.py": MODEL})
         subprocess.run([sys.executable, folder / "script.py"], check=True, timeout=PATIENCE_S)
-
-    def test_a_class_that_would_mean_something_else_is_refused(self):
-        def scaled(time):
-            class Model:
-                def cost(self):
-                    return str(time)
-
-            return Model()
-
-        with self.assertRaisesRegex(Refused, "uses the variable time"):
-            self.client.submit(scaled(5).cost)
-        if sys.argv:
-
-            class Twice:
-                size = 1
-        else:
-
-            class Twice:
-                weight = 1
-
-        with self.assertRaisesRegex(Refused, "Twice more than once"):
-            self.client.submit(lambda: hasattr(Twice, "weight"))
 
     def test_a_legacy_generator_is_an_argument(self):
         found = self.result(lambda it: it.rand(), np.random.RandomState(3))

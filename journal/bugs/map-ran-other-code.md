@@ -1,25 +1,37 @@
 # Python's `map` ran other code or settings than the script had
 
-**How it showed.** `Client.map` gave another value than the built-in `map`, with no error, in five cases:
+**How it showed.** `Client.map` gave another value than the built-in `map`, with no error. A model first compared 42 calls in [the trial of the release](../release-0.6.md), and found five cases.
+Each got a rule of its own. Then 32 of 40 new scripts still failed, 24 of them with a wrong value. For example:
 
-- A class that was defined in a function read a global or a built-in, in place of that function's variable of the same name.
-- Of two classes with one name and no plain method, the later one was sent.
-- Of two lambdas on one line that differed only in `1` and `1.0`, or `0.0` and `-0.0`, the first was sent.
-- A function that `functools.wraps` had renamed had its old `__name__`.
-- After `model.CONFIG.rate = 3`, `model.Knobs.gain = 7` or `model.SCALE = Fraction(1, 3)`, the user's module had the values in its source.
+- A script's changes to its own modules were lost unless they were plain data: a registry, a closure's variable, a list of objects, a cached object.
+- A class of the script's had the defaults, base and enum values that its source gives now, and its decorators ran twice.
+- A module was edited after its import, and the grid ran the new code.
+- A module seeded `random` at its top, and all rows drew the same number.
+- A row's object was a copy of one that the function also knew, so `it in visited` was false.
 
-**Found by** a model that read the client's source and compared 42 calls with the built-in `map`, in [the trial of the release](../release-0.6.md).
+**Cause.** The grid ran source again, and took the result for the script's state.
 
-**Cause.** Definitions travel as source. A function's source was compared with its code, but with `==` on constants, and a class's source was not compared at all.
-A module is imported anew, and got only the plain data at its top level.
+**Fix.** Source gives only code, and every variable comes from the script.
 
-**Fix.** A class's source must compile to its methods. A class that is still ambiguous, or that uses a variable of the function around it, is refused.
-A module also gets the plain data in its own classes and objects, four levels deep. The job is refused if the script has put in another function, an object of another class, or a new object in place of one that has two names.
+- The grid imports the user's modules. Then every global, class attribute, default and closure's variable is set from one pickle, so two names for one object stay one.
+- What cannot be pickled becomes a stand-in that fails the task that uses it, with its name and a remedy. So an unused file or generator does no harm.
+- A function of a module is taken from the import only if the file still compiles to its code.
+- A class of the script's is made empty, with none of the user's hooks, and then gets its attributes. The search for a class's source is gone, with its two refusals.
+- An object that equals only itself is not copied into a row if the function also reaches it.
+- Common settings of the library are sent. Reading the script's environment, `globals()`, `numpy.seterr` with `"raise"` and `__subclasses__()` with a class of the script's are refused.
 
-Sending a module's objects whole was not chosen. Copies would break the module's tests with `is`, and its default arguments would keep the old objects.
+**Options not chosen.** These were judged, and not built.
 
-**Tests.** In `interpreter/tests/test_grid.py`: `test_a_definition_is_not_taken_for_one_like_it`, `test_a_module_gets_the_settings_in_its_objects_and_classes` and `test_a_class_that_would_mean_something_else_is_refused`.
+| Option | Why not |
+|---|---|
+| Compare fingerprints of each module, here and on the grid | The two have other versions of Python and NumPy, and other last bits in their tables. Ordinary modules would be refused |
+| Compare with a fresh import in a local process | The import's effects, such as emptying a log file, would happen twice |
 
-**Cost.** The arrays in a module's objects are sent with the job. A module that makes one of its own objects on first use is refused once the script has used it.
+The first fix had rejected sending objects whole, because copies break `is` and defaults keep the old objects. That was a wrong guess: it holds only if some names are left out.
 
-**Still open.** A script's changes to anything else in a module are lost, such as a list of objects, a `Path` or a library's function.
+**Tests.** `interpreter/tests/test_scripts.py` runs each script in `scripts.txt` against the built-in `map`. The tests of the first cases are in `test_grid.py`.
+
+**Cost.** All data in the user's modules is sent, and so are the entries of their caches. A chain of some hundreds of linked objects in a module is too deep for pickle, and is refused.
+A task that changes a row's object now fails if one of the user's modules also holds that object.
+
+**Still open.** Settings in the standard library or an installed package are lost, other than those that [the manual](../../docs/python.md#what-differs-from-your-python) lists.

@@ -3,6 +3,9 @@
 from copy import deepcopy
 from typing import Any
 
+# What tasks may change, if it is sent to the grid with a function.
+scratch: list[object] = []
+
 
 def pack(task: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
     return task, deepcopy((args, kwargs))
@@ -25,8 +28,9 @@ def join(kind: str, calls: list[Any], returns_exceptions: bool) -> Any:
     return False
 
 
-def let_change(scratch: object) -> None:
+def let_change(it: object) -> None:
     """Here all tasks share their globals."""
+    scratch.append(it)
 
 
 def _attempt(call: Any) -> Any:

@@ -1,24 +1,42 @@
 """Turns a Python function into a job. Only the grid ever reads these pickles."""
 
+import abc
 import base64
-import decimal
+import contextlib
+import copyreg
 import enum
 import functools
 import importlib
 import io
+import operator
 import pickle
 import random
 import re
 import sys
-from collections.abc import Callable
-from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any
+from collections.abc import Callable, Container, Iterable
+from types import (
+    BuiltinFunctionType,
+    CellType,
+    CodeType,
+    FunctionType,
+    MemberDescriptorType,
+    MethodType,
+    ModuleType,
+)
+from typing import Any, Generic, NamedTuple, is_typeddict
 
-from . import _definitions, _modules, _settings, _shipped
+from . import _classes, _definitions, _engine, _library, _modules, _settings, _shipped
 from .errors import Refused
 from .tasks import Task
 
-_CACHED = type(functools.cache(len))
+_ATOMS = frozenset({int, float, str, bytes, bool, type(None)})
+_PLAIN = _ATOMS | {tuple, list, dict}
+_HOLD_NO_DATA = (ModuleType, FunctionType, BuiltinFunctionType, type, int, float, str)
+_EMPTY_BASES: tuple[object, ...] = (abc.ABC, Generic)
+_HOOKS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
+
+# The rest of a reduction whose state consists of steps.
+_NO_STATE = None, None, _shipped.reach
 
 _SHARED_GENERATOR = "rows with one generator would all get the same numbers: give each row a seed"
 
@@ -38,51 +56,98 @@ def _is_importable(it: Any) -> bool:
     found = sys.modules.get(module)
     for name in getattr(it, "__qualname__", "").split("."):
         found = getattr(found, name, None)
-    return found is it and module != "__main__"
+    is_scripts = isinstance(it, FunctionType) and it.__globals__.get("__name__") == "__main__"
+    return found is it and module != "__main__" and not is_scripts
 
 
-def _goes_as_source(it: object) -> bool:
-    if not isinstance(it, FunctionType | type) or _is_importable(it):
+def _goes_as_source(it: Any) -> bool:
+    """Unless the import of one of the user's modules makes it."""
+    if not isinstance(it, FunctionType | type):
         return False
+    if _is_importable(it):
+        return _settings.is_own(it.__module__)
     return isinstance(it, FunctionType) or not _modules.is_on_the_grid(it.__module__)
 
 
-def saved(array: Any) -> bytes:
-    """As a .npy file, which every version of NumPy reads."""
-    if array.dtype.char in "gG":
-        raise Refused("a longdouble has another format on the grid: convert it with astype(float)")
-    out = io.BytesIO()
-    sys.modules["numpy"].save(out, array, allow_pickle=False)
-    return out.getvalue()
+def _equals_only_itself(it: object) -> bool:
+    kind: Any = type(it)
+    is_plain = kind.__eq__ is object.__eq__ and not issubclass(kind, type | enum.Enum)
+    return kind is object or (is_plain and _settings.is_users(kind))
+
+
+def _instance(it: Any) -> Any:
+    """An object of the user's, as it is. Pickle would call its `__new__` and `__getattr__`."""
+    kinds = type(it).__mro__[:-1]
+    others = [kind for kind in kinds if not _settings.is_users(kind) and kind not in _EMPTY_BASES]
+    if others not in ([], [dict], [list]) or any(
+        name in vars(kind) for kind in kinds if kind not in others for name in _HOOKS
+    ):
+        return NotImplemented
+    base: Any = others[0] if others else object
+    slots = []
+    for kind in kinds:
+        for name, slot in vars(kind).items() if "__slots__" in vars(kind) else ():
+            if type(slot) is MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    slots.append(((kind, name), slot.__get__(it)))
+    names: Any = object.__getattribute__(it, "__dict__") if type(it).__dictoffset__ else None
+    items = dict(dict.items(it)) if base is dict else list.copy(it) if base is list else None
+    # In a cycle, a set may ask for its hash before it has its other attributes.
+    is_hashed = names and any(vars(kind).get("__hash__") for kind in kinds)
+    first = (
+        {name: each for name, each in names.items() if type(each) in _ATOMS} if is_hashed else {}
+    )
+    state = names, slots, items
+    return _shipped.blank, (type(it), base, first), state, None, None, _shipped.fill_instance
+
+
+class _Step:
+    """A call that the grid makes as it reads the pickle."""
+
+    def __init__(self, function: Any, *args: Any) -> None:
+        self._call = function, args
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._call
 
 
 class _Pickler(pickle.Pickler):
-    def __init__(self, out: io.BytesIO, modules: set[str]) -> None:
+    def __init__(self, out: io.BytesIO, modules: set[str], named: dict[int, Any]) -> None:
         super().__init__(out, 5)
         self._modules = modules
+        self._named = named
+        # What equals only itself, by its ID.
+        self.individuals: dict[int, object] = {}
 
     def reducer_override(self, it: Any) -> Any:
-        if _goes_as_source(it):
-            return self._class(it) if isinstance(it, type) else self._function(it)
-        if isinstance(it, CellType):
+        kind = type(it)
+        if issubclass(kind, FunctionType | type):
+            self._need(it.__module__ or "builtins")
+            return NotImplemented
+        if kind is _Step:
+            return NotImplemented
+        if kind is CellType:
             contents = None if it == CellType() else (it.cell_contents,)
             return _shipped.cell, (), contents, None, None, _shipped.fill_cell
-        if isinstance(it, ModuleType):
+        if issubclass(kind, ModuleType):
             self._need(it.__name__)
             return importlib.import_module, (it.__name__,)
-        if isinstance(it, FunctionType | type | Task | _CACHED) and _is_importable(it):
-            self._need(it.__module__)
-            return it.__qualname__ if isinstance(it, Task) else NotImplemented  # type: ignore[attr-defined]
-        if isinstance(it, staticmethod | classmethod):
-            return type(it), (it.__func__,)
-        if isinstance(it, _CACHED):
-            return _shipped.cached, (it.__wrapped__, it.cache_parameters())
-        if it is random.random.__self__:  # type: ignore[attr-defined]
-            return _shipped.attribute, ("random", "_inst")
-        return _of_numpy(it) if type(it).__module__.startswith("numpy") else NotImplemented
+        if id(it) in self._named:
+            return self._named[id(it)]
+        if kind in (Task, _library.CACHED) and _is_importable(it):
+            if not _settings.is_own(it.__module__):
+                self._need(it.__module__)
+                return it.__qualname__
+        if kind is MethodType and isinstance(it.__func__, FunctionType):
+            if _settings.is_users(it.__func__):
+                return _shipped.call, ("types", "MethodType", it.__func__, it.__self__)
+        if _equals_only_itself(it):
+            self.individuals[id(it)] = it
+        return _instance(it) if _settings.is_users(kind) else _library.reduced(it)
 
     def _need(self, module: str) -> None:
         top = module.partition(".")[0]
+        _modules.require_no_namesake(top)
         if top not in self._modules and not _modules.is_on_the_grid(top):
             if _modules.installed(top) is None:
                 raise Refused(
@@ -90,6 +155,52 @@ class _Pickler(pickle.Pickler):
                     " and NumPy"
                 )
             self._modules.add(top)
+
+
+def _is_generator(it: object) -> bool:
+    is_numpys = type(it).__module__.startswith("numpy.random") and hasattr(it, "normal")
+    return is_numpys or isinstance(it, random.Random)
+
+
+class _JobPickler(_Pickler):
+    """Writes the function, and then each variable of the user's modules, with one memory for all."""
+
+    def __init__(self, out: io.BytesIO, modules: set[str], named: dict[int, Any]) -> None:
+        super().__init__(out, modules, named)
+        self._holders: list[Any] = []
+        self._variable: str | None = None
+        self._later: list[tuple[str | None, tuple[Any, ...]]] = []
+        self._classes: dict[type, int] = {}
+        self.kinds: set[type] = set()
+        self._checked: dict[type, str | None] = {}
+
+    def reducer_override(self, it: Any) -> Any:
+        if self._variable is None:
+            return self._reduced(it)
+        try:
+            return self._reduced_surely(it)
+        except RecursionError:
+            raise
+        except Exception as error:
+            return self._lost(it, error)
+
+    def _reduced(self, it: Any) -> Any:
+        kind = type(it)
+        if issubclass(kind, FunctionType | type) and (place := _settings.place_of(it)):
+            self._need(place[0])
+            self._holders.append(it)
+            self.kinds.update([it] if isinstance(it, type) else [])
+            return _shipped.defined, place
+        if _goes_as_source(it):
+            return self._class(it) if isinstance(it, type) else self._function(it)
+        if issubclass(kind, enum.Enum) and kind.__members__.get(it._name_) is it:
+            self._holders += [it] * _settings.is_users(kind)
+            return operator.getitem, (kind, vars(it)["_name_"])
+        reduced = super().reducer_override(it)
+        if issubclass(kind, ModuleType):
+            self._holders.append(it)
+            return reduced if self._variable is None else (_shipped.attribute, (it.__name__,))
+        return reduced
 
     def _submodules(self, code: CodeType, used: dict[str, Any]) -> list[ModuleType]:
         """Those that it reaches as attributes of a package, which importing that does not load."""
@@ -101,134 +212,234 @@ class _Pickler(pickle.Pickler):
         return found
 
     def _function(self, it: FunctionType) -> tuple[Any, ...]:
+        """Its globals' data comes later, when the classes in that have their methods."""
+        if it.__globals__ is vars(functools) and "registry" in vars(it):
+            entries = list(vars(it)["registry"].items())
+            made = "functools", "singledispatch", entries[0][1]
+            return _shipped.call, made, _Step(_shipped.register, it, "", entries), *_NO_STATE
         source, code = _definitions.of_function(it), it.__code__
+        module = it.__globals__["__name__"]
+        if module == "__main__" and _definitions.globals_used(code, {"globals": None}):
+            raise Refused(
+                f"{it.__qualname__} calls globals(), but only the globals that it names are sent:"
+                " put what it looks up in a dictionary"
+            )
         self._modules.update(_definitions.imports(code))
         cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
         used = _definitions.globals_used(code, it.__globals__)
+        now = {name: each for name, each in used.items() if issubclass(type(each), _HOLD_NO_DATA)}
+        for name in (name for name in used if name not in now):
+            step = _Step(_shipped.set_global, it, name, used[name])
+            self._later.append((self._variable, (_shipped.reach, step)))
         copied = "__name__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__"
-        state = used, self._submodules(code, used), {name: getattr(it, name) for name in copied}
-        parts = it.__globals__["__name__"], it.__qualname__, source, cells
+        state = now, self._submodules(code, used), {name: getattr(it, name) for name in copied}
+        parts = module, it.__qualname__, source, cells
         return _shipped.function, parts, state, None, None, _shipped.fill_function
 
-    def _class(self, it: Any) -> tuple[Any, ...]:
-        if "_make" in vars(it) and not getattr(it, "__annotations__", None):
-            last = list(it._field_defaults.values())
-            return _shipped.named_tuple, (it.__module__, it.__name__, it._fields, last)
-        source, names = _definitions.of_class(it), vars(sys.modules[it.__module__])
-        code = source.compile()
-        self._modules.update(_definitions.imports(code))
-        used = _definitions.globals_used(code, names)
-        attributes, defaults = _present_state(it)
-        at_once = _definitions.globals_used(code, names, at_once=True)
-        at_once.pop(it.__name__, None)
-        state = used, self._submodules(code, used), attributes, defaults
-        parts = it.__module__, it.__name__, source, at_once
-        return _shipped.new_class, parts, state, None, None, _shipped.fill_class
+    def _class(self, it: type) -> tuple[Any, ...]:
+        """Its methods come before its data, which may need them."""
+        self.kinds.add(it)
+        parts = [] if is_typeddict(it) else list(_settings.of(it))
+        parts.sort(key=lambda part: not (callable(part[2]) or hasattr(type(part[2]), "__get__")))
+        parts.sort(key=lambda part: part[0] is not _shipped.set_variable)
+        steps = [
+            _Step(setter, it, *rest) for setter, *rest in parts if setter is not _shipped.keep_only
+        ]
+        if dataclass := _classes.dataclass(it):
+            steps.insert(0, _Step(_shipped.make_dataclass, it, *dataclass))
+        types = _shipped.set_types, it, "", _classes.types_in(it)
+        self._later.append((f"an annotation of {it.__qualname__}", types))
+        number = self._classes.setdefault(it, len(self._classes))
+        made = number, it.__module__, it.__qualname__, *_classes.empty(it)
+        return _shipped.new_class, made, steps, *_NO_STATE
 
+    def _reduced_surely(self, it: Any) -> Any:
+        """Raises what pickle would raise later, when it is too late to put in something else."""
+        kind = type(it)
+        if not issubclass(kind, FunctionType | type):
+            self._require(kind)
+        reduced = self._reduced(it)
+        if reduced is not NotImplemented or issubclass(kind, FunctionType | type):
+            return reduced
+        reducer: Any = copyreg.dispatch_table.get(kind)
+        reduced = reducer(it) if reducer else it.__reduce_ex__(5)
+        if isinstance(reduced, str):
+            module = pickle.whichmodule(it, reduced)  # type: ignore[attr-defined]
+            self._need(module)
+            if _shipped.attribute(module, reduced) is not it or module == "__main__":
+                raise TypeError(f"{reduced} is not found by its name")
+            return _shipped.attribute, (module, reduced)
+        return reduced
 
-def _present_state(kind: type) -> tuple[dict[str, Any], dict[str, Any]]:
-    """The attributes and the methods' defaults, which running its source again may not give."""
-    attributes: dict[str, Any] = {}
-    defaults = {}
-    is_generated = issubclass(kind, enum.Enum) or "_make" in vars(kind)
-    for name, value in {} if is_generated else vars(kind).items():
-        inner = _definitions.function_in(value)
-        is_own = getattr(inner, "__qualname__", "").startswith(f"{kind.__qualname__}.")
-        if not isinstance(inner, FunctionType):
-            is_data = type(value) is staticmethod or not hasattr(type(value), "__get__")
-            if is_data and not is_own and not name.startswith(("__", "_abc_", "_is_protocol")):
-                attributes[name] = value
-        elif is_own or inner.__code__.co_filename == "<string>":
-            both = inner.__defaults__, inner.__kwdefaults__
-            # A dataclass has a mark in place of a default that a factory makes.
-            if any(both) and type(value) is not property and "<factory>" not in repr(both):
-                defaults[name] = both
-        elif name[:2] != "__" or not _modules.is_on_the_grid(inner.__module__ or "builtins"):
-            attributes[name] = value
-    return attributes, defaults
+    def _require(self, kind: type) -> None:
+        if kind not in self._checked:
+            try:
+                if not _goes_as_source(kind):
+                    self._need(kind.__module__)
+                self._checked[kind] = None
+            except Refused as refusal:
+                self._checked[kind] = str(refusal)
+        if self._checked[kind]:
+            raise Refused(self._checked[kind] or "")
 
+    def _lost(self, it: Any, error: Exception) -> Any:
+        """What a compiled package has made of a module's function is left to the import."""
+        _, *inner = _shipped.layers(it)
+        is_compiled = self._checked.get(type(it)) and not _settings.is_users(type(it))
+        if is_compiled and inner and isinstance(inner[-1], FunctionType):
+            if place := _settings.place_of(inner[-1]):
+                self._holders.append(inner[-1])
+                return _shipped.defined, (*place[:2], None)
+        return _shipped.Lost, (self._refusal(error),)
 
-def _is_generator(it: object) -> bool:
-    is_numpys = type(it).__module__.startswith("numpy.random") and hasattr(it, "normal")
-    return is_numpys or isinstance(it, random.Random)
+    def _refusal(self, error: Exception) -> str:
+        return (
+            f"{self._variable} cannot be sent to the grid ({error}): make it inside the function"
+            " that uses it"
+        )
 
+    def dump_modules(self, names: list[str]) -> None:
+        self.dump((_shipped.reach, *map(sys.modules.__getitem__, names)))
+        while self._later or self._holders:
+            if self._later:
+                self._dump_as(*self._later.pop())
+                continue
+            holder = self._holders.pop()
+            for setter, name, value in _settings.of(holder):
+                variable = f"{_settings.name_of(holder)}.{name}".rstrip(".")
+                self._dump_as(variable, (setter, holder, name, value))
 
-def _of_numpy(it: Any) -> Any:
-    """NumPy's own pickles name modules that the grid's version lacks."""
-    numpy = sys.modules["numpy"]
-    if (type(it) is numpy.ndarray or isinstance(it, numpy.generic)) and not it.dtype.hasobject:
-        return _shipped.array, (saved(it), isinstance(it, numpy.generic))
-    if isinstance(it, numpy.ufunc):
-        return _shipped.attribute, ("numpy", it.__name__)
-    if isinstance(it, numpy.random.Generator):
-        return _shipped.generator, (it.bit_generator.state,)
-    if isinstance(it, numpy.random.SeedSequence):
-        return _shipped.seeds, (it.state,)
-    if it is numpy.random.mtrand._rand:
-        return _shipped.attribute, ("numpy.random.mtrand", "_rand")
-    if type(it) is numpy.random.RandomState:
-        return type(it), (0,), it.get_state(legacy=False)
-    return NotImplemented
+    def _dump_as(self, variable: str | None, call: tuple[Any, ...]) -> None:
+        """With a name, what cannot be sent fails only the task that uses it."""
+        self._variable = variable
+        try:
+            self.dump(call)
+        except (pickle.PicklingError, RecursionError) as error:
+            if variable is None:
+                raise
+            raise Refused(self._refusal(error)) from error
+        self._variable = None
 
 
 class _ArgumentPickler(_Pickler):
     """Names functions and classes by number, so that the job has each of them once."""
 
-    def __init__(self, out: io.BytesIO, modules: set[str], numbers: dict[Any, int]) -> None:
-        super().__init__(out, modules)
-        self._numbers = numbers
+    def __init__(self, job: "FunctionJob", common: Container[int]) -> None:
+        self.out = io.BytesIO()
+        super().__init__(self.out, job.modules, job.named)
+        self._numbers = job.numbers
+        self._common = common
         self.generators: dict[int, object] = {}
 
     def persistent_id(self, it: object) -> int | None:
+        kind = type(it)
+        if kind in _PLAIN:
+            return None
         if _is_generator(it):
             self.generators[id(it)] = it
-        return self._numbers.setdefault(it, len(self._numbers)) if _goes_as_source(it) else None
+        if id(it) in self._common or kind in (Task, _library.CACHED) or _goes_as_source(it):
+            return self._numbers.setdefault(id(it), (len(self._numbers), it))[0]
+        return None
+
+
+def _require_no_subclasses(kinds: set[type]) -> None:
+    for kind in kinds:
+        for it in type.__subclasses__(kind):
+            if it.__module__ == "__main__":
+                raise Refused(
+                    f"__subclasses__() may lack your script's {it.__name__} on the grid: keep the"
+                    f" subclasses of {kind.__name__} in a list"
+                )
+
+
+class _Arguments(NamedTuple):
+    """It keeps the values only if some of them equal only themselves."""
+
+    packed: bytes
+    individuals: dict[int, object]
+    values: tuple[object, ...]
 
 
 class FunctionJob:
-    """A function, with the last arguments of all its calls."""
+    """A function, with the last arguments of all its calls, and each row's own."""
 
-    def __init__(self, function: Callable[..., Any], shared: tuple[object, ...]) -> None:
-        self._function = function
-        self._modules: set[str] = set()
-        self._numbers: dict[Any, int] = {}
-        self._uses_numpy = False
+    def __init__(
+        self,
+        function: Callable[..., Any],
+        shared: tuple[object, ...],
+        rows: Iterable[tuple[object, ...]] = (),
+    ) -> None:
+        self.modules: set[str] = set()
+        self.numbers: dict[int, tuple[int, object]] = {}
+        self.named = _library.named()
         self._generators: dict[int, object] = {}
-        self._shared = self._pickled(shared)
-        self._shares_generator = bool(self._generators)
-
-    def _pickled(self, arguments: tuple[object, ...]) -> bytes:
-        out = io.BytesIO()
-        pickler = _ArgumentPickler(out, self._modules, self._numbers)
-        pickler.dump(arguments)
-        if not self._generators.keys().isdisjoint(pickler.generators):
+        self._name = getattr(function, "__name__", "function")
+        self._out = io.BytesIO()
+        last = self._arguments(shared)
+        shares_generator = bool(self._generators)
+        own = list(map(self._arguments, rows))
+        if own and shares_generator:
             raise Refused(_SHARED_GENERATOR)
-        self._generators.update(pickler.generators)
-        self._uses_numpy = self._uses_numpy or b"NUMPY" in out.getvalue()
-        return out.getvalue()
+        self._uses_numpy = any(b"NUMPY" in it.packed for it in (last, *own))
 
-    def row(self, arguments: tuple[object, ...]) -> str:
-        """The root task's one argument."""
-        if self._shares_generator:
+        pickler = _JobPickler(self._out, self.modules, self.named)
+        in_both = [
+            it for row in own for key, it in row.individuals.items() if key in last.individuals
+        ]
+        pickler.dump((function, in_both, [it for _, it in self.numbers.values()]))
+        self._files: dict[str, bytes] = {}
+        known = None
+        while known != self.modules:
+            known = set(self.modules)
+            self._files = _modules.collect(known, _modules.installed)
+            pickler.dump_modules(_settings.own_among(self._files))
+        self._uses_numpy = self._uses_numpy or b"NUMPY" in self._out.getvalue()
+        paths = (it.replace(".", "/") for it in _settings.own_among(self._files))
+        sources = (
+            self._files.get(f"{it}.py") or self._files.get(f"{it}/__init__.py", b"") for it in paths
+        )
+        job = b"".join([self._out.getvalue(), *sources, b"numpy" * self._uses_numpy])
+        if b"__subclasses__" in job:
+            _require_no_subclasses(pickler.kinds)
+        for call in _library.settings(job, self.modules):
+            pickler.dump(call)
+        pickler.dump(None)
+
+        packed, *rest = (self._joined(it, pickler.individuals) for it in (last, *own))
+        sent = pickler.memo.copy() if _engine.scratch else {}
+        scratch = [it for it in _engine.scratch if id(it) in sent]
+        pickler.dump((packed, [it for _, it in self.numbers.values()], scratch))
+        # Each is the root task's one argument.
+        self.rows = [base64.b64encode(it).decode() for it in rest]
+
+    def _pickler(self, values: tuple[object, ...], common: Container[int] = ()) -> _ArgumentPickler:
+        pickler = _ArgumentPickler(self, common)
+        pickler.dump(values)
+        return pickler
+
+    def _arguments(self, values: tuple[object, ...]) -> _Arguments:
+        it = self._pickler(values)
+        if not self._generators.keys().isdisjoint(it.generators):
             raise Refused(_SHARED_GENERATOR)
-        return base64.b64encode(self._pickled(arguments)).decode()
+        self._generators.update(it.generators)
+        return _Arguments(it.out.getvalue(), it.individuals, values if it.individuals else ())
+
+    def _joined(self, it: _Arguments, common: dict[int, object]) -> bytes:
+        """An object that the function also reaches is not copied, unless it has changed since."""
+        if common.keys().isdisjoint(it.individuals):
+            return it.packed
+        is_same = self._pickler(it.values).out.getvalue() == it.packed
+        return self._pickler(it.values, common).out.getvalue() if is_same else it.packed
 
     def files(self) -> dict[str, bytes]:
-        """The job's own comes first. Call it after the last `row`."""
-        out = io.BytesIO()
-        _Pickler(out, self._modules).dump((self._function, list(self._numbers), self._shared))
-        files = _modules.collect(self._modules, _modules.installed)
-        settings = io.BytesIO()
-        context = decimal.getcontext()
-        _Pickler(settings, set()).dump((_settings.of(files), context.prec, context.rounding))
+        """The job's own comes first."""
         # The runtime starts a job that names NumPy from a memory that has it.
-        uses_numpy = self._uses_numpy or b"NUMPY" in out.getvalue()
-        modules = ["_function", *sorted(self._modules), *["numpy"] * uses_numpy]
-        name = re.sub(r"\W", "", getattr(self._function, "__name__", "function"), flags=re.ASCII)
+        modules = ["_function", *sorted(self.modules), *["numpy"] * self._uses_numpy]
+        name = re.sub(r"\W", "", self._name, flags=re.ASCII)
         return {
             f"{name}-calls.py": _MAIN.format(modules=", ".join(modules)).encode(),
             "_function/__init__.py": b"",
-            "_function/pickle": out.getvalue(),
-            "_function/settings": settings.getvalue(),
-            **files,
+            "_function/modules": " ".join(_settings.own_among(self._files)).encode(),
+            "_function/pickle": self._out.getvalue(),
+            **self._files,
         }

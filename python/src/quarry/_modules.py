@@ -7,12 +7,22 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
+from .errors import Refused
+
+_LIBRARY = os.path.dirname(os.__file__)
 _COMPILED = (".so", ".pyd", ".dylib")
 
 
 def is_on_the_grid(module: str) -> bool:
     top = module.partition(".")[0]
     return top in sys.stdlib_module_names or top in ("numpy", "quarry")
+
+
+def require_no_namesake(top: str) -> None:
+    """The grid would take the standard library's module for the user's of that name."""
+    file = getattr(sys.modules.get(top), "__file__", None) if top in sys.stdlib_module_names else ""
+    if file and file.endswith(".py") and not file.startswith(_LIBRARY) and "-packages" not in file:
+        raise Refused(f"{file} has the name of a module of the standard library: rename it")
 
 
 def visible(folder: Path, in_package: bool = False) -> Iterator[Path]:
@@ -49,6 +59,7 @@ def beside(job: Path) -> Callable[[str], Path | None]:
 
 def installed(name: str) -> Path | None:
     """None for what the grid has, what is compiled, and installed packages that are not in use."""
+    require_no_namesake(name)
     if is_on_the_grid(name) or name == "__main__":
         return None
     spec = importlib.util.find_spec(name)

@@ -8,7 +8,8 @@ from urllib.parse import quote, urlencode
 
 from . import _inputs, _upload
 from ._folders import StrPath
-from ._functions import FunctionJob, saved
+from ._functions import FunctionJob
+from ._library import saved
 from ._peer import Peer, default_profile
 from .job import Job
 from .sweep import Sweep, calls, table, zipped
@@ -133,8 +134,8 @@ class Client:
         inputs = _for_job(job, inputs)
         code: StrPath | FunctionJob
         if callable(job):
-            code = FunctionJob(job, tuple(shared))
-            rows, args, shared = map(code.row, calls(rows, args)), (), ()
+            code = FunctionJob(job, tuple(shared), calls(rows, args))
+            rows, args, shared = code.rows, (), ()
         else:
             code, (rows, args) = job, zipped(rows, args)
         names, cells, count = table(rows)

@@ -3,10 +3,12 @@
 import base64
 import io
 import pickle
+import random
 from pathlib import Path
 from typing import Any
 
-from ._shipped import adopt_settings
+from . import _numpy, _watch
+from ._shipped import Lost, attribute, classes, import_own
 from .tasks import Task
 
 
@@ -16,11 +18,36 @@ class FunctionRoot(Task[..., Any]):
     function: Any
 
 
-def root() -> FunctionRoot:
-    adopt_settings(*pickle.loads(Path("/job/_function/settings").read_bytes()))
-    function, definitions, shared = pickle.loads(Path("/job/_function/pickle").read_bytes())
+class _Unpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return attribute(module, name)
 
-    class Unpickler(pickle.Unpickler):
+
+def _load() -> tuple[Any, bytes, list[Any]]:
+    """Variables are set last, since making the script's classes again may change them."""
+    import_own(Path("/job/_function/modules").read_text().split())
+    unpickler = _Unpickler(io.BytesIO(Path("/job/_function/pickle").read_bytes()))
+    function, *_ = unpickler.load()
+    calls = list(iter(unpickler.load, None))
+    shared, definitions, scratch = unpickler.load()
+    for setter, *args in calls:
+        if not args or type(args[0]) is not Lost:
+            setter(*args)
+    Lost.is_loading = False
+    for it in (*scratch, *Lost.all):
+        _watch.let_change(it)
+    # Tasks cannot pass them on by their names.
+    _watch.originals.update({id(it): it for it in classes.values()})
+    # All rows would go on from a seed that an import has set.
+    random.seed()
+    _numpy.unseed()
+    return function, shared, definitions
+
+
+def root() -> FunctionRoot:
+    function, shared, definitions = _load()
+
+    class Unpickler(_Unpickler):
         def persistent_load(self, number: int) -> Any:
             return definitions[number]
 

@@ -1,0 +1,186 @@
+"""Pickles the library's objects where their own pickles are lacking, or differ on the grid."""
+
+import contextvars
+import decimal
+import functools
+import gc
+import io
+import logging
+import os
+import pathlib
+import re
+import struct
+import sys
+import threading
+import types
+import typing
+import warnings
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from . import _settings, _shipped
+from .errors import Refused
+
+CACHED = type(functools.cache(len))
+
+_PRINTING = "precision threshold edgeitems linewidth suppress nanstr infstr sign floatmode".split()
+
+
+def saved(array: Any) -> bytes:
+    """As a .npy file, which every version of NumPy reads."""
+    if array.dtype.char in "gG":
+        raise Refused("a longdouble has another format on the grid: convert it with astype(float)")
+    out = io.BytesIO()
+    sys.modules["numpy"].save(out, array, allow_pickle=False)
+    return out.getvalue()
+
+
+def _call(module: str, name: str, *args: object) -> tuple[Any, ...]:
+    return _shipped.call, (module, name, *args)
+
+
+def _remembered(it: Any) -> list[tuple[tuple[Any, ...], dict[str, Any], Any]]:
+    """The calls that a cache answers. Only the collector's view of it shows them."""
+    count, settings = it.cache_info().currsize, it.cache_parameters()
+    if not count:
+        return []
+    parts = gc.get_referents(it)
+    mark = next(each for each in reversed(parts) if type(each) is object)
+    if settings["maxsize"] is None:
+        pairs = list(next(each for each in parts if type(each) is dict).items())
+    else:
+        # The cache's class comes first, and then each entry's key, value and class.
+        if not all(isinstance(each, type) for each in parts[: 3 * count + 1 : 3]):
+            raise Refused(f"the cache of {it.__name__} cannot be read: call its cache_clear()")
+        pairs = [(parts[i], parts[i + 1]) for i in range(1, 3 * count, 3)]
+    calls: list[Any] = []
+    for key, value in pairs:
+        words = key if type(key) is tuple else (key,)
+        end = next((i for i, each in enumerate(words) if each is mark), None)
+        if end is None:
+            calls.append((words[: len(words) // 2] if settings["typed"] else words, {}, value))
+        else:
+            rest = words[end + 1 :]
+            rest = rest[: (len(rest) - end) // 3 * 2] if settings["typed"] else rest
+            calls.append((words[:end], dict(zip(rest[::2], rest[1::2], strict=True)), value))
+    return calls
+
+
+def _cache(it: Any) -> tuple[Any, ...]:
+    parts = it.__wrapped__, it.cache_parameters(), not it.cache_info().currsize
+    own = {name: each for name, each in vars(it).items() if name != "cache_parameters"}
+    return _shipped.cached, parts, (_remembered(it), own), None, None, _shipped.fill_cache
+
+
+def _path(it: pathlib.Path) -> tuple[Any, ...]:
+    """A package's files are elsewhere on the grid."""
+    for folder in (it, *it.parents) if it.is_absolute() else ():
+        places = getattr(sys.modules.get(folder.name), "__path__", ())
+        if _settings.is_own(folder.name) and folder.resolve() in map(_resolved, places):
+            return _call("pathlib", "Path", f"/job/{it.relative_to(folder.parent).as_posix()}")
+    return _call("pathlib", "Path", it.as_posix())
+
+
+def _resolved(place: str) -> pathlib.Path:
+    return pathlib.Path(place).resolve()
+
+
+def _variable(it: Any) -> tuple[Any, ...]:
+    try:
+        return functools.partial(_shipped.call, default=it.get()), (*_VARIABLE, it.name)
+    except LookupError:
+        return _call(*_VARIABLE, it.name)
+
+
+_VARIABLE = "contextvars", "ContextVar"
+_REDUCERS: dict[type, Callable[[Any], tuple[Any, ...]]] = {
+    CACHED: _cache,
+    staticmethod: lambda it: (staticmethod, (it.__func__,)),
+    classmethod: lambda it: (classmethod, (it.__func__,)),
+    property: lambda it: (property, (it.fget, it.fset, it.fdel)),
+    functools.cached_property: lambda it: (type(it), (it.func,), {"attrname": it.attrname}),
+    types.MappingProxyType: lambda it: _call("types", "MappingProxyType", dict(it)),
+    type({}.keys()): lambda it: (dict.keys, (dict(it.mapping),)),
+    type({}.values()): lambda it: (dict.values, (dict(it.mapping),)),
+    type({}.items()): lambda it: (dict.items, (dict(it.mapping),)),
+    type(threading.Lock()): lambda it: _call("threading", "Lock"),
+    type(threading.RLock()): lambda it: _call("threading", "RLock"),
+    threading.local: lambda it: (type(it), (), vars(it), None, None, _shipped.fill_object),
+    contextvars.ContextVar: _variable,
+    struct.Struct: lambda it: _call("struct", "Struct", it.format),
+    weakref.WeakKeyDictionary: lambda it: (type(it), (), None, None, iter(list(it.items()))),
+    weakref.WeakValueDictionary: lambda it: (type(it), (), None, None, iter(list(it.items()))),
+    logging.Logger: lambda it: (_shipped.logger, (it.name, it.getEffectiveLevel())),
+    logging.RootLogger: lambda it: (_shipped.logger, (None, it.level)),
+    typing.TypeVar: lambda it: _call("typing", "TypeVar", it.__name__),
+    typing.ParamSpec: lambda it: _call("typing", "ParamSpec", it.__name__),
+    typing.NewType: lambda it: _call("typing", "NewType", it.__name__, it.__supertype__),
+    typing.ForwardRef: lambda it: _call("typing", "ForwardRef", it.__forward_arg__),
+    type(pathlib.Path()): _path,
+    pathlib.PurePosixPath: lambda it: _call("pathlib", "PurePosixPath", str(it)),
+}
+
+# The modules whose objects, such as os.environ and dataclasses.MISSING, go by their names.
+_HOMES = "sys", "os", "random", "dataclasses", "numpy", "numpy.random.mtrand"
+_NAMED = (int, float, str, tuple, type, types.FunctionType, types.BuiltinFunctionType)
+
+
+def named() -> dict[int, tuple[Any, ...]]:
+    """By their IDs."""
+    return {
+        id(it): (_shipped.attribute, (module, name))
+        for module in _HOMES
+        for name, it in reversed(getattr(sys.modules.get(module), "__dict__", {}).items())
+        if not isinstance(it, _NAMED) and (module != "sys" or name.startswith("std"))
+        if not callable(it) or module == "numpy" and name == getattr(it, "__name__", None)
+    }
+
+
+def reduced(it: Any) -> Any:
+    kind = type(it)
+    if kind in _REDUCERS:
+        return _REDUCERS[kind](it)
+    return _of_numpy(it) if str(kind.__module__).startswith("numpy") else NotImplemented
+
+
+def _of_numpy(it: Any) -> Any:
+    """NumPy's own pickles name modules that the grid's version lacks."""
+    numpy = sys.modules["numpy"]
+    if (type(it) is numpy.ndarray or isinstance(it, numpy.generic)) and not it.dtype.hasobject:
+        return _shipped.array, (saved(it), isinstance(it, numpy.generic))
+    if isinstance(it, numpy.ufunc):
+        raise Refused(f"the grid lacks the ufunc {it.__name__}: use NumPy's own, or a function")
+    if type(it) is numpy.vectorize:
+        return type(it), (it.pyfunc, it.otypes, None, it.excluded, it.cache, it.signature)
+    if isinstance(it, numpy.random.Generator):
+        return _shipped.generator, (it.bit_generator.state,)
+    if isinstance(it, numpy.random.SeedSequence):
+        return _shipped.seeds, (it.state,)
+    if type(it) is numpy.random.RandomState:
+        return type(it), (0,), it.get_state(legacy=False)
+    return NotImplemented
+
+
+def settings(job: bytes, modules: set[str]) -> Iterator[tuple[Any, ...]]:
+    """Calls that give the grid's library the script's settings. `job` has the user's code."""
+    if b"environ" in job or b"getenv" in job:
+        quoted = set(re.findall(rb"""["'](\w+)(?=["'])""", job))
+        yield _shipped.hide_variables, sorted(it for it in os.environ if os.fsencode(it) in quoted)
+    if "mpmath" in modules:
+        yield _shipped.set_attribute, "mpmath", "mp", "prec", sys.modules["mpmath"].mp.prec
+    yield decimal.setcontext, decimal.getcontext()
+    if any(action == "error" for action, *_ in warnings.filters):
+        yield (
+            _shipped.set_filters,
+            [it for it in warnings.filters if it[2].__module__ == "builtins"],
+        )
+    if (b"numpy" in job or b"NUMPY" in job) and (numpy := sys.modules.get("numpy")):
+        if {"raise", "call"} & {*numpy.geterr().values()}:
+            raise Refused(
+                "NumPy cannot notice floating-point errors on the grid, as numpy.seterr has asked:"
+                " set them to 'warn', and test with numpy.isfinite"
+            )
+        options = numpy.get_printoptions()
+        chosen = {name: options[name] for name in (*_PRINTING, "formatter")}
+        yield functools.partial(_shipped.call, **chosen), "numpy", "set_printoptions"
