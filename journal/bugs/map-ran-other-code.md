@@ -17,6 +17,7 @@ Each got a rule of its own. Then 32 of 40 new scripts still failed, 24 of them w
 - What cannot be pickled becomes a stand-in that fails the task that uses it, with its name and a remedy. So an unused file or generator does no harm.
 - A function of a module is taken from the import only if the file still compiles to its code.
 - A class of the script's is made empty, with none of the user's hooks, and then gets its attributes. The search for a class's source is gone, with its two refusals.
+- A long chain of objects is written piece by piece. The first version refused one as too deep for pickle.
 - An object that equals only itself is not copied into a row if the function also reaches it.
 - Common settings of the library are sent. Reading the script's environment, `globals()`, `numpy.seterr` with `"raise"` and `__subclasses__()` with a class of the script's are refused.
 
@@ -31,7 +32,9 @@ The first fix had rejected sending objects whole, because copies break `is` and 
 
 **Tests.** `interpreter/tests/test_scripts.py` runs each script in `scripts.txt` against the built-in `map`. The tests of the first cases are in `test_grid.py`.
 
-**Cost.** All data in the user's modules is sent, and so are the entries of their caches. A chain of some hundreds of linked objects in a module is too deep for pickle, and is refused.
+**Cost.** All data in the user's modules is sent, and so are the entries of their caches.
+Preparing 100,000 rows of numbers takes 0.5 s of CPU time, as before. Rows of the script's own objects took 0.8 s, and now take about 3 s. These are single runs.
 A task that changes a row's object now fails if one of the user's modules also holds that object.
 
 **Still open.** Settings in the standard library or an installed package are lost, other than those that [the manual](../../docs/python.md#what-differs-from-your-python) lists.
+The time zone is UTC, and a generator that a cached function makes gives every row the same numbers.

@@ -33,6 +33,8 @@ _ATOMS = frozenset({int, float, str, bytes, bool, type(None)})
 _PLAIN = _ATOMS | {tuple, list, dict}
 _HOLD_NO_DATA = (ModuleType, FunctionType, BuiltinFunctionType, type, int, float, str)
 _EMPTY_BASES: tuple[object, ...] = (abc.ABC, Generic)
+_MAX_NESTED = 40
+_READ_ANNOTATIONS = (b"__annotations__", b"get_annotations", b"get_type_hints", b"signature")
 _HOOKS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
 
 # The rest of a reduction whose state consists of steps.
@@ -75,13 +77,21 @@ def _equals_only_itself(it: object) -> bool:
     return kind is object or (is_plain and _settings.is_users(kind))
 
 
+def _has_hooks(kind: type) -> bool:
+    """Whether the user has told pickle what to do with its objects."""
+    kinds = filter(_settings.is_users, kind.__mro__[:-1])
+    return any(not vars(each).keys().isdisjoint(_HOOKS) for each in kinds)
+
+
+def _atoms_in(names: dict[str, Any] | None) -> dict[str, Any]:
+    return {name: it for name, it in (names or {}).items() if type(it) in _ATOMS}
+
+
 def _instance(it: Any) -> Any:
     """An object of the user's, as it is. Pickle would call its `__new__` and `__getattr__`."""
     kinds = type(it).__mro__[:-1]
     others = [kind for kind in kinds if not _settings.is_users(kind) and kind not in _EMPTY_BASES]
-    if others not in ([], [dict], [list]) or any(
-        name in vars(kind) for kind in kinds if kind not in others for name in _HOOKS
-    ):
+    if others not in ([], [dict], [list]) or _has_hooks(type(it)):
         return NotImplemented
     base: Any = others[0] if others else object
     slots = []
@@ -93,10 +103,7 @@ def _instance(it: Any) -> Any:
     names: Any = object.__getattribute__(it, "__dict__") if type(it).__dictoffset__ else None
     items = dict(dict.items(it)) if base is dict else list.copy(it) if base is list else None
     # In a cycle, a set may ask for its hash before it has its other attributes.
-    is_hashed = names and any(vars(kind).get("__hash__") for kind in kinds)
-    first = (
-        {name: each for name, each in names.items() if type(each) in _ATOMS} if is_hashed else {}
-    )
+    first = _atoms_in(names) if any(vars(kind).get("__hash__") for kind in kinds) else {}
     state = names, slots, items
     return _shipped.blank, (type(it), base, first), state, None, None, _shipped.fill_instance
 
@@ -170,6 +177,8 @@ class _JobPickler(_Pickler):
         self._holders: list[Any] = []
         self._variable: str | None = None
         self._later: list[tuple[str | None, tuple[Any, ...]]] = []
+        self._objects = 0
+        self._functions: list[FunctionType] = []
         self._classes: dict[type, int] = {}
         self.kinds: set[type] = set()
         self._checked: dict[type, str | None] = {}
@@ -200,7 +209,27 @@ class _JobPickler(_Pickler):
         if issubclass(kind, ModuleType):
             self._holders.append(it)
             return reduced if self._variable is None else (_shipped.attribute, (it.__name__,))
+        if _settings.is_users(kind) and not issubclass(kind, type | enum.Enum):
+            return self._whole(it, reduced)
         return reduced
+
+    def _whole(self, it: Any, reduced: Any) -> Any:
+        """Leaves until later the attributes that pickle would drop, or would nest too deeply."""
+        if reduced is NotImplemented:
+            if type(it).__dictoffset__ and (self._variable or not _has_hooks(type(it))):
+                self._later.append((self._variable, (_shipped.fill_object, it, dict(vars(it)))))
+            return reduced
+        self._objects += 1
+        is_deep = self._variable and self._objects > _MAX_NESTED
+        if not is_deep or not _equals_only_itself(it) or reduced[2][2] is not None:
+            return reduced
+        make, (kind, base, _), state, *_ = reduced
+        self._leave(_shipped.fill_instance, it, state)
+        return make, (kind, base, _atoms_in(state[0]))
+
+    def _leave(self, *call: Any) -> None:
+        """The grid makes the call as it reads it, after what is being written."""
+        self._later.append((self._variable, (_shipped.reach, _Step(*call))))
 
     def _submodules(self, code: CodeType, used: dict[str, Any]) -> list[ModuleType]:
         """Those that it reaches as attributes of a package, which importing that does not load."""
@@ -225,12 +254,12 @@ class _JobPickler(_Pickler):
                 " put what it looks up in a dictionary"
             )
         self._modules.update(_definitions.imports(code))
+        self._functions.append(it)
         cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
         used = _definitions.globals_used(code, it.__globals__)
         now = {name: each for name, each in used.items() if issubclass(type(each), _HOLD_NO_DATA)}
         for name in (name for name in used if name not in now):
-            step = _Step(_shipped.set_global, it, name, used[name])
-            self._later.append((self._variable, (_shipped.reach, step)))
+            self._leave(_shipped.set_global, it, name, used[name])
         copied = "__name__", "__doc__", "__defaults__", "__kwdefaults__", "__dict__"
         state = now, self._submodules(code, used), {name: getattr(it, name) for name in copied}
         parts = module, it.__qualname__, source, cells
@@ -298,6 +327,13 @@ class _JobPickler(_Pickler):
             " that uses it"
         )
 
+    def add_annotations(self) -> None:
+        """They may name packages that the job has no other need for."""
+        while self._functions:
+            it = self._functions.pop()
+            call = setattr, it, "__annotations__", it.__annotations__
+            self._later.append((f"an annotation of {it.__qualname__}", call))
+
     def dump_modules(self, names: list[str]) -> None:
         self.dump((_shipped.reach, *map(sys.modules.__getitem__, names)))
         while self._later or self._holders:
@@ -311,7 +347,7 @@ class _JobPickler(_Pickler):
 
     def _dump_as(self, variable: str | None, call: tuple[Any, ...]) -> None:
         """With a name, what cannot be sent fails only the task that uses it."""
-        self._variable = variable
+        self._variable, self._objects = variable, 0
         try:
             self.dump(call)
         except (pickle.PicklingError, RecursionError) as error:
@@ -393,12 +429,11 @@ class FunctionJob:
             known = set(self.modules)
             self._files = _modules.collect(known, _modules.installed)
             pickler.dump_modules(_settings.own_among(self._files))
+            if any(map(self._text().__contains__, _READ_ANNOTATIONS)):
+                pickler.add_annotations()
+                pickler.dump_modules([])
         self._uses_numpy = self._uses_numpy or b"NUMPY" in self._out.getvalue()
-        paths = (it.replace(".", "/") for it in _settings.own_among(self._files))
-        sources = (
-            self._files.get(f"{it}.py") or self._files.get(f"{it}/__init__.py", b"") for it in paths
-        )
-        job = b"".join([self._out.getvalue(), *sources, b"numpy" * self._uses_numpy])
+        job = self._text() + b"numpy" * self._uses_numpy
         if b"__subclasses__" in job:
             _require_no_subclasses(pickler.kinds)
         for call in _library.settings(job, self.modules):
@@ -411,6 +446,14 @@ class FunctionJob:
         pickler.dump((packed, [it for _, it in self.numbers.values()], scratch))
         # Each is the root task's one argument.
         self.rows = [base64.b64encode(it).decode() for it in rest]
+
+    def _text(self) -> bytes:
+        """It holds all of the user's code that is sent."""
+        paths = [it.replace(".", "/") for it in _settings.own_among(self._files)]
+        sources = (
+            self._files.get(it + end, b"") for it in paths for end in (".py", "/__init__.py")
+        )
+        return b"".join([self._out.getvalue(), *sources])
 
     def _pickler(self, values: tuple[object, ...], common: Container[int] = ()) -> _ArgumentPickler:
         pickler = _ArgumentPickler(self, common)
