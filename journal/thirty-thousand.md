@@ -91,3 +91,32 @@ A simulated signature is mostly zeros, which [packets](bytes-of-a-fact.md) short
 ## Ending the congestion
 
 **The question for a borrowed machine.** Which messages fill the threads at 10,000 and 30,000 peers, and does each change below empty them? Smaller grids do not congest, so one machine of 32 cores is the least that can say.
+
+**The answer: two small causes are mended, and 10,000 peers still congest when a campus is cut off.** A throwaway probe counted each thread's time by kind of frame, and each dial by the message that caused it. All runs have seed 1. Most had a short idle time and an early cut, and were stopped without a check of their history.
+
+**I expected offers to idle peers, and they were not it.** While 10,000 peers fill the grid, a steady thread is 30% busy at the median, and then 15 to 20%. The dozen are 55% busy before anything happens, and up to 85% later. No one message explains that: inputs take 150 ms of each second, passes of specimens up to 200 with their dials, and the rest is spread thin.
+
+**A cut sets it off through late checks.** Nearly every host then has one, and tells sixteen peers of it, and then that it has dropped it. That was 470 of the 590 dials a second at each of the dozen.
+
+| Each is one run | The cut begins at | 30 to 35 s later: the dozen's threads; the median steady one; full steady ones | Later |
+|---|---|---|---|
+| Before, `cc9cdad7` | 65 s | 100%; 81%; 173 | stopped |
+| At most 150 handshakes a second, the others waiting | 36 s | 95%; 36%; 0 | the dozen stayed full |
+| Two keepers are told, and orphans do not search | 36 s | 99%; 24%; 0 | the dozen were at 50% 15 s later |
+| Four are told, and orphans do not search | 25 s | 100%; 31%; 0 | 53% after 90 s; full from the healing on |
+| None is told, as a bound | 25 s | 69%; 28%; 2 | **full from the healing on,** with 111 steady ones |
+| Four are told, with both mends | 180 s | 100%; 45%; 10 | 81 steady ones were full after 70 s |
+| The same, with 40 always-on machines | 180 s | 57%; 22%; 1 | 57% and 18% after the healing and the bell; stopped at 430 s |
+
+**Telling fewer keepers was built, and taken out again.** In `c07b9723` a host told 2f + 2, and each keeper asked the others before the job's end. But those few may hold no seat, so it thinned [a defence](quarantine.md), and the dozen congested all the same.
+Acknowledgements would close that gap, but come late just when keepers are busy, which would bring the flood back. They were not built.
+
+**What keeps the dozen full is the readers of inputs.** A read that is late is asked of the next keeper, up to all twelve, and then the reader searches for the job as a client would. Each of those is a new link. 55 s into the late cut, that was 140 of 255 dials a second, and most of the questions.
+After a healing, passes of specimens start it instead, since each side then hears of the other's convictions. The cure is to have a job's hosts serve its inputs, which is not built.
+
+| Kept | Its own effect |
+|---|---|
+| An orphan searches only when a keeper says that the job has ended. It also searched when a peer did not know the job, as none does in a campus that is cut off | In the test, from 178 questions in 25 s to at most 3 |
+| Always-on machines are excused from 16 steady peers for each, not from 32. The cut had taken 10,000 peers below that, and so made the dozen homes, boards and relays | About 15 dials a second at each, and 6% of its thread for boards, homes and registrations, are gone |
+
+Two more were tried and not kept. The limit on handshakes spares steady peers, but left the dozen full, alone and with the mends. Having only a job's voters tell of their passes changed almost nothing in one pair of runs at 2,000 peers.
