@@ -15,6 +15,8 @@ Each got a rule of its own. Then 32 of 40 new scripts still failed, 24 of them w
 
 - The grid imports the user's modules. Then every global, class attribute, default and closure's variable is set from one pickle, so two names for one object stay one.
 - What cannot be pickled becomes a stand-in that fails the task that uses it, with its name and a remedy. So an unused file or generator does no harm.
+- A module's variable that no reachable code names gets such a stand-in too. The first version sent them all, and so would have published an unused password.
+- Paths stay as they are, and the grid redirects `open` and `os.stat` to the files that were sent. Looking for another file beside the script fails. Rewriting the paths would have changed a value that holds one.
 - A function of a module is taken from the import only if the file still compiles to its code.
 - A class of the script's is made empty, with none of the user's hooks, and then gets its attributes. The search for a class's source is gone, with its two refusals.
 - A long chain of objects is written piece by piece. The first version refused one as too deep for pickle.
@@ -32,9 +34,10 @@ The first fix had rejected sending objects whole, because copies break `is` and 
 
 **Tests.** `interpreter/tests/test_scripts.py` runs each script in `scripts.txt` against the built-in `map`. The tests of the first cases are in `test_grid.py`.
 
-**Cost.** All data in the user's modules is sent, and so are the entries of their caches.
+**Cost.** The data that the code names is sent, with the entries of its caches. Looking up a module's variable by a computed name now fails.
 Preparing 100,000 rows of numbers takes 0.5 s of CPU time, as before. Rows of the script's own objects took 0.8 s, and now take about 3 s. These are single runs.
 A task that changes a row's object now fails if one of the user's modules also holds that object.
 
 **Still open.** Settings in the standard library or an installed package are lost, other than those that [the manual](../../docs/python.md#what-differs-from-your-python) lists.
+A file elsewhere, or with a relative path, seems not to exist. `type` gives the stand-in's class, and two views of one array arrive as two arrays.
 The time zone is UTC, and a generator that a cached function makes gives every row the same numbers.

@@ -178,6 +178,9 @@ class _JobPickler(_Pickler):
         self._variable: str | None = None
         self._later: list[tuple[str | None, tuple[Any, ...]]] = []
         self._objects = 0
+        # The names in the code that is sent, and by their names the variables that wait for one.
+        self.mentioned: set[str] = set()
+        self._withheld: dict[str, list[tuple[ModuleType, object]]] = {}
         self._functions: list[FunctionType] = []
         self._classes: dict[type, int] = {}
         self.kinds: set[type] = set()
@@ -197,6 +200,7 @@ class _JobPickler(_Pickler):
         kind = type(it)
         if issubclass(kind, FunctionType | type) and (place := _settings.place_of(it)):
             self._need(place[0])
+            self.mentioned.add(place[1].partition(".")[0])
             self._holders.append(it)
             self.kinds.update([it] if isinstance(it, type) else [])
             return _shipped.defined, place
@@ -255,8 +259,10 @@ class _JobPickler(_Pickler):
             )
         self._modules.update(_definitions.imports(code))
         self._functions.append(it)
+        self.mentioned |= {it.__qualname__, *_definitions.names_in(code)}
         cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
         used = _definitions.globals_used(code, it.__globals__)
+        self.mentioned.update(each for each in used.values() if type(each) is str)
         now = {name: each for name, each in used.items() if issubclass(type(each), _HOLD_NO_DATA)}
         for name in (name for name in used if name not in now):
             self._leave(_shipped.set_global, it, name, used[name])
@@ -319,7 +325,7 @@ class _JobPickler(_Pickler):
             if place := _settings.place_of(inner[-1]):
                 self._holders.append(inner[-1])
                 return _shipped.defined, (*place[:2], None)
-        return _shipped.Lost, (self._refusal(error),)
+        return _shipped.LostCallable if callable(it) else _shipped.Lost, (self._refusal(error),)
 
     def _refusal(self, error: Exception) -> str:
         return (
@@ -336,14 +342,48 @@ class _JobPickler(_Pickler):
 
     def dump_modules(self, names: list[str]) -> None:
         self.dump((_shipped.reach, *map(sys.modules.__getitem__, names)))
-        while self._later or self._holders:
+        while self._later or self._holders or self._release():
             if self._later:
                 self._dump_as(*self._later.pop())
-                continue
-            holder = self._holders.pop()
-            for setter, name, value in _settings.of(holder):
+            else:
+                self._dump_parts(self._holders.pop())
+
+    def _dump_parts(self, holder: Any) -> None:
+        """A module's variable may be a secret, so it waits until some code names it."""
+        if isinstance(holder, FunctionType):
+            self.mentioned |= _definitions.names_in(holder.__code__)
+        for setter, name, value in _settings.of(holder):
+            is_global = isinstance(holder, ModuleType) and setter is _shipped.set_variable
+            if is_global and not _settings.is_harmless(name, value):
+                self._withheld.setdefault(name, []).append((holder, value))
+            else:
                 variable = f"{_settings.name_of(holder)}.{name}".rstrip(".")
                 self._dump_as(variable, (setter, holder, name, value))
+
+    def _release(self) -> bool:
+        for name in sorted(self.mentioned & self._withheld.keys()):
+            for module, value in self._withheld.pop(name):
+                call = _shipped.set_variable, module, name, value
+                self._later.append((f"{module.__name__}.{name}", call))
+                self.mentioned.update([value] if type(value) is str else [])
+        return bool(self._later)
+
+    def mention_imports(self, files: dict[str, bytes]) -> None:
+        """The names in each module that a task will be the first to import."""
+        for path, source in files.items():
+            name = path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
+            is_named = name.rpartition(".")[2] in self.mentioned
+            if path.endswith(".py") and is_named and name not in sys.modules:
+                with contextlib.suppress(SyntaxError, ValueError):
+                    self.mentioned |= _definitions.names_in(compile(source, path, "exec"))
+
+    def withhold_the_rest(self) -> None:
+        modules: dict[ModuleType, dict[str, bool]] = {}
+        for name, variables in self._withheld.items():
+            for module, value in variables:
+                modules.setdefault(module, {})[name] = callable(value)
+        for module, names in modules.items():
+            self.dump((_shipped.withhold, module, "", names))
 
     def _dump_as(self, variable: str | None, call: tuple[Any, ...]) -> None:
         """With a name, what cannot be sent fails only the task that uses it."""
@@ -365,11 +405,14 @@ class _ArgumentPickler(_Pickler):
         super().__init__(self.out, job.modules, job.named)
         self._numbers = job.numbers
         self._common = common
+        self._words = job.words
         self.generators: dict[int, object] = {}
 
     def persistent_id(self, it: object) -> int | None:
         kind = type(it)
         if kind in _PLAIN:
+            if isinstance(it, str) and it.isidentifier():
+                self._words.add(it)
             return None
         if _is_generator(it):
             self.generators[id(it)] = it
@@ -408,6 +451,8 @@ class FunctionJob:
         self.modules: set[str] = set()
         self.numbers: dict[int, tuple[int, object]] = {}
         self.named = _library.named()
+        # The arguments' strings that may name a variable.
+        self.words: set[str] = set()
         self._generators: dict[int, object] = {}
         self._name = getattr(function, "__name__", "function")
         self._out = io.BytesIO()
@@ -419,6 +464,7 @@ class FunctionJob:
         self._uses_numpy = any(b"NUMPY" in it.packed for it in (last, *own))
 
         pickler = _JobPickler(self._out, self.modules, self.named)
+        pickler.mentioned |= self.words
         in_both = [
             it for row in own for key, it in row.individuals.items() if key in last.individuals
         ]
@@ -428,10 +474,14 @@ class FunctionJob:
         while known != self.modules:
             known = set(self.modules)
             self._files = _modules.collect(known, _modules.installed)
-            pickler.dump_modules(_settings.own_among(self._files))
-            if any(map(self._text().__contains__, _READ_ANNOTATIONS)):
-                pickler.add_annotations()
-                pickler.dump_modules([])
+            mentioned = None
+            while mentioned != pickler.mentioned:
+                mentioned = set(pickler.mentioned)
+                pickler.mention_imports(self._files)
+                if any(map(self._text().__contains__, _READ_ANNOTATIONS)):
+                    pickler.add_annotations()
+                pickler.dump_modules(_settings.own_among(self._files))
+        pickler.withhold_the_rest()
         self._uses_numpy = self._uses_numpy or b"NUMPY" in self._out.getvalue()
         job = self._text() + b"numpy" * self._uses_numpy
         if b"__subclasses__" in job:
@@ -478,11 +528,13 @@ class FunctionJob:
         """The job's own comes first."""
         # The runtime starts a job that names NumPy from a memory that has it.
         modules = ["_function", *sorted(self.modules), *["numpy"] * self._uses_numpy]
+        own = _settings.own_among(self._files)
         name = re.sub(r"\W", "", self._name, flags=re.ASCII)
         return {
             f"{name}-calls.py": _MAIN.format(modules=", ".join(modules)).encode(),
             "_function/__init__.py": b"",
-            "_function/modules": " ".join(_settings.own_among(self._files)).encode(),
+            "_function/folders": "\n".join(_settings.folders(own)).encode(errors="replace"),
+            "_function/modules": " ".join(own).encode(),
             "_function/pickle": self._out.getvalue(),
             **self._files,
         }

@@ -19,7 +19,7 @@ import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import _settings, _shipped
+from . import _shipped
 from .errors import Refused
 
 CACHED = type(functools.cache(len))
@@ -73,19 +73,6 @@ def _cache(it: Any) -> tuple[Any, ...]:
     return _shipped.cached, parts, (_remembered(it), own), None, None, _shipped.fill_cache
 
 
-def _path(it: pathlib.Path) -> tuple[Any, ...]:
-    """A package's files are elsewhere on the grid."""
-    for folder in (it, *it.parents) if it.is_absolute() else ():
-        places = getattr(sys.modules.get(folder.name), "__path__", ())
-        if _settings.is_own(folder.name) and folder.resolve() in map(_resolved, places):
-            return _call("pathlib", "Path", f"/job/{it.relative_to(folder.parent).as_posix()}")
-    return _call("pathlib", "Path", it.as_posix())
-
-
-def _resolved(place: str) -> pathlib.Path:
-    return pathlib.Path(place).resolve()
-
-
 def _variable(it: Any) -> tuple[Any, ...]:
     try:
         return functools.partial(_shipped.call, default=it.get()), (*_VARIABLE, it.name)
@@ -117,7 +104,7 @@ _REDUCERS: dict[type, Callable[[Any], tuple[Any, ...]]] = {
     typing.ParamSpec: lambda it: _call("typing", "ParamSpec", it.__name__),
     typing.NewType: lambda it: _call("typing", "NewType", it.__name__, it.__supertype__),
     typing.ForwardRef: lambda it: _call("typing", "ForwardRef", it.__forward_arg__),
-    type(pathlib.Path()): _path,
+    type(pathlib.Path()): lambda it: _call("pathlib", "Path", it.as_posix()),
     pathlib.PurePosixPath: lambda it: _call("pathlib", "PurePosixPath", str(it)),
 }
 

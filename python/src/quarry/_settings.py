@@ -3,6 +3,7 @@
 import abc
 import enum
 import functools
+import os
 import sys
 from collections.abc import Iterator
 from importlib.machinery import SourceFileLoader
@@ -48,6 +49,21 @@ def is_generated(it: Any) -> bool:
 def own_among(files: dict[str, bytes]) -> list[str]:
     paths = (it.removesuffix(".py").removesuffix("/__init__") for it in files if it[-3:] == ".py")
     return sorted(filter(is_own, (it.replace("/", ".") for it in paths)))
+
+
+def folders(modules: list[str]) -> list[str]:
+    """Those that have the script and these modules, in both spellings if there are links."""
+    found = set()
+    for name in ("__main__", *(it for it in modules if "." not in it)):
+        names = vars(sys.modules[name])
+        for place in filter(None, names.get("__path__") or [names.get("__file__")]):
+            found |= {os.path.dirname(it(place)) for it in (os.path.abspath, os.path.realpath)}
+    return sorted(it.replace("\\", "/") for it in found if os.path.dirname(it) != it)
+
+
+def is_harmless(name: str, it: object) -> bool:
+    """Whether a module's variable is sent even if no code names it."""
+    return name[:2] == name[-2:] == "__" or issubclass(type(it), ModuleType | bool) or it is None
 
 
 @functools.lru_cache(64)
@@ -104,6 +120,8 @@ def of(holder: Any) -> Iterator[tuple[Any, str, Any]]:
         yield _shipped.keep_only, "", list(vars(holder))
     if isinstance(holder, type):
         yield _shipped.reach, "", [it for it in (*holder.__bases__, type(holder)) if is_users(it)]
+        fields = vars(holder).get("__dataclass_fields__", {})
+        yield _shipped.reach, "", [it.default_factory for it in fields.values()]
         for name in "__init__", "__new__":
             made, *_ = reversed([*_shipped.layers(vars(holder).get(name))])
             if is_generated(made):

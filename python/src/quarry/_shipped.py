@@ -208,15 +208,27 @@ class Lost:
     def __getattribute__(self, name: str) -> Any:
         return object.__getattribute__(self, name) if Lost.is_loading else Lost._fail(self)
 
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+    def _use(self, *args: Any, **kwargs: Any) -> Any:
         return self if Lost.is_loading else Lost._fail(self)
 
     def __hash__(self) -> int:
-        return id(self())
+        return id(Lost._use(self))
 
-    __setstate__ = __getitem__ = __setitem__ = __setattr__ = __call__
+    __setstate__ = __getitem__ = __setitem__ = __setattr__ = _use
     __iter__ = __next__ = __bool__ = __len__ = __eq__ = __lt__ = __gt__ = __repr__ = _fail
     __enter__ = __exit__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = _fail
+
+
+class LostCallable(Lost):
+    __call__ = Lost._use
+
+
+def withhold(module: ModuleType, _: str, are_callable: dict[str, bool]) -> None:
+    for name, is_callable in are_callable.items():
+        vars(module)[name] = (LostCallable if is_callable else Lost)(
+            f"{module.__name__}.{name} was not sent to the grid, since no code that the function"
+            " reaches names it: name it there, for example in a dictionary of the choices"
+        )
 
 
 def import_own(modules: list[str]) -> None:
@@ -267,7 +279,7 @@ def defined(module: str, name: str, mark: tuple[Any, ...] | None) -> Any:
         if (is_it and id(it) not in _taken) or (mark is None and it is not None):
             _taken.update([id(it)] if mark else [])
             return it
-    return Lost(
+    return LostCallable(
         f"the grid's import makes another {module}.{name} than your script has: pass the function"
         " or class that you mean as an argument, or define it in the script"
     )
@@ -381,7 +393,9 @@ def attribute(module: str, name: str = "") -> Any:
     except (ImportError, AttributeError) as error:
         if not Lost.is_loading:
             raise
-        return Lost(f"the grid, with Python 3.11 and NumPy 1.24, lacks {module} {name}: {error}")
+        return LostCallable(
+            f"the grid, with Python 3.11 and NumPy 1.24, lacks {module} {name}: {error}"
+        )
 
 
 def call(module: str, name: str, /, *args: Any, **kwargs: Any) -> Any:

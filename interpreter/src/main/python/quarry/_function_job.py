@@ -7,7 +7,7 @@ import random
 from pathlib import Path
 from typing import Any
 
-from . import _numpy, _watch
+from . import _numpy, _script_files, _watch
 from ._shipped import Lost, attribute, classes, import_own
 from .tasks import Task
 
@@ -26,12 +26,13 @@ class _Unpickler(pickle.Unpickler):
 def _load() -> tuple[Any, bytes, list[Any]]:
     """Variables are set last, since making the script's classes again may change them."""
     import_own(Path("/job/_function/modules").read_text().split())
+    _script_files.redirect(Path("/job/_function/folders").read_text("utf-8").splitlines())
     unpickler = _Unpickler(io.BytesIO(Path("/job/_function/pickle").read_bytes()))
     function, *_ = unpickler.load()
     calls = list(iter(unpickler.load, None))
     shared, definitions, scratch = unpickler.load()
     for setter, *args in calls:
-        if not args or type(args[0]) is not Lost:
+        if not args or not issubclass(type(args[0]), Lost):
             setter(*args)
     Lost.is_loading = False
     for it in (*scratch, *Lost.all):
