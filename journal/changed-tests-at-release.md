@@ -52,6 +52,7 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | `SuspectsTest` (48821f23) | Stricter | It no longer pins that hearsay bars a member for over two minutes, and has two more cases |
 | `UncomparedRunsTest` (6b319e40) | Stricter | Three more cases. The job is longer, and the old limits are the same |
 | `LateChecksOfLargeGridsTest`, the `UncomparedRunsTest` of `core` (8e25a0fd) | Went with their rule | The code is again as it was before they came |
+| `test_grid.py` (bc46e556) | Stricter | Four cases that had to be refused must now give the script's value. Two of them moved to `scripts.txt` |
 | `TeamTest` (4e7176ff) | As strict | A hand-over calls no second team any more. It demands that the heir has led, and that there was one team |
 | `Squad`, `Pool` (4e7176ff) | As strict | They name the peer that a seat serves, and a count of seats |
 | `SignedBodiesTest` (4e7176ff) | As strict | It pins field 6 of a task, which only protocol 6 sets |
@@ -63,7 +64,7 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | `test-released` (a6453246) | As strict | A search that finds no runtime no longer prints an error |
 | `benchmarks/searches`, `versus`, `released`, `figures.toml` (9ec1df77) | Other measures | Searches are now compared with one thread's values. Their list of jobs has changed, and the baseline is 0.5.0 |
 
-**The product.** Reading found no wrong value, no loss, and nothing that 0.5.0 cannot read. No peer of 0.5.0 was run.
+**The product.** In the peers, reading found no wrong value, no loss, and nothing that 0.5.0 cannot read. No peer of 0.5.0 was run.
 
 | Find | State |
 |---|---|
@@ -72,3 +73,13 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | One unsigned message could bar an honest member for 20 minutes, and replace what a peer had seen for itself (be48f864) | Fixed in 48821f23. Made-up names can still fill the room for hearsay, for two minutes at a time |
 | A log that reads as garbled is set aside after 2 s, where it had 30 to recover (0a81a7c2) | Meant. Zeros still get 30 s |
 | A tile's ID ignores the mark of a seat, so a lying lender can have a holder run that tile last and keep no ledger of it (4e7176ff) | Open, and only time. A tile's step does not read the mark |
+
+**Python's `map`** was rewritten late, so 19 new scripts compared it with the built-in one on three real peers.
+
+| Find | State |
+|---|---|
+| A module's path from `__file__` named nothing on the grid, so a test for the file said no with no error | Fixed in f0427c91 |
+| A password in a module's object was sent to every member, though the function never used it | Fixed in f0427c91 |
+| `Path(__file__).parent.glob("*.csv")` lists only the files that were sent, with no error | Open |
+| A filter by `type` over a module's variables leaves out those that were not sent, with no error | Open |
+| A row is a copy, so `is` tells it from a module's list or NaN. Two views of one array arrive as two arrays | Open |
