@@ -572,3 +572,4 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)
 - [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
 - [On a crowded grid, a game started again at most changes of captain](new-captains-lost-the-claims.md)
+- [A slow upload was answered late, and given up as it sped up (open)](slow-upload-is-given-up-late.md)
