@@ -45,4 +45,7 @@ class FiguresTest(unittest.TestCase):
         docs = "".join(page.read_text() for page in (figures.ROOT / "docs").glob("*.md"))
         self.assertCountEqual([match[2] for match in figures.BLOCK.finditer(docs)], headings)
         for row in self.rows.values():
-            self.assertEqual(len(row.cells) % len(headings[row.table]), 0, row.name)
+            lines, spare = divmod(len(row.cells), len(headings[row.table]))
+            self.assertEqual(spare, 0, row.name)
+            self.assertEqual(lines > 1, row.name in ("data", "searches"), row.name)
+            self.assertGreater(lines, 0, row.name)

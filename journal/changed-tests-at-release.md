@@ -48,7 +48,7 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | Test | Verdict | Why |
 |---|---|---|
 | `LateAnswersTest` (dc8d5358) | **Was weaker, and is restored as an expected failure** | The case of a keeper that lies that it is copying went with its rule. The answer comes after 12.6 s, for 9 |
-| `test_figures.py` (9ec1df77) | A little weaker, with need | A row may now fill several lines of its table, so its cells are any multiple of the headings |
+| `test_figures.py` (9ec1df77) | Was weaker | Any row could fill several lines of its table. Only the two that are meant to may now |
 | `SuspectsTest` (48821f23) | Stricter | It no longer pins that hearsay bars a member for over two minutes, and has two more cases |
 | `UncomparedRunsTest` (6b319e40) | Stricter | Three more cases. The job is longer, and the old limits are the same |
 | `LateChecksOfLargeGridsTest`, the `UncomparedRunsTest` of `core` (8e25a0fd) | Went with their rule | The code is again as it was before they came |
@@ -83,3 +83,8 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | `Path(__file__).parent.glob("*.csv")` lists only the files that were sent, with no error | Open |
 | A filter by `type` over a module's variables leaves out those that were not sent, with no error | Open |
 | A row is a copy, so `is` tells it from a module's list or NaN. Two views of one array arrive as two arrays | Open |
+
+## This review's own changes
+
+Another model read 120da986, f7edc9ff, c508f3bf and 125cc3a4. `OutbreakTest`, `RivalsTest`, `FewFetchesTest`, `PipelineTest`, `SweepTest` and `ConvictedResultTest` are stricter.
+`FewStartsTest`, `FairSharesTest` and `Field` keep their assertions in shared helpers. The other files only gain cases.
