@@ -4,7 +4,7 @@
 The development machine cannot say: its cores are shared, and every thread of the simulator waits for the slowest. So one machine of 32 cores and 64 GiB was held for under an hour.
 
 **The answer: no run reached the end of its drain, and what stands in the way is the protocols.** 30,000 peers congest while the grid fills, and 10,000 when a campus is cut off. 3,000 come through both, and then wait for their keepers.
-[Scale](../docs/scale.md#the-fleet-simulated) has the figures. Each is from one run of `102420fb`, unless another is named. A throwaway probe timed the lanes, counted frames by kind, and ran the history's checker every 30 simulated seconds.
+[Scale](../docs/scale.md#the-fleet-simulated) has later figures, from [an attempt to end that](#ending-the-congestion). Each one here is from one run of `102420fb`, unless another is named. A throwaway probe timed the lanes, counted frames by kind, and ran the history's checker every 30 simulated seconds.
 
 ## Where it breaks
 
@@ -107,8 +107,9 @@ A simulated signature is mostly zeros, which [packets](bytes-of-a-fact.md) short
 | None is told, as a bound | 25 s | 69%; 28%; 2 | **full from the healing on,** with 111 steady ones |
 | Four are told, with both mends | 180 s | 100%; 45%; 10 | 81 steady ones were full after 70 s |
 | The same, with 40 always-on machines | 180 s | 57%; 22%; 1 | 57% and 18% after the healing and the bell; stopped at 430 s |
+| All sixteen are told, with both mends and 40 always-on machines | 180 s | 100%; 46%; 5 | 225 steady ones were full after 100 s, at a goodput of 0.14 |
 
-**Telling fewer keepers was built, and taken out again.** In `c07b9723` a host told 2f + 2, and each keeper asked the others before the job's end. But those few may hold no seat, so it thinned [a defence](quarantine.md), and the dozen congested all the same.
+**Telling fewer keepers was built, and taken out again.** In `c07b9723` a host told 2f + 2, and each keeper asked the others before the job's end. But those few may hold no seat, so it thinned [a defence](quarantine.md), and the dozen congested all the same. The last two rows are its price: with it, more always-on machines would have been a cure.
 Acknowledgements would close that gap, but come late just when keepers are busy, which would bring the flood back. They were not built.
 
 **What keeps the dozen full is the readers of inputs.** A read that is late is asked of the next keeper, up to all twelve, and then the reader searches for the job as a client would. Each of those is a new link. 55 s into the late cut, that was 140 of 255 dials a second, and most of the questions.
@@ -120,3 +121,6 @@ After a healing, passes of specimens start it instead, since each side then hear
 | Always-on machines are excused from 16 steady peers for each, not from 32. The cut had taken 10,000 peers below that, and so made the dozen homes, boards and relays | About 15 dials a second at each, and 6% of its thread for boards, homes and registrations, are gone |
 
 Two more were tried and not kept. The limit on handshakes spares steady peers, but left the dozen full, alone and with the mends. Having only a job's voters tell of their passes changed almost nothing in one pair of runs at 2,000 peers.
+
+**On the code that was kept,** 5,000 peers also congest in a cut. 10,000 need no cut: the dozen were 93% busy just before the bell, and 262 steady peers were full 70 s into it. By then readers made over half of the dozen's dials.
+So the rule that no peer's load grows with the grid is still broken, and offers to idle peers were left as they are.

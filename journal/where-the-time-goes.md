@@ -112,6 +112,26 @@ Every machine has some of a fleet's last steps, so the tail is one of jobs:
 
 **The question for several machines.** The one real run with ten minutes of load left a job unfinished, and its causes have since been mended in the simulator. Do 1,000 real processes now drain with every promise kept, and what are the six loads' times on the code that is released? The same 32 machines of 8 cores are the least that answers both.
 
+**The answer: they drain, and the history is clean.** [Scale](../docs/scale.md) has the figures. The machines' speeds lay within 9% of their mean, and their hosts took less than before, so not all of the gain over the first runs is the code's.
+
+| At `9ec1df77`, % | One tree | The mix | Rounds | Stencil | Connect Four |
+|---|---|---|---|---|---|
+| Seconds | 60.5 | 203.5 | 20.1, 19.2, 20.9 | 15.0, 17.5, 17.3 | 18.4, 18.6, 19.9 |
+| *Of the slots' time* | | | *the second run* | *the second run* | *the second run* |
+| First runs and checks | 86.0 | 79.8 | 55.0 | 59.1 | 45.2 |
+| In a step, waiting for a core or its worker | 9.1 | 12.5 | 2.3 | 2.9 | 33.0 |
+| Idle, with a ready task elsewhere | 0.7 | 1.2 | 0.1 | 0.0 | 9.8 |
+| Idle, with no ready task anywhere | 4.2 | 4.2 | 42.6 | 38.0 | 7.9 |
+| *Of the cores' time* | | | | | |
+| Peers' own threads | 1.8 | 3.8 | 1.3 | 1.5 | 1.4 |
+| Tunnels, clients and the machines' hosts | 5.0 | 4.7 | 4.6 | 5.6 | 7.3 |
+
+The game's team now holds most of the slots, but a third of their time is spent in a step that is not computing. At `c5290a1e`, on a fresh grid, the game took 21.3, 17.0 and 16.9 s.
+
+In the fleet, all but three jobs had ended after 15 minutes, and those after 19, 24 and 27. The last two went in rounds. I watched one for its last four minutes: a round took about 40 s, mostly with a few tasks running, and a repair after its result took under a minute. What it did before was not traced.
+The simulator, with the same script, was within 3% on goodput and 14% on traffic, but took twice as long to drain, for [one job](bugs/rounds-begin-again.md).
+`quarry status` on an ended job of the lab says that it has met a bug, "bytes follow a value". By my reading, waiting tasks give values that are not in the jobs' encoding. I did not confirm that.
+
 ## What it cost
 
-The machines were held for 80 minutes, which is 342 core-hours. The first report of the longer run had not ended after three minutes, since it went through all records for each second of the load. It now takes 94 s.
+The second set of machines, with three more for the simulator, took about 280 core-hours. The first was held for 80 minutes, which is 342. The first report of the longer run had not ended after three minutes, since it went through all records for each second of the load. It now takes 94 s.

@@ -568,6 +568,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
 - [One false hint cancelled finished parts of a round](false-hint-cancels-a-round.md)
+- [A job in rounds went back to an early round twice (open)](rounds-begin-again.md)
 - [An heir's copy waited behind a newcomer's other copies](stranded-on-starved-cores.md)
 - [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)
 - [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
