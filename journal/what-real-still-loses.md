@@ -35,6 +35,27 @@ It was then alone, and the idle cores ran 44 s of it in 20 s. Its plain program 
 I first took it to be starved, but that is about its researcher's share. It ends last because it is large, and the least served job goes first.
 A job that holds tasks back as speculative could go before wide ones, which can fill any tail. That would cost other jobs their turns, and was not built.
 
+## Four rules for `Duel`, none kept
+
+`Duel` is over a quarter of the plain work, and its first runs take 1.2 to 1.8 times its plain time. Pairs of runs went side by side, one for each figure. The rules are in `9abc7b63`, and the next commit takes them out.
+
+| `Duel`'s first runs in core-seconds, and the goodput | Seed 41001 | 41002 | 41003 |
+|---|---|---|---|
+| As it is, with various flags | 366, 0.356; 288, 0.365 | 241, 0.381; 245, 0.375 | 314, 0.379; 302, 0.374 |
+| A: only the next input of an `any` counts as needed | | | 341, 0.336 |
+| A and B: a busy core gets no speculative task | 341, 0.363 | | |
+| B and C: a job with speculative tasks counts a 32nd of its service | | 241, 0.380 | |
+| A, B and C | 351, 0.356 | 209, 0.404 | 316, 0.357 |
+| D: what a speculative task's trial spawns stays speculative | 315, 0.381 | | 319, 0.365 |
+| All four | 354, 0.357 | | 326, 0.348 |
+
+One run gained, and the same rules gained nothing on the other seeds. A makes a quarter more steps. `Duel` ended last, or with the last, in every run, even with C.
+From the code I was sure of D: a trial's eldest child is an ordinary task, so thieves take up a branch that may be needless. That is so, but it is not the cost.
+The one source that no rule touched is the idle core, which gets the largest speculative task after 300 ms. That is the next suspect.
+
+The usual inlining is back, with stacks of 2 MiB. In two pairs the peers' threads took 173 and 144 core-seconds against 207 and 169, and their compilers 65 and 62 against 45 and 41. That is a net gain of under 1% of the cores.
+The second pair also had a young generation of 16 MB, which saves 5 core-seconds of collecting and was not worth the memory. Larger first heaps for workers, and no huge pages for them, changed nothing.
+
 ## Why a message costs half a millisecond
 
 Each event on the peer's thread was timed, in `real-calm` on 8 peers and six busy cores. An event is **cold** if the thread has slept for 2 ms before it.
@@ -59,7 +80,7 @@ Separate runs differ by a tenth, which hid these gains before. Here two peers of
 | A peer's JVM | Like events | Compiling in a minute, s | Kept |
 |---|---|---|---|
 | inlines methods of 10 bytes | 1.00 | 3.0 | |
-| **inlines 35, as is usual** | 0.86 | 4.3 | at first. [It overflowed the stack](bugs/deep-value-overflows-the-peer.md), and was taken back |
+| **inlines 35, as is usual** | 0.86 | 4.3 | yes, with a larger stack, since [it overflowed the old one](bugs/deep-value-overflows-the-peer.md) |
 | 22 | 0.91 | 3.5 | |
 | 35, and compiles 3 times sooner | 0.84 | 4.9 | |
 | 35, and 5 times later; 20 times later | 1.01; 1.18 | 2.9; 1.8 | |

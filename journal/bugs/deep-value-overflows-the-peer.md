@@ -4,6 +4,6 @@
 
 **Cause.** [Peers had begun to inline as usual](../what-real-still-loses.md), which made the frames of the recursive reader larger. Once it was compiled, 390 levels no longer fitted in a stack of 512 KiB.
 
-**Fix.** The smaller inlining is back, and stacks have 1 MiB. That gives up the seventh of a peer's CPU time that the inlining saved. A larger stack alone may be enough, but was not measured.
+**Fix.** Stacks have 2 MiB. At first the inlining was taken back too, but the test passes with it on the larger stack.
 
 **Test.** `test_the_deepest_value_is_read_once_the_peer_has_compiled_its_reader`. Before the fix, 149 of 150 reads of such a value failed, and after it none.
