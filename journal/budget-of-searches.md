@@ -71,3 +71,23 @@ These gained nothing that the noise did not hide, in three runs each of `Score` 
 
 A team needs a finite proof with no failure in it. A draw by endless play has none, nor does a game whose answer depends on a failure, and a team that has met too many lies needs somewhere to go.
 Those searches must still be cut into steps that a checker can repeat. The search itself is the one that `quarry run`, every proof and every short game use. Only its cut, about 150 lines, serves that case alone.
+
+## At the release
+
+[The manual](../docs/performance.md#searches) has the ranges and the method. These are the runs of `c5290a1e` on 16 cores. They took no budgets, so the causes above were not traced again.
+
+| Job | Seconds | Over one thread | Aim |
+|---|---|---|---|
+| `Score 7 6 32` | 23.7 | 3.9 | 4.2 |
+| `Reversi 25 3`; `Kalah 4 19`; `Hex` | 19.8; 18.2; 15.6 | 4.4; 2.9; 2.5 | 5 |
+| `Domineering 6 8` | 67.9 | 1.2 | 5 |
+| `Perft 15`; `Tsp 39 2` | 10.0; 17.5 | 1.0; 4.9 | 3.5; 6 |
+
+| `Score 7 6 32` on a new grid, seconds | `9ec1df77` | `c5290a1e` |
+|---|---|---|
+| No fault | 24.0, 21.0, 21.5 | 24.9, 23.3, 26.3 |
+| A liar from its tenth second | 31.2, 26.2, 28.9 | 24.6, 30.5, 27.8 |
+| The captain is killed after 13 s | 33.2, 33.8, 30.5 | 31.0, 33.4, 27.6 |
+
+The last liar made 62,769 false claims, where the others made 130 to 312, which was not traced. Every score was right.
+Two further runs of all the searches were cut off after 380 s while the machine waited for its processors. They print only at their end, so a stall cannot be ruled out.
