@@ -24,6 +24,28 @@ The series that was to give three honest runs of each game lost its output, and 
 
 Since these runs, [seats fill at once and stay when the captain changes](teams.md#filling-the-seats), and [contradictions find a late liar](teams.md#contradictions-find-a-late-liar).
 
+## On the release's code
+
+[Performance](../docs/performance.md#searches) and [scale](../docs/scale.md#256-cores-in-four-sites) have the times. The rows for 256 cores, the late liar and the killed captain are met there at the median.
+Two of its three runs of all searches had been cut off, so I ran two more, side by side on the halves of 32 cores. Neither stalled, and every value was right. Their runs on one thread differed by up to two times, so only the grid's seconds are given.
+
+| `Score` | `Reversi` | `Kalah` | `Hex` | `Domineering` | `Perft` | `Tsp` |
+|---|---|---|---|---|---|---|
+| 18.0, 21.6 | 20.2, 15.7 | 15.1, 17.6 | 15.6, 13.5 | 63.9, 52.4 | 8.7, 7.4 | 19.6, 15.6 |
+
+**`Reversi` misses its aim because of the guess, and not the proof.** One more run took 22.3 s, where one thread took 82 s. Five times as fast would allow 262 core-seconds.
+
+| Of 357 core-seconds | |
+|---|---|
+| The guess, with the hosts' walk of the proof | 219 |
+| Checks, which are the proof's second walk | 11 |
+| Cancelled steps | 16 |
+| Idle cores, peers and compilers | 111 |
+
+So the guess costs about 2.5 times one thread's time. With the 1.3 times the visits that were counted above, a visit costs it about twice as much. The last row was not split further.
+
+That run also showed that `quarry profile` books a team's time as rework, and gives the job no work at all. It is not mended.
+
 ## Why a team visits twice as much
 
 `Score 7 6 4453` takes 89 million visits on one thread. These are the millions that its guess takes, with workers as threads of one process and notes that arrive at once.
