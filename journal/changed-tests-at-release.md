@@ -48,7 +48,7 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 | Test | Verdict | Why |
 |---|---|---|
 | `LateAnswersTest` (dc8d5358) | **Was weaker, and is restored as an expected failure** | The case of a keeper that lies that it is copying went with its rule. The answer comes after 12.6 s, for 9 |
-| `test_figures.py` (9ec1df77) | Was weaker | Any row could fill several lines of its table. Only the two that are meant to may now |
+| `test_figures.py` (9ec1df77) | A little weaker | `data` and `searches` may fill any number of lines from two up, where 5 and 8 could be pinned. Other rows must fill one |
 | `SuspectsTest` (48821f23) | Stricter | It no longer pins that hearsay bars a member for over two minutes, and has two more cases |
 | `UncomparedRunsTest` (6b319e40) | Stricter | Three more cases. The job is longer, and the old limits are the same |
 | `LateChecksOfLargeGridsTest`, the `UncomparedRunsTest` of `core` (8e25a0fd) | Went with their rule | The code is again as it was before they came |
@@ -88,3 +88,6 @@ The mechanical rename f499d380 was not read. Test files that only gained lines a
 
 Another model read 120da986, f7edc9ff, c508f3bf and 125cc3a4. `OutbreakTest`, `RivalsTest`, `FewFetchesTest`, `PipelineTest`, `SweepTest` and `ConvictedResultTest` are stricter.
 `FewStartsTest`, `FairSharesTest` and `Field` keep their assertions in shared helpers. The other files only gain cases.
+
+A third model read the last changes. `SchedulerTest` is stricter. `audit/README.md` changed only its minutes, and CI runs every test whatever `.ci/slow-tests` lists.
+**P65 is narrower than in 0.5.0.** It said that nobody can choose a crew, and now says only that a checker never picks its tasks. Checkers come from a job's hosts, and a liar can become one.
