@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quarrycommons</groupId>
     <artifactId>quarry</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>quarry-client</artifactId>
   <description>The Java client, with the keys and the connection that it shares with a peer.</description>

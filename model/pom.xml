@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quarrycommons</groupId>
     <artifactId>quarry</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>quarry-model</artifactId>
   <description>Tasks, outcomes and graphs as bytes, and how a graph resolves.</description>

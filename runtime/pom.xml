@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.quarrycommons</groupId>
     <artifactId>quarry</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>quarry-runtime</artifactId>
   <description>Checks, meters and runs job code in a worker process.</description>

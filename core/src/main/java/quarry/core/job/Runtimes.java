@@ -6,7 +6,7 @@ import quarry.wire.Charter;
 import quarry.wire.Submission;
 
 /**
- * The names of runtimes, such as {@code java-25.6}. They are only ever compared for equality. Jobs
+ * The names of runtimes, such as {@code java-25.7}. They are only ever compared for equality. Jobs
  * of release 0.3.0 and before have a number in place of a name.
  */
 public final class Runtimes {
@@ -35,7 +35,7 @@ public final class Runtimes {
   public static void checkName(String name) {
     Malformed.unless(
         NAME.matcher(name).matches(),
-        "a runtime's name is up to 32 small letters, digits, dots and hyphens, such as java-25.6");
+        "a runtime's name is up to 32 small letters, digits, dots and hyphens, such as java-25.7");
   }
 
   static void check(Submission.Body body) {

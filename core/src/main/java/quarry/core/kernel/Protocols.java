@@ -6,7 +6,7 @@ import quarry.wire.Charter;
 /** The versions of the protocol that a peer speaks, both ends included. */
 public record Protocols(int oldest, int newest) {
   /** A release that raises the newest keeps the one before it, so peers can upgrade one by one. */
-  public static final Protocols OF_THIS_RELEASE = new Protocols(5, 6);
+  public static final Protocols OF_THIS_RELEASE = new Protocols(6, 7);
 
   /** Those that the charter still allows, which are none if the release is too old for it. */
   public Protocols under(Charter.Body charter) {

@@ -14,9 +14,6 @@ import quarry.model.Malformed;
  * many bytes follow. With it set, two more say from where in the body so many are copied.
  */
 public final class Echoes {
-  /** The first protocol whose links know the short form. */
-  public static final int PROTOCOL = 6;
-
   private static final int COPY = 1 << 15;
   private static final int MIN_BODY_BYTES = 128;
 

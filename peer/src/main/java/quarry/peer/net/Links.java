@@ -203,7 +203,7 @@ final class Links {
     Link link = new Link(met, loop, allowance.packets, listener);
     met.wire().decoder().allowLargeFrames(allowance.halfReceived);
     met.wire().decoder().limitBy(JvmHeap.OWN);
-    met.wire().speak(greeter.protocolWith(met.hello()));
+    met.wire().startShortening();
     met.wire().setReader(link);
     open.add(link);
     if (greeter.isBehind(met.hello())) {

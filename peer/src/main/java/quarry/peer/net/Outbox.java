@@ -77,9 +77,9 @@ final class Outbox {
     return shortened(packet, frame.hasEchoes);
   }
 
-  /** The link has agreed on this protocol. */
-  void speak(int protocol) {
-    shortens = protocol >= Echoes.PROTOCOL;
+  /** Only plain packets may precede the hello. */
+  void startShortening() {
+    shortens = true;
   }
 
   private ByteBuf shortened(ByteBuf packet, boolean hasEchoes) {

@@ -53,8 +53,8 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     this.reader = reader;
   }
 
-  void speak(int protocol) {
-    outbox.speak(protocol);
+  void startShortening() {
+    outbox.startShortening();
   }
 
   FrameDecoder decoder() {

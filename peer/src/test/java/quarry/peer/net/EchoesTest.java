@@ -22,20 +22,20 @@ class EchoesTest {
 
   @Test
   void aBatchsSignatureTravelsOnce() {
-    int whole = carry(ledger(10), Echoes.PROTOCOL - 1);
-    assertThat(carry(ledger(10), Echoes.PROTOCOL)).isLessThan(whole - 9 * 2 * 64);
+    int whole = carry(ledger(10), false);
+    assertThat(carry(ledger(10), true)).isLessThan(whole - 9 * 2 * 64);
   }
 
   @Test
   void aLedgerOfManyPacketsHasEachVoterOnceInAPacket() {
     Frame frame = ledger(500);
-    assertThat(carry(frame, Echoes.PROTOCOL)).isLessThan(frame.getSerializedSize() / 5);
+    assertThat(carry(frame, true)).isLessThan(frame.getSerializedSize() / 5);
   }
 
   @Test
-  void theLastReleaseGetsNoShortenedPacket() {
+  void noPacketIsShortenedBeforeTheHello() {
     Frame frame = ledger(500);
-    assertThat(carry(frame, Echoes.PROTOCOL - 1)).isGreaterThan(frame.getSerializedSize());
+    assertThat(carry(frame, false)).isGreaterThan(frame.getSerializedSize());
   }
 
   @Test
@@ -90,11 +90,13 @@ class EchoesTest {
   }
 
   /** Returns the bytes that it took. */
-  private static int carry(Frame frame, int protocol) {
+  private static int carry(Frame frame, boolean isGreeted) {
     Outbox outbox = new Outbox(new Outbox.Room(64 << 20));
     FrameDecoder receiver = new FrameDecoder(DirectRoom::new);
     receiver.allowLargeFrames(new Budget(64 << 20));
-    outbox.speak(protocol);
+    if (isGreeted) {
+      outbox.startShortening();
+    }
     outbox.add(frame);
     List<Frame> arrived = new ArrayList<>();
     int bytes = 0;
