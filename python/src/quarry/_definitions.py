@@ -95,16 +95,6 @@ def globals_used(code: CodeType, names: dict[str, Any]) -> dict[str, Any]:
     }
 
 
-def names_in(code: CodeType) -> set[str]:
-    """Those that it uses or quotes."""
-    words: list[object] = []
-    for each in all_code(code):
-        words += (part for name in each.co_names for part in name.split("."))
-        for it in each.co_consts:
-            words += it if isinstance(it, tuple | frozenset) else [it]
-    return {it for it in words if isinstance(it, str)}
-
-
 def imports(code: CodeType) -> Iterator[str]:
     """The packages that it imports as it runs."""
     for each in all_code(code):

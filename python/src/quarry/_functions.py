@@ -26,6 +26,7 @@ from types import (
 from typing import Any, Generic, NamedTuple, is_typeddict
 
 from . import _classes, _definitions, _engine, _library, _modules, _settings, _shipped
+from ._loads import Loads
 from .errors import Refused
 from .tasks import Task
 
@@ -178,9 +179,10 @@ class _JobPickler(_Pickler):
         self._variable: str | None = None
         self._later: list[tuple[str | None, tuple[Any, ...]]] = []
         self._objects = 0
-        # The names in the code that is sent, and by their names the variables that wait for one.
-        self.mentioned: set[str] = set()
-        self._withheld: dict[str, list[tuple[ModuleType, object]]] = {}
+        # Variables by the ID of their module's dictionary: those that code loads, and the rest.
+        self.mentioned: set[tuple[int, str]] = set()
+        self._withheld: dict[tuple[int, str], tuple[ModuleType, object]] = {}
+        self._imports: set[str] = set()
         self._functions: list[FunctionType] = []
         self._classes: dict[type, int] = {}
         self.kinds: set[type] = set()
@@ -200,7 +202,7 @@ class _JobPickler(_Pickler):
         kind = type(it)
         if issubclass(kind, FunctionType | type) and (place := _settings.place_of(it)):
             self._need(place[0])
-            self.mentioned.add(place[1].partition(".")[0])
+            self.mentioned.add((id(vars(sys.modules[place[0]])), place[1].partition(".")[0]))
             self._holders.append(it)
             self.kinds.update([it] if isinstance(it, type) else [])
             return _shipped.defined, place
@@ -259,10 +261,9 @@ class _JobPickler(_Pickler):
             )
         self._modules.update(_definitions.imports(code))
         self._functions.append(it)
-        self.mentioned |= {it.__qualname__, *_definitions.names_in(code)}
+        self._mention(Loads.of(it), it.__globals__)
         cells = dict(zip(code.co_freevars, it.__closure__ or (), strict=True))
         used = _definitions.globals_used(code, it.__globals__)
-        self.mentioned.update(each for each in used.values() if type(each) is str)
         now = {name: each for name, each in used.items() if issubclass(type(each), _HOLD_NO_DATA)}
         for name in (name for name in used if name not in now):
             self._leave(_shipped.set_global, it, name, used[name])
@@ -349,39 +350,44 @@ class _JobPickler(_Pickler):
                 self._dump_parts(self._holders.pop())
 
     def _dump_parts(self, holder: Any) -> None:
-        """A module's variable may be a secret, so it waits until some code names it."""
+        """A module's variable may be a secret, so it waits until some code loads it."""
         if isinstance(holder, FunctionType):
-            self.mentioned |= _definitions.names_in(holder.__code__)
+            self._mention(Loads.of(holder), holder.__globals__)
         for setter, name, value in _settings.of(holder):
-            is_global = isinstance(holder, ModuleType) and setter is _shipped.set_variable
+            is_global = isinstance(holder, ModuleType) and setter is not _shipped.keep_only
             if is_global and not _settings.is_harmless(name, value):
-                self._withheld.setdefault(name, []).append((holder, value))
+                self._withheld[id(vars(holder)), name] = holder, value
             else:
                 variable = f"{_settings.name_of(holder)}.{name}".rstrip(".")
                 self._dump_as(variable, (setter, holder, name, value))
 
     def _release(self) -> bool:
-        for name in sorted(self.mentioned & self._withheld.keys()):
-            for module, value in self._withheld.pop(name):
-                call = _shipped.set_variable, module, name, value
-                self._later.append((f"{module.__name__}.{name}", call))
-                self.mentioned.update([value] if type(value) is str else [])
+        for key in [it for it in self._withheld if it in self.mentioned]:
+            module, value = self._withheld.pop(key)
+            call = _shipped.set_variable, module, key[1], value
+            self._later.append((f"{module.__name__}.{key[1]}", call))
         return bool(self._later)
+
+    def _mention(self, loads: Loads, names: dict[str, Any]) -> None:
+        self.mentioned.update((id(names), name) for name in loads.globals)
+        self.mentioned.update((id(vars(module)), name) for module, name in loads.variables)
+        self._imports.update(loads.imports)
 
     def mention_imports(self, files: dict[str, bytes]) -> None:
         """The names in each module that a task will be the first to import."""
         for path, source in files.items():
             name = path.removesuffix(".py").removesuffix("/__init__").replace("/", ".")
-            is_named = name.rpartition(".")[2] in self.mentioned
-            if path.endswith(".py") and is_named and name not in sys.modules:
+            if path.endswith(".py") and name in self._imports and name not in sys.modules:
+                names = {"__package__": path.rpartition("/")[0].replace("/", ".")}
                 with contextlib.suppress(SyntaxError, ValueError):
-                    self.mentioned |= _definitions.names_in(compile(source, path, "exec"))
+                    loads = Loads(compile(source, path, "exec"), names, {})
+                    loads.globals.clear()
+                    self._mention(loads, names)
 
     def withhold_the_rest(self) -> None:
         modules: dict[ModuleType, dict[str, bool]] = {}
-        for name, variables in self._withheld.items():
-            for module, value in variables:
-                modules.setdefault(module, {})[name] = callable(value)
+        for (_, name), (module, value) in self._withheld.items():
+            modules.setdefault(module, {})[name] = callable(value)
         for module, names in modules.items():
             self.dump((_shipped.withhold, module, "", names))
 
@@ -405,14 +411,11 @@ class _ArgumentPickler(_Pickler):
         super().__init__(self.out, job.modules, job.named)
         self._numbers = job.numbers
         self._common = common
-        self._words = job.words
         self.generators: dict[int, object] = {}
 
     def persistent_id(self, it: object) -> int | None:
         kind = type(it)
         if kind in _PLAIN:
-            if isinstance(it, str) and it.isidentifier():
-                self._words.add(it)
             return None
         if _is_generator(it):
             self.generators[id(it)] = it
@@ -451,8 +454,6 @@ class FunctionJob:
         self.modules: set[str] = set()
         self.numbers: dict[int, tuple[int, object]] = {}
         self.named = _library.named()
-        # The arguments' strings that may name a variable.
-        self.words: set[str] = set()
         self._generators: dict[int, object] = {}
         self._name = getattr(function, "__name__", "function")
         self._out = io.BytesIO()
@@ -464,7 +465,6 @@ class FunctionJob:
         self._uses_numpy = any(b"NUMPY" in it.packed for it in (last, *own))
 
         pickler = _JobPickler(self._out, self.modules, self.named)
-        pickler.mentioned |= self.words
         in_both = [
             it for row in own for key, it in row.individuals.items() if key in last.individuals
         ]

@@ -227,7 +227,7 @@ def withhold(module: ModuleType, _: str, are_callable: dict[str, bool]) -> None:
     for name, is_callable in are_callable.items():
         vars(module)[name] = (LostCallable if is_callable else Lost)(
             f"{module.__name__}.{name} was not sent to the grid, since no code that the function"
-            " reaches names it: name it there, for example in a dictionary of the choices"
+            " reaches loads it: name it there, for example in a dictionary of the choices"
         )
 
 
