@@ -19,6 +19,24 @@ public final class Fingerprint implements JobRecord.Viewer {
     }
   }
 
+  /** What a print stands for. One value has another print for each of these. */
+  public enum Use {
+    SHARED_TASK,
+    LEVEL,
+    POSITION
+  }
+
+  /** The print of all that a key holds besides its value. Only {@link #scope} makes one. */
+  public static final class Scope {
+    private final long high;
+    private final long low;
+
+    private Scope(long high, long low) {
+      this.high = high;
+      this.low = low;
+    }
+  }
+
   public long high;
   public long low;
 
@@ -54,10 +72,22 @@ public final class Fingerprint implements JobRecord.Viewer {
     return !type.hasConstants || codec.schema.constants.numberOf(record) < 0;
   }
 
+  /** Each word is mixed by itself, so that none can cancel another, or a value's first. */
+  @SuppressWarnings("EnumOrdinal")
+  public Scope scope(Use use, long... words) {
+    high = lowFactor;
+    low = highFactor;
+    see(head(use.ordinal(), words.length));
+    for (long word : words) {
+      see(word);
+    }
+    return new Scope(high, low);
+  }
+
   /** Takes the print of a value that is given as itself, or as its encoding for a task. */
-  public void take(@Nullable Object value, long saltHigh, long saltLow) {
-    high = saltHigh ^ lowFactor;
-    low = saltLow ^ highFactor;
+  public void take(@Nullable Object value, Scope scope) {
+    high = scope.high;
+    low = scope.low;
     if (value != null && isFlat(value)) {
       see(flatIndex);
       ((JobRecord) value).quarry$show(this);
@@ -68,13 +98,13 @@ public final class Fingerprint implements JobRecord.Viewer {
   }
 
   /** The same for a node that a search holds. A record's parts are no one object twice. */
-  public void takeNode(Object held, long saltHigh, long saltLow) {
+  public void takeNode(Object held, Scope scope) {
     if (isFlat(held) || !(held instanceof JobRecord record)) {
-      take(held, saltHigh, saltLow);
+      take(held, scope);
       return;
     }
-    high = saltHigh ^ lowFactor;
-    low = saltLow ^ highFactor;
+    high = scope.high;
+    low = scope.low;
     see(codec.schema.typeOf(record).index);
     record.quarry$show(this);
     see(0);

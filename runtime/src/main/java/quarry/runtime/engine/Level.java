@@ -1,8 +1,13 @@
 package quarry.runtime.engine;
 
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Hash;
+import quarry.model.Hasher;
+import quarry.runtime.codec.Codec;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.wire.Vertex;
@@ -13,7 +18,7 @@ import quarry.wire.Vertex;
  * root alone, and no continuation runs for it.
  */
 final class Level {
-  static final Level NONE = new Level(List.of(), new Prints(), 0, 0);
+  static final Level NONE = new Level(List.of(), new Prints(), 0, 0, ByteString.EMPTY);
 
   // Every worker finds the level for itself, and one adds up all above it.
   static final long MAX_FUEL = 200 * Meter.FUEL_PER_MILLI;
@@ -30,7 +35,13 @@ final class Level {
   private static final long FUEL_PER_INPUT = 100;
   private static final long BYTES_PER_PRINT = 24;
 
+  /** Its size, and a digest of its tasks' encodings in their order. */
+  static final int NAME_BYTES = Integer.BYTES + Hash.BYTES;
+
   final List<Object> tasks;
+
+  /** Values are matched with tasks by their places, so all that has a place has this name too. */
+  final ByteString name;
 
   /** The encoded size of these tasks and those above, and a little for each print. */
   final long bytes;
@@ -38,11 +49,26 @@ final class Level {
   private final Prints prints;
   private final int first;
 
-  private Level(List<Object> tasks, Prints prints, int first, long bytes) {
+  private Level(List<Object> tasks, Prints prints, int first, long bytes, ByteString name) {
+    this.name = name;
     this.tasks = tasks;
     this.prints = prints;
     this.first = first;
-    this.bytes = bytes + BYTES_PER_PRINT * prints.size();
+    this.bytes = bytes;
+  }
+
+  /** The size of the level with that name, or 0 if no level can have it. */
+  static int sizeOf(ByteString name) {
+    int size = name.size() == NAME_BYTES ? name.asReadOnlyByteBuffer().getInt() : 0;
+    return size >= MIN_TASKS && size <= MAX_TASKS ? size : 0;
+  }
+
+  private Level named(Codec codec) {
+    Hasher digest = Hasher.of("level");
+    tasks.forEach(task -> digest.add(Body.rope(task, Body.RUN, codec).wire()));
+    ByteBuffer named = ByteBuffer.allocate(NAME_BYTES).putInt(tasks.size());
+    named.put(digest.hash().toArray());
+    return new Level(tasks, prints, first, bytes, ByteString.copyFrom(named.flip()));
   }
 
   /** The place of that task, or {@link Prints#ABSENT}. */
@@ -67,12 +93,13 @@ final class Level {
       this.table = table;
     }
 
-    Level find(Body root) {
+    Level find(Body root, Codec codec) {
       Level level = NONE;
       boolean isWhole = open(root, 0, 0);
       for (int depth = 0; isWhole && depth < MAX_LEVELS && !below.isEmpty(); depth++) {
         long growth = below.size() / Math.max(1, level.tasks.size());
-        level = new Level(below, prints, prints.size() - below.size(), bytes);
+        long kept = bytes + BYTES_PER_PRINT * prints.size();
+        level = new Level(below, prints, prints.size() - below.size(), kept, NONE.name);
         below = new ArrayList<>();
         isWhole = growth * level.tasks.size() <= MAX_TASKS;
         for (int i = 0; isWhole && i < level.tasks.size(); i++) {
@@ -80,7 +107,9 @@ final class Level {
         }
       }
       // A recursion that ends within the limits is too small for a grid.
-      return level.tasks.size() < MIN_TASKS || (isWhole && below.isEmpty()) ? NONE : level;
+      return level.tasks.size() < MIN_TASKS || (isWhole && below.isEmpty())
+          ? NONE
+          : level.named(codec);
     }
 
     /** From the meter's hook. */

@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.model.Attempts;
 import quarry.model.Cuts;
 import quarry.model.Packing;
 import quarry.model.Rope;
 import quarry.model.Values;
+import quarry.runtime.codec.Fingerprint;
 import quarry.runtime.codec.Parcel;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.search.Results;
@@ -25,10 +25,11 @@ import quarry.wire.Vertex;
  * dealt out in <i>runs</i> of neighbours, so that a worker's table holds most of what it needs.
  * Then the root runs as the plain recursion, and is given those values.
  *
- * <p>A run may be given up. The root then gets no values, and has the same outcome.
+ * <p>A run may be given up. The root then gets no values, and has the same outcome. So it is where
+ * a worker finds another level than the one that the cut, the runs and the root all name.
  */
 final class Merging {
-  /** The cut of a root that is merged, and of a run that is given up. It is no path. */
+  /** The cut of a run that is given up. A merged root's adds its level's name. It is no path. */
   static final ByteString CUT = ByteString.copyFrom(new byte[] {1});
 
   /** A task that takes more may be one that an earlier failure has made needless. */
@@ -53,9 +54,6 @@ final class Merging {
 
   private static final long EAGER_NANOS = Cuts.GRAIN_MS * 1_000_000L;
   private static final int BOUNDS_BYTES = 2 * Integer.BYTES;
-
-  /** An attempt's tag, and the mark of no error. */
-  private static final int ATTEMPT_BYTES = Attempts.ofValue(Rope.EMPTY).size();
 
   /** The step that it is part of. */
   interface Step {
@@ -85,15 +83,30 @@ final class Merging {
 
   /** The graph of a merged root. Null if it has no level that is worth it. */
   StepReport.@Nullable Builder begin(Rope root) {
-    int size = levelOf(root).tasks.size();
+    return follow(root, CUT.concat(levelOf(root).name));
+  }
+
+  /** The same for the level that the cut names. If that is made up, its runs are given up. */
+  StepReport.@Nullable Builder follow(Rope root, ByteString cut) {
+    ByteString level = cut.substring(CUT.size());
+    int size = Level.sizeOf(level);
     if (size == 0) {
       return null;
     }
-    add(Vertex.Kind.CONCAT, spawnRuns(root, 0, size, FIRST_RUNS, 1));
-    add(Vertex.Kind.ATTEMPT, List.of(last()));
-    Rope merged = new Body(Body.MERGED, Parcel.of(root)).rope();
-    add(Vertex.Kind.THEN, List.of(last())).setTask(wire.lifted(merged, 0, 0, 1));
-    return step.report().setGraph(graph).setCut(CUT);
+    Rope named = new Rope.Builder().add(level).add(root).build();
+    add(Vertex.Kind.CONCAT, spawnRuns(named, 0, size, FIRST_RUNS, 1));
+    Rope merged = new Body(Body.MERGED, Parcel.of(named)).rope();
+    // The runs may fail, even for lack of memory, in a task to which the root never comes.
+    add(Vertex.Kind.THEN, List.of(last()))
+        .setTask(wire.lifted(merged, 0, 0, 1))
+        .setTakesEndless(true)
+        .setTakesFailures(true);
+    return step.report().setGraph(graph).setCut(cut);
+  }
+
+  /** The root in what a run or a merged root holds, which begins with the level's name. */
+  static Rope rootIn(Rope named) {
+    return named.head().size() < Level.NAME_BYTES ? Rope.EMPTY : named.from(Level.NAME_BYTES);
   }
 
   /** A step of a run. Its cut is the number of tasks that it has solved. */
@@ -105,10 +118,13 @@ final class Merging {
     ByteBuffer bounds = rope.head().asReadOnlyByteBuffer();
     int from = bounds.getInt();
     int to = bounds.getInt();
-    Rope root = rope.from(BOUNDS_BYTES);
-    List<Object> tasks = order.getCut().equals(CUT) ? List.of() : levelOf(root).tasks;
-    if (from < 0 || from >= to || to > tasks.size()) {
+    Rope named = rope.from(BOUNDS_BYTES);
+    if (order.getCut().equals(CUT)) {
       return givenUp();
+    }
+    List<Object> tasks = levelNamedIn(named).tasks;
+    if (from < 0 || from >= to || to > tasks.size()) {
+      return cannotGoOn(order);
     }
     long ordered = Cuts.callsBefore(order.getCut());
     boolean isTimed = !order.hasMaxFuel() && ordered == Long.MAX_VALUE;
@@ -118,7 +134,7 @@ final class Merging {
     do {
       Object held = step.solve(tasks.get(next++));
       if (!write(held, values)) {
-        return order.hasMaxFuel() ? step.report().setOutOfFuel(true) : givenUp();
+        return cannotGoOn(order);
       }
     } while (next < to && (isTimed ? !isDue(order, host, startNanos) : next - from < ordered));
 
@@ -128,7 +144,7 @@ final class Merging {
     }
     add(Vertex.Kind.DONE, List.of()).setOutcome(solved);
     List<Integer> parts = new ArrayList<>(List.of(last()));
-    parts.addAll(spawnRuns(root, next, to, to - next > next - from ? 2 : 1, depth + 1));
+    parts.addAll(spawnRuns(named, next, to, to - next > next - from ? 2 : 1, depth + 1));
     add(Vertex.Kind.CONCAT, parts);
     Rope joining = new Body(Body.MERGED_PARTS, Parcel.of(Rope.EMPTY)).rope();
     add(Vertex.Kind.THEN, List.of(last())).setTask(wire.task(joining, depth + 1));
@@ -148,12 +164,11 @@ final class Merging {
   }
 
   /** Gives the table the values of all runs, if the input has them. */
-  void supply(Rope root, Rope input) {
-    Rope list = input.size() < ATTEMPT_BYTES ? Rope.EMPTY : input.from(ATTEMPT_BYTES);
-    if (!Values.isList(list)) {
+  void supply(Rope named, Rope list) {
+    Level level = Values.isList(list) ? levelNamedIn(named) : Level.NONE;
+    if (level.tasks.isEmpty()) {
       return;
     }
-    Level level = levelOf(root);
     ByteString bytes = Values.elementsOf(list).bytes();
     ByteString[] values = new ByteString[level.tasks.size()];
     int at = 0;
@@ -176,9 +191,16 @@ final class Merging {
     return finder != null;
   }
 
+  /** {@link Level#NONE} if this worker finds another. */
+  private Level levelNamedIn(Rope named) {
+    Rope root = rootIn(named);
+    Level own = root.size() == 0 ? Level.NONE : levelOf(root);
+    return named.head().startsWith(own.name) ? own : Level.NONE;
+  }
+
   private Level levelOf(Rope root) {
     Results results = program.memory().tables().results();
-    table.print.take(root.wire(), Body.MERGED, 0);
+    table.print.take(root.wire(), table.print.scope(Fingerprint.Use.LEVEL));
     long high = table.print.high;
     long low = table.print.low;
     Results.Result kept = results.get(high, low);
@@ -188,7 +210,7 @@ final class Merging {
     Body body = Body.parse(root);
     Level.Finder search = new Level.Finder(caller, table);
     finder = search;
-    Level level = body.kind() == Body.RUN ? search.find(body) : Level.NONE;
+    Level level = body.kind() == Body.RUN ? search.find(body, wire.codec) : Level.NONE;
     finder = null;
     step.count(search.fuel);
     results.put(high, low, new Results.Result(level, level.bytes, 0));
@@ -214,17 +236,22 @@ final class Merging {
     return host.nanos() - startNanos >= (isWanted ? EAGER_NANOS : STEP_NANOS);
   }
 
+  /** A checker gives no vote, since its host may have been able to. */
+  private StepReport.Builder cannotGoOn(StepOrder order) {
+    return order.hasMaxFuel() ? step.report().setOutOfFuel(true) : givenUp();
+  }
+
   private StepReport.Builder givenUp() {
     Failure failure = Failure.newBuilder().setKind("limit").setMessage("a run is given up").build();
     return step.report().setOutcome(Outcome.newBuilder().setFailure(failure)).setCut(CUT);
   }
 
-  private List<Integer> spawnRuns(Rope root, int from, int to, int count, int depth) {
+  private List<Integer> spawnRuns(Rope named, int from, int to, int count, int depth) {
     List<Integer> runs = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       ByteBuffer head = ByteBuffer.allocate(1 + BOUNDS_BYTES).put(Body.MERGED_RUN);
       head.putInt(from + (to - from) * i / count).putInt(from + (to - from) * (i + 1) / count);
-      Rope body = new Rope.Builder().add(ByteString.copyFrom(head.flip())).add(root).build();
+      Rope body = new Rope.Builder().add(ByteString.copyFrom(head.flip())).add(named).build();
       add(Vertex.Kind.SPAWN, List.of()).setTask(wire.task(body, depth));
       runs.add(last());
     }

@@ -48,6 +48,7 @@ final class SharedTable {
   long cuts;
 
   private final Codec codec;
+  private final Fingerprint.Scope scope;
   private final long[] expected = new long[Limits.FAN_OUT];
   private final Tables kept;
   private Table.Cursor table;
@@ -62,6 +63,7 @@ final class SharedTable {
     codec = program.codec();
     Memory memory = program.memory();
     print = memory.fingerprint(codec);
+    scope = print.scope(Fingerprint.Use.SHARED_TASK);
     kept = memory.tables();
     table = kept.large().cursor();
     results = kept.results();
@@ -97,7 +99,7 @@ final class SharedTable {
     boolean isTask = use == Body.RUN && call instanceof SharedTask;
     Object key = call instanceof Body body ? keyOf(body) : isTask ? call : null;
     if (key != null) {
-      print.take(key, 0, 0);
+      print.take(key, scope);
     }
     return key != null;
   }
@@ -107,7 +109,7 @@ final class SharedTable {
     int count = 0;
     for (int i = 0; i < calls.length && count < expected.length; i++) {
       if (calls[i] instanceof SharedTask && print.isFlat(calls[i])) {
-        print.take(calls[i], 0, 0);
+        print.take(calls[i], scope);
         expected[count++] = print.low;
       }
     }

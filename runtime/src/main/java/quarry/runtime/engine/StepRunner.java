@@ -259,10 +259,13 @@ public final class StepRunner {
       return merging().join(input);
     } else if (body.kind() == Body.MERGED && line != null) {
       merging().supply(body.parcel().rope(), input);
-      body = Body.parse(body.parcel().rope());
+      body = Body.parse(Merging.rootIn(body.parcel().rope()));
       input = Rope.EMPTY;
-    } else if (order.getCut().equals(Merging.CUT) && fitsRounds()) {
-      StepReport.Builder merged = merging().begin(body.rope());
+    } else if (order.getCut().startsWith(Merging.CUT) && fitsRounds()) {
+      StepReport.Builder merged =
+          !isCheck && order.getCut().equals(Merging.CUT)
+              ? merging().begin(body.rope())
+              : merging().follow(body.rope(), order.getCut());
       if (merged != null) {
         return merged;
       }

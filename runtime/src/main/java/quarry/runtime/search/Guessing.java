@@ -54,6 +54,7 @@ final class Guessing {
   private final Calls calls;
   private final Timer timer;
   private final Fingerprint print;
+  private final Fingerprint.Scope scope;
   private final Scores scores;
   private final long[] weightAt = new long[MAX_PLIES + 2];
   private final long[] fuelAt = new long[MAX_PLIES + 2];
@@ -88,13 +89,14 @@ final class Guessing {
     calls = step.calls;
     visit = new Visit(game, calls);
     print = calls.printWith(team.secret);
+    scope = print.scope(Fingerprint.Use.POSITION);
     scores = new Scores(step, 0);
     hearsay = team.hearsay();
   }
 
   /** The same for all of the team. */
   long keyOf(Object position) {
-    print.takeNode(position, 0, 0);
+    print.takeNode(position, scope);
     return print.low;
   }
 

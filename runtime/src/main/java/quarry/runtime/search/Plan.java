@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import quarry.model.Hash;
+import quarry.runtime.codec.Fingerprint;
 
 /**
  * Walks the top of a proof, and lists its leaves. If they hold, so does what it starts from,
@@ -47,7 +47,7 @@ final class Plan {
 
   private final Visit visit;
   private final Calls calls;
-  private final Hash salt;
+  private final Fingerprint.Scope scope;
   private final BooleanSupplier givesUp;
   private final Map<Question, Integer> heights = new HashMap<>();
   private final int[] line = new int[Guessing.MAX_PLIES + 1];
@@ -56,7 +56,7 @@ final class Plan {
     this.visit = visit;
     this.givesUp = givesUp;
     calls = step.calls;
-    salt = step.name();
+    scope = calls.print.scope(Fingerprint.Use.POSITION);
   }
 
   /** Says whether the choices make a proof. {@code moves} lead from the start to the position. */
@@ -116,7 +116,7 @@ final class Plan {
   }
 
   private Question question(Object position, int above, boolean isAbove) {
-    calls.print.takeNode(position, salt.a(), salt.b());
+    calls.print.takeNode(position, scope);
     return new Question(calls.print.high, calls.print.low, above, isAbove);
   }
 }

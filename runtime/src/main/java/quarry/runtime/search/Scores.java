@@ -42,7 +42,10 @@ final class Scores {
   private final Table.Cursor small;
   private final Table.Cursor large;
   private final Fingerprint print;
-  private final Hash salt;
+
+  /** By what a failure is worth to the position's player, from a loss to a win. */
+  private final Fingerprint.Scope[] scopes = new Fingerprint.Scope[3];
+
   private final int bias;
   private final int[] visits = new int[Visit.MAX_PLIES + 3];
 
@@ -51,7 +54,8 @@ final class Scores {
     small = SMALL.get().cursor();
     large = step.memory.tables().large().cursor();
     print = step.calls.print;
-    salt = step.name();
+    Hash game = step.name();
+    Arrays.setAll(scopes, i -> print.scope(Fingerprint.Use.POSITION, game.a(), game.b(), i));
     this.bias = bias;
     expectLarge();
   }
@@ -75,8 +79,7 @@ final class Scores {
   }
 
   void name(Object position, int above) {
-    int worth = worthOfFailure(above);
-    print.takeNode(position, salt.a() + worth, salt.b() + worth);
+    print.takeNode(position, scopes[worthOfFailure(above) + 1]);
     high = print.high;
     low = print.low;
   }

@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quarry.model.Attempts;
 import quarry.model.Rope;
 import quarry.model.Values;
 import quarry.runtime.job.JobPackage;
@@ -18,6 +17,7 @@ import quarry.runtime.job.TestJobs;
 import quarry.runtime.sandbox.support.StepStopped;
 import quarry.runtime.search.Memory;
 import quarry.wire.Outcome;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 
@@ -148,8 +148,7 @@ class MergingTest {
 
     assertThat(alone(program, tasks.getFirst()).hasValue()).isTrue();
     Outcome last = alone(program, tasks.get(tasks.size() - 2));
-    Task merged =
-        tasks.getLast().toBuilder().setInput(Attempts.ofFailure(last.getFailure()).wire()).build();
+    Task merged = tasks.getLast();
 
     assertThat(last.hasFailure()).isTrue();
     assertThat(alone(program, merged)).isEqualTo(alone(program, job.root()));
@@ -160,10 +159,7 @@ class MergingTest {
     JobPackage job = TestJobs.source(PICKS, "NONE");
     Program program = TestJobs.load(job);
     Outcome alone = alone(program.with(new Memory()), job.root());
-    ByteString zero = Held.rope(0L, program.codec()).bytes();
-    ByteString each = ByteString.copyFrom(new byte[] {(byte) zero.size()}).concat(zero);
-    ByteString lies = ByteString.copyFrom(Collections.nCopies(LEVEL_SIZE, each));
-    Rope input = Attempts.ofValue(Values.listOf(List.of(Rope.of(lies))));
+    Rope input = zeros(program);
     Task merged = tasksOfMerged(program, job.root()).getLast();
 
     Outcome misled = alone(program, merged.toBuilder().setInput(input.wire()).build());
@@ -171,6 +167,34 @@ class MergingTest {
     assertThat(misled.hasValue()).isTrue();
     assertThat(misled).isNotEqualTo(alone);
     assertThat(alone(program, job.root())).isEqualTo(alone);
+  }
+
+  /** As if the root's host had found a level of the same size with other tasks in it. */
+  @Test
+  void valuesCountOnlyForTheLevelThatIsNamed() throws Exception {
+    JobPackage job = TestJobs.source(PICKS, "NONE");
+    Program program = TestJobs.load(job);
+    byte[] other =
+        merge(program, TestHost.order(job.root()).setCut(Merging.CUT)).getCut().toByteArray();
+    other[other.length - 1]++;
+    StepOrder.Builder order = TestHost.order(job.root()).setCut(ByteString.copyFrom(other));
+    StepReport hosted = merge(program, order);
+    List<Task> tasks = tasksOf(hosted);
+    StepOrder.Builder check = TestHost.order(tasks.getFirst()).setMaxFuel(1L << 40);
+    Task misled = tasks.getLast().toBuilder().setInput(zeros(program).wire()).build();
+
+    assertThat(merge(program, order.setMaxFuel(0)).getGraph()).isEqualTo(hosted.getGraph());
+    assertThat(alone(program, tasks.getFirst()).hasFailure()).as("given up").isTrue();
+    assertThat(merge(program, check).getOutOfFuel()).as("no vote").isTrue();
+    assertThat(alone(program, misled)).isEqualTo(alone(program.with(new Memory()), job.root()));
+  }
+
+  /** A value for each task of the level. */
+  private static Rope zeros(Program program) {
+    ByteString zero = Held.rope(0L, program.codec()).bytes();
+    ByteString each = ByteString.copyFrom(new byte[] {(byte) zero.size()}).concat(zero);
+    return Values.listOf(
+        List.of(Rope.of(ByteString.copyFrom(Collections.nCopies(LEVEL_SIZE, each)))));
   }
 
   /** A cancelled meter reads as spent, and a call that is past its last tick ends all the same. */
@@ -204,12 +228,14 @@ class MergingTest {
 
   /** Its runs, and then the root that waits for them. */
   private static List<Task> tasksOfMerged(Program program, Task root) throws Exception {
-    StepReport report =
-        TestJobs.with(
-            program,
-            _ ->
-                TestHost.run(program, TestHost.order(root).setCut(Merging.CUT), () -> 0)
-                    .getFirst());
+    return tasksOf(merge(program, TestHost.order(root).setCut(Merging.CUT)));
+  }
+
+  private static StepReport merge(Program program, StepOrder.Builder order) throws Exception {
+    return TestJobs.with(program, _ -> TestHost.run(program, order, () -> 0).getFirst());
+  }
+
+  private static List<Task> tasksOf(StepReport report) {
     return report.getGraph().getVerticesList().stream()
         .filter(it -> it.hasTask())
         .map(it -> it.getTask())

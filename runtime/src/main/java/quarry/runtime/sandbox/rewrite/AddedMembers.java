@@ -329,8 +329,8 @@ final class AddedMembers {
       case REFERENCE -> {
         return CD_Object;
       }
-      case DOUBLE -> SupportCalls.call(code, Double.class, "doubleToRawLongBits");
-      case FLOAT -> SupportCalls.call(code, Float.class, "floatToRawIntBits").i2l();
+      case DOUBLE -> SupportCalls.call(code, Double.class, "doubleToLongBits");
+      case FLOAT -> SupportCalls.call(code, Float.class, "floatToIntBits").i2l();
       case LONG -> {}
       default -> code.i2l();
     }

@@ -13,7 +13,7 @@ public interface JobRecord {
   /** Shows the fields in component order, and boxes none. */
   void quarry$show(Viewer viewer);
 
-  /** Sees each primitive as its bits. */
+  /** Sees each primitive as its bits. All NaNs have the same, as in an encoding. */
   interface Viewer {
     void see(long bits);
 
