@@ -1,20 +1,13 @@
-# A job in rounds went back to an early round twice (open)
+# A job in rounds went back to its first round
 
-**How it showed.** In `lab sim fleet --peers 1000 --seed 61` at `c5290a1e`, one job was the only one open for 26 minutes. Its answer was right. The run repeats exactly, and takes 13 minutes on 8 cores.
+**Who found it.** A run of `lab sim fleet --peers 1000 --seed 61`, in which one job fell back twice, at a cost of 15 minutes. A model tester traced it.
 
-A throwaway probe printed its keepers' reports every 30 s. The job's ID begins with `d4a0bb`, and its CPU time grows by about 8,000 s a round.
+**How it showed.** The job's keepers saw "it is regaining work that changed hands", and its CPU time fell from 72,000 s to 16,000 s. Its answer was right.
 
-| Seconds from the first job | What its keepers saw |
-|---|---|
-| 1,060 | 72,000 s of CPU time, and "finished work has waited 277 s for its check" |
-| 1,090 to 1,120 | "it is regaining work that changed hands", and then only 16,000 s |
-| 1,180 | 24,000 s, and the same wait for a check, now 397 s |
-| 1,510 to 1,570 | 80,000 s, "regaining" again, and then 16,000 s again |
-| 2,110 | 89,000 s, and its result |
-| to 2,430 | held for eight of its steps, for a dispute with one party, and then recalled |
-| 2,460 to 2,780 | repaired, and held as long again |
+**Cause.** A lookup ends after 800 ms. The new holder of the root then runs its first step, which opens round 1. The homes' answers, with graphs of 27 to 89 KB, took 1.3 to 6 s.
+`Recovery.applyLate` took a late outcome, but threw a late graph away unless the step was still running. The first guess, that an early round was never certified, was wrong.
 
-Goodput was near zero throughout, so the rounds in between were repeats.
+**Fix.** A late certified graph is taken if it is further than the *last link* that the reader has opened (`LaterLinks`). Comparing it with the task's own graph would let an older shortcut, or a rival's deeper cut, replace later rounds.
+The same graph was also thrown away while its task was fetching payloads, was set aside, or had just been lent as new. It is now taken in the first two cases, and in the third if it is past the chain's first link.
 
-**The cause is not known.** Both times the job fell back to the same place. My guess is that an early round was never certified, so that a new holder of the root could trust nothing after it.
-The holds look like [a notice without its item](../quarantine.md#runs-that-nobody-compared). Two jobs at 3,000 peers were open for as long with as little goodput, and were not looked into. There is no test.
+**Test.** `LateLedgersTest` holds the homes' answers back for 4.8 s, and keeps the homes from taking the root themselves, since a home's answer to itself is never late. Without the fix, 66 to 399 s of 240 s of steps ran again, and with it under 35.

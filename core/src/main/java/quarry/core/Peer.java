@@ -165,7 +165,7 @@ public final class Peer {
     isStopping = true;
     membership.setGoing(true);
     Consumer<Runnable> goodbye = hasBequeathed ? membership::leaveForGood : membership::leave;
-    work.leave(() -> keepers.leave(() -> goodbye.accept(done)));
+    work.leave(() -> keepers.leave(() -> work.whenStatesCopied(() -> goodbye.accept(done))));
   }
 
   /**
@@ -188,7 +188,7 @@ public final class Peer {
     isStopping = true;
     membership.setGoing(true);
     work.leave(() -> {});
-    keepers.leave(done);
+    keepers.leave(() -> work.whenStatesCopied(done));
   }
 
   /** Ends a {@link #doze}, whether the machine slept or not. */

@@ -19,7 +19,9 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.model.Weight;
 import quarry.wire.Fact;
@@ -45,14 +47,18 @@ public final class Home {
 
   private final Env env;
   private final Provenance provenance;
+  private final Payloads payloads;
   private final LedgerStore ledgerStore;
+  private final CheckpointFetcher checkpointFetcher;
   private final ByteQuota byteQuota;
   private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
 
-  public Home(Env env, Provenance provenance) {
+  public Home(Env env, Provenance provenance, Payloads payloads) {
     this.env = env;
     this.provenance = provenance;
+    this.payloads = payloads;
     ledgerStore = new LedgerStore(env);
+    checkpointFetcher = new CheckpointFetcher(env, payloads);
     byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
   }
 
@@ -70,7 +76,8 @@ public final class Home {
       return;
     }
     LedgerStore.Key key = new LedgerStore.Key(Hash.from(deposit.getTaskId()), from.peer());
-    Ledger changes = deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).build();
+    Ledger changes =
+        deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).clearState().build();
     StoredLedger old = ledgerStore.get(key);
     Ledger ledger =
         old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
@@ -99,6 +106,31 @@ public final class Home {
             < (isFactsAlone ? Timings.LATE_FACTS_MS : lateMs)) {
       answer(reader.peer(), found(key.taskId(), List.of(changes)));
     }
+  }
+
+  /**
+   * It is kept beside its writer's ledger, which soon goes on to links whose bytes are not here.
+   */
+  public void checkpoint(Identity from, HomeMessage.Checkpoint checkpoint) {
+    Ledger links = checkpoint.getLinks();
+    Malformed.unless(links.getStateCount() > 0, "a checkpoint has no state");
+    Malformed.unless(links.getSerializedSize() <= MAX_LEDGER_BYTES, "a checkpoint is too large");
+    PeerId name = PeerId.from(Hasher.of("checkpoint 1").add(from.peer().key()).hash().bytes());
+    LedgerStore.Key key = new LedgerStore.Key(Hash.from(checkpoint.getTaskId()), name);
+    checkpointFetcher.fetch(
+        from,
+        key,
+        checkpoint,
+        () -> {
+          Ledger ledger =
+              Ledger.newBuilder()
+                  .setWriter(from.peer().bytes())
+                  .addAllEntries(links.getEntriesList())
+                  .addAllState(links.getStateList())
+                  .addAllStock(payloads.stock(links.getStateList()))
+                  .build();
+          store(key, from, Hash.from(checkpoint.getJobId()), ledger, ledgerStore.retentionMs());
+        });
   }
 
   /** The outcome is kept in this peer's name, or a liar could drop it and so undo the task. */
@@ -151,7 +183,7 @@ public final class Home {
           weight < mostWeight && !key.writer().bytes().equals(lookup.getExcept())
               ? ledgerStore.get(key)
               : null;
-      if (stored != null) {
+      if (stored != null && payloads.missingBytes(stored.getLedger().getStateList()) == 0) {
         ledgers.add(without(stored.getLedger(), isLeftOut));
         weight += Weight.of(stored);
       }

@@ -355,13 +355,21 @@ public final class LedgerLookup {
     int seenNowAt = seenAt | (fromHolder ? 0 : 1 << homes.indexOf(from));
 
     boolean credible = fromHolder || Integer.bitCount(seenNowAt) >= Math.min(2, homes.size() - 1);
+    // One of the two homes that had a checkpoint may have gone with its writer.
+    boolean isCheckpoint = ledger.getStateCount() > 0;
     int rank =
-        fromHolder ? HOLDER_RANK : (credible ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
+        fromHolder
+            ? HOLDER_RANK
+            : (credible || isCheckpoint ? FactStore.CREDIBLE_RANK : 1) + (isNamed ? 2 : 0);
     if (hasLostItsVoters(entry.getFact())) {
       env.monitor().count("homes_facts_lapsed", 1);
       return;
-    } else if (entry.hasFact() && (seenAt == 0 || entry.getFact().hasGraph())) {
+    } else if (entry.hasFact() && (seenAt == 0 || entry.getFact().hasGraph() || isCheckpoint)) {
       Certified fact = Certified.verify(job, entry.getFact(), env.trust().signatures());
+      if (isCheckpoint) {
+        // Its earlier links only lead to the last, so their own states may be lost.
+        store.markOffered(Facts.payloads(fact.fact()));
+      }
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
       if (fact.fact().hasGraph() && fact.taskId().equals(taskId) && !over && !lastIsFromHolder) {

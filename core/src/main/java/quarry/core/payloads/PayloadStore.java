@@ -135,6 +135,13 @@ public final class PayloadStore implements Payloads {
     return fetch(job.id(), payloads, List.of(), done);
   }
 
+  @Override
+  public Hold fetchTold(
+      Hash job, List<Payload> payloads, PeerId teller, List<Stock> stock, Consumer<Fetched> done) {
+    heard(job, payloads, teller, stock);
+    return fetch(job, payloads, List.of(), done);
+  }
+
   /** For a caller that knows who should have them, the likeliest first. */
   public Hold fetch(
       Hash job, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
@@ -237,6 +244,10 @@ public final class PayloadStore implements Payloads {
 
   @Override
   public void heard(Job job, List<Payload> payloads, PeerId teller, List<Stock> stock) {
+    heard(job.id(), payloads, teller, stock);
+  }
+
+  private void heard(Hash job, List<Payload> payloads, PeerId teller, List<Stock> stock) {
     if (payloads.isEmpty()) {
       return;
     }
@@ -253,7 +264,7 @@ public final class PayloadStore implements Payloads {
       }
     }
     forEachNamed(
-        job.id(),
+        job,
         payloads,
         entry -> {
           entry.teller = isSelf(teller) ? entry.teller : teller;

@@ -41,6 +41,10 @@ public interface Payloads {
   /** Gets those that are not here. The callback runs once, later, unless the hold is released. */
   Hold fetch(Job job, List<Payload> payloads, Consumer<Fetched> done);
 
+  /** The same for a job that is known only by its ID, from whom the teller's stock names. */
+  Hold fetchTold(
+      Hash job, List<Payload> payloads, PeerId teller, List<Stock> stock, Consumer<Fetched> done);
+
   /** Keeps those that are here, as after a step whose report names them. */
   Hold hold(Job job, List<Payload> payloads);
 

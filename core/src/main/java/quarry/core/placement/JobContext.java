@@ -7,6 +7,7 @@ import quarry.core.checks.VoteThreshold;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.FactStore;
+import quarry.core.homes.CheckpointWriter;
 import quarry.core.homes.LedgerLookups;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
@@ -30,6 +31,7 @@ public record JobContext(
       Payloads payloads,
       Lender lender,
       LedgerLookups readings,
+      CheckpointWriter checkpoints,
       FoldedItems foldedItems,
       VoteThreshold scrutiny,
       IntSupplier thievesWaiting,

@@ -204,7 +204,7 @@ public final class Ledgers {
     return Math.max(0, localMs - originMs);
   }
 
-  private static Ledger.Entry.Builder entry(Certified fact) {
+  static Ledger.Entry.Builder entry(Certified fact) {
     return entry(fact.taskId())
         .setFact(fact.fact())
         .setCost(fact.cost().wire().clearWorkRegained());

@@ -13,6 +13,7 @@ import quarry.core.homes.LedgerWriter;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.placement.Checkpoints;
 import quarry.core.placement.Ledgers;
 import quarry.model.Hash;
 import quarry.wire.Ledger;
@@ -104,7 +105,14 @@ final class Depositor {
       depositedTick = ticks;
       depositedMicros = micros;
       deposit(ledger(Set.of()));
+      Checkpoints.offer(jobShare.placement, root, ageMs(), false);
     }
+  }
+
+  /** This peer gives the task back, and may not be there when the next asks for its payloads. */
+  void depositLast(Set<Node> kept) {
+    deposit(ledger(kept));
+    Checkpoints.offer(jobShare.placement, root, ageMs(), true);
   }
 
   void unreachable(PeerId peer) {

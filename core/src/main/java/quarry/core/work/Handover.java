@@ -44,7 +44,7 @@ final class Handover {
           && (holding.node().isOpen() || holding.share.placement.ranMs(holding.node()) < ranMs)) {
         Set<Node> kept = cannotMove(holding, ranMs);
         if (holding.node().isOpen()) {
-          holding.depositor.deposit(holding.depositor.ledger(kept));
+          holding.depositor.depositLast(kept);
         }
         holding.giveBack(
             LoanMessage.GiveBack.newBuilder().setDeposited(holding.depositor.hasHistory()));

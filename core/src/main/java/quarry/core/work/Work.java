@@ -25,6 +25,7 @@ import quarry.core.facts.Defences;
 import quarry.core.facts.FactStore;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.Provenance;
+import quarry.core.homes.CheckpointWriter;
 import quarry.core.homes.Home;
 import quarry.core.homes.LedgerLookups;
 import quarry.core.homes.LedgerPeeks;
@@ -71,6 +72,7 @@ public final class Work {
   private final SelfTest selfTest;
   private final Lender lender;
   private final Home home;
+  private final CheckpointWriter checkpoints;
   private final LedgerLookups ledgerLookups;
   private final PartScreen partScreen;
   private final LedgerPeeks glances;
@@ -126,7 +128,8 @@ public final class Work {
       certifier.onProof(selfTest::publish);
     }
     lender = new Lender(env, standing);
-    home = new Home(plain, provenance);
+    home = new Home(plain, provenance, payloads);
+    checkpoints = new CheckpointWriter(plain, members);
     ledgerLookups = new LedgerLookups(env, members);
     partScreen = new PartScreen(plain, members, selfTest);
     glances = new LedgerPeeks(plain, members, provenance, partScreen);
@@ -138,6 +141,7 @@ public final class Work {
             payloads,
             lender,
             ledgerLookups,
+            checkpoints,
             certifier.foldedItems(),
             scrutiny,
             () -> finder().thievesWaiting(),
@@ -234,6 +238,7 @@ public final class Work {
     holdings.all().forEach(holding -> holding.unreachable(peer));
     lender.unreachable(peer);
     ledgerLookups.unreachable(peer);
+    checkpoints.unreachable(peer);
     certifier.unreachable(peer);
     settle();
   }
@@ -246,6 +251,11 @@ public final class Work {
     pause.leave();
     settle();
     env.clock().after(holdings.shares().isEmpty() ? 0 : Timings.LEAVE_MS, () -> home.flush(done));
+  }
+
+  /** After {@link #leave}: calls back once homes have the states of the chains that ran here. */
+  public void whenStatesCopied(Runnable done) {
+    checkpoints.whenCopied(done);
   }
 
   private void receive(Identity from, LoanMessage message) {
@@ -280,6 +290,8 @@ public final class Work {
     switch (message.getKindCase()) {
       case DEPOSIT -> home.deposit(from, message.getDeposit());
       case ENDING -> home.end(from, message.getEnding());
+      case CHECKPOINT -> home.checkpoint(from, message.getCheckpoint());
+      case FETCHED -> checkpoints.answered(from.peer(), message.getFetched());
       case LOOKUP -> home.lookup(from, message.getLookup());
       case FOUND -> {
         if (message.getFound().getForClient()) {

@@ -3,6 +3,7 @@ package quarry.sim.jobs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import quarry.model.Values;
 import quarry.sim.world.Mix;
@@ -15,10 +16,12 @@ import quarry.wire.Vertex;
 
 /**
  * The payloads of a {@link Shape#BULKY} job. The root makes one that every other task captures, and
- * each number in a value stands for one more.
+ * each number in a value stands for one more. In {@link Shape#SEGMENTS} and {@link
+ * Shape#BULKY_ROUNDS}, each link or round makes one that the next captures.
  */
 final class Bulk {
   private static final int CAPTURE_BYTES = 600_000;
+  private static final int STATE_BYTES = 80_000;
   private static final int SMALL_BYTES = 20_000;
   private static final int LARGE_BYTES = 1_000_000;
   private static final int VALUES_PER_LARGE = 64;
@@ -28,6 +31,9 @@ final class Bulk {
   private Bulk() {}
 
   static List<Payload> capturedBy(Node node) {
+    if (hasState(node)) {
+      return List.of(state(node).payload());
+    }
     return isBulky(node) && node.depth() > 0 ? List.of(capture(node).payload()) : List.of();
   }
 
@@ -43,8 +49,15 @@ final class Bulk {
   /** What the report names, but for what its task was given. */
   static List<Content> made(Task task, StepReport report) {
     Node node = Node.of(task);
-    if (node == null || !isBulky(node)) {
+    if (node == null) {
       return List.of();
+    } else if (!isBulky(node)) {
+      return report.getGraph().getVerticesList().stream()
+          .filter(vertex -> vertex.getTask().getPayloadsCount() > 0)
+          .map(vertex -> state(Objects.requireNonNull(Node.of(vertex.getTask()))))
+          .filter(content -> !task.getPayloadsList().contains(content.payload()))
+          .distinct()
+          .toList();
     }
     Stream<Content> values =
         Stream.concat(
@@ -58,6 +71,18 @@ final class Bulk {
 
   private static boolean isBulky(Node node) {
     return node.spec().shape() == Shape.BULKY;
+  }
+
+  private static boolean hasState(Node node) {
+    return switch (node.spec().shape()) {
+      case SEGMENTS -> node.op() == Node.Op.LINK && node.a() > 0;
+      case BULKY_ROUNDS -> node.depth() > 0;
+      default -> false;
+    };
+  }
+
+  private static Content state(Node node) {
+    return Content.synthetic(node.b(), STATE_BYTES);
   }
 
   private static Content capture(Node node) {

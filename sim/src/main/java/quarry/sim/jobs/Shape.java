@@ -42,7 +42,11 @@ public enum Shape {
   /** A mesh whose cells each need the three nearest of the row before. */
   STENCIL,
   /** A mesh whose cells each need the one above, and three others at random. */
-  SCATTERED;
+  SCATTERED,
+  /** {@code depth} chains side by side, whose every link is given a state that is a payload. */
+  SEGMENTS,
+  /** As {@link #ROUNDS}, but the tasks of each round capture its state, which is a payload. */
+  BULKY_ROUNDS;
 
   /** Those that random tests draw from. What a seed does depends on this list. */
   public static final List<Shape> DRAWN = List.copyOf(EnumSet.range(BINARY, SHARED));

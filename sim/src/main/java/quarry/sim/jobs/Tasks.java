@@ -39,7 +39,11 @@ final class Tasks {
       case SPINE -> new Node(spec, Op.SPINE, 0, 0, 0);
       case WIDE -> new Node(spec, Op.WIDE, 0, 0, spec.leaves());
       case CHAIN -> new Node(spec, Op.LINK, 0, 0, 0);
-      case ROUNDS, WIDE_ROUNDS -> new Node(spec, Op.ROUND, 0, 0, 0);
+      case SEGMENTS ->
+          spec.depth() == 1
+              ? new Node(spec, Op.LINK, 0, 0, 0)
+              : new Node(spec, Op.WIDE, 0, 0, spec.depth());
+      case ROUNDS, WIDE_ROUNDS, BULKY_ROUNDS -> new Node(spec, Op.ROUND, 0, 0, 0);
       case COLUMNS, STENCIL, SCATTERED -> new Node(spec, Op.MESH, 0, 0, 0);
       case GAME -> new Node(spec, Op.POSITION, 0, 0, moves);
       default -> new Node(spec, Op.TREE, 0, 0, spec.leaves());
@@ -76,7 +80,8 @@ final class Tasks {
   static boolean leadsTo(Node task, Node step) {
     return switch (task.op()) {
       case LEAF, REFINE, CHECK -> task.equals(step);
-      case TREE, WIDE, RANGE, TWIN -> leafOf(task) <= leafOf(step) && leafOf(step) < task.b();
+      case TREE, WIDE, RANGE, TWIN ->
+          step.op() == Op.LINK || (leafOf(task) <= leafOf(step) && leafOf(step) < task.b());
       case ROUND ->
           task.spec().shape() == Shape.WIDE_ROUNDS
               ? step.a() >>> ROUND_SHIFT >= task.a()
@@ -221,14 +226,20 @@ final class Tasks {
     List<Expr> parts = new ArrayList<>();
     for (long from = node.a(); from < node.b(); from += width) {
       long to = Math.min(from + width, node.b());
-      parts.add(new Expr.Spawn(node.child(width == 1 ? Op.LEAF : Op.RANGE, from, to)));
+      boolean isChain = width == 1 && node.spec().shape() == Shape.SEGMENTS;
+      parts.add(
+          new Expr.Spawn(
+              isChain
+                  ? node.child(Op.LINK, 0, from)
+                  : node.child(width == 1 ? Op.LEAF : Op.RANGE, from, to)));
     }
     return new Expr.Gate(width == 1 ? Kind.ALL : Kind.CONCAT, parts);
   }
 
   private static Expr link(Node node) {
     long value = Mix.of(node.b(), node.spec().salt());
-    return node.a() + 1 >= node.spec().leaves()
+    JobSpec spec = node.spec();
+    return node.a() + 1 >= (spec.shape() == Shape.SEGMENTS ? widthOfRounds(spec) : spec.leaves())
         ? Expr.value(number(value))
         : new Expr.Spawn(node.child(Op.LINK, node.a() + 1, value));
   }
@@ -243,11 +254,13 @@ final class Tasks {
       Expr all = range(node.child(Op.RANGE, first, first + width));
       return new Expr.Then(all, node.child(Op.ROUND, node.a() + 1, 0));
     }
+    long captured = node.spec().shape() == Shape.BULKY_ROUNDS ? state : 0;
     List<Expr> leaves = new ArrayList<>();
     for (int i = 0; i < width; i++) {
-      leaves.add(new Expr.Spawn(node.child(Op.LEAF, state + i, 0)));
+      leaves.add(new Expr.Spawn(node.child(Op.LEAF, state + i, captured)));
     }
-    return new Expr.Then(new Expr.Gate(Kind.ALL, leaves), node.child(Op.ROUND, node.a() + 1, 0));
+    return new Expr.Then(
+        new Expr.Gate(Kind.ALL, leaves), node.child(Op.ROUND, node.a() + 1, captured));
   }
 
   private static int widthOfRounds(JobSpec spec) {

@@ -1,9 +1,9 @@
 package quarry.sim.scenarios;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import quarry.core.keepers.record.Committee;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Grid;
@@ -20,7 +20,7 @@ import quarry.sim.jobs.Shape;
 final class Stranding {
   private static final long LIMIT_MS = 1_200_000;
   private static final List<Shape> SHAPES =
-      Stream.of(Shape.values()).filter(shape -> !shape.isMesh()).toList();
+      List.copyOf(EnumSet.range(Shape.BINARY, Shape.WIDE_ROUNDS));
 
   private final Grid grid;
   private final Faults faults;

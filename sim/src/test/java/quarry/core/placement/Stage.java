@@ -11,6 +11,7 @@ import quarry.core.facts.Provenance;
 import quarry.core.graph.Node;
 import quarry.core.graph.Prover;
 import quarry.core.graph.TaskGraph;
+import quarry.core.homes.CheckpointWriter;
 import quarry.core.homes.LedgerLookups;
 import quarry.core.loans.Lender;
 import quarry.core.loans.Suspects;
@@ -48,6 +49,7 @@ abstract class Stage implements Prover {
             script.peer.payloads(),
             new Lender(script.env, script.standing),
             new LedgerLookups(script.env, script.members),
+            new CheckpointWriter(script.env, script.members),
             new FoldedItems(script.env, script.members),
             new VoteThreshold(script.env, lies, Defences.DEFAULT),
             () -> 0,
