@@ -2,6 +2,7 @@ package quarry.cli;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.cli.Shell.quarry;
 
 import java.io.IOException;
@@ -399,6 +400,42 @@ class CommandOrdersTest {
     runOnly(six);
     awaitAgreement();
     assertNothingIsUndone();
+  }
+
+  @Test
+  void peersKeepARevocationThatARotationLacksAndTheOperatorIsTold() throws Exception {
+    runOnly(List.of(0, 1));
+    revoke("m0");
+    restore(backups.getFirst());
+    runOnly(List.of(2));
+    run("rotate", "--few-peers");
+    heal();
+    runOnly(List.of());
+    heal();
+
+    for (int peer : List.of(0, 1)) {
+      assertThatThrownBy(() ->
+              ClientConnection.open(members.get("m0"), addresses.get(peer), Duration.ofSeconds(5))
+                  .close())
+          .hasMessageContaining("revoked");
+    }
+    assertThat(attempt("shares", "operator", 2).err()).contains("still keep: m0");
+    revoke("m0");
+    assertThat(attempt("shares", "operator", 2).err()).doesNotContain("still keep");
+    assertNothingIsUndone();
+  }
+
+  @Test
+  void alwaysOnMembersCountThoughNoPeerOrProfileRemembersThem() throws Exception {
+    for (int peer = 0; peer < 6; peer++) {
+      Cooperative.open(folder)
+          .invite("peer" + peer, "main", true, true, Instant.now().plus(Duration.ofDays(100)));
+    }
+    assertThat(attempt("rotate").expect(Exit.NO_ANSWER).err())
+        .contains("only 3 of 6", "peer3; peer4; peer5");
+    attempt("revoke", "peer3").expect(Exit.BUSY);
+    attempt("revoke", "peer3", "--force").expect(Exit.OK);
+    attempt("rotate").expect(Exit.OK);
   }
 
   @Test

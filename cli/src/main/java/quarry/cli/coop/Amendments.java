@@ -2,23 +2,25 @@ package quarry.cli.coop;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.core.identity.Charters;
-import quarry.core.identity.PeerId;
+import quarry.core.identity.Identity;
+import quarry.model.Hash;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
@@ -38,6 +40,8 @@ record Amendments(Path folder, GridOptions grid, Output output) {
   /** Each waits up to two seconds for the peers' disks. */
   private static final int CONFIRMATIONS = 10;
 
+  private static final int NAMES_SHOWN = 12;
+
   /** Decides on a change from the folder, which is up to date, and signs it there. */
   interface Change {
     void make(Cooperative cooperative) throws IOException;
@@ -51,14 +55,9 @@ record Amendments(Path folder, GridOptions grid, Output output) {
     return Cooperative.inTurn(
         folder,
         cooperative -> {
-          Witnesses witnesses = findWitnesses(cooperative);
-          Map<Contact, HeldCharters> peers =
-              learn(cooperative, witnesses.contacts(GridPoll.PEERS_ASKED));
+          Witnesses witnesses = learn(cooperative, GridPoll.PEERS_ASKED);
           change.make(cooperative);
-          requireSafe(
-              tell(cooperative.charter(), peers.keySet(), witnesses, ifUnsafe),
-              witnesses,
-              ifUnsafe);
+          requireSafe(tell(cooperative.charter(), witnesses, ifUnsafe), witnesses, ifUnsafe);
           return cooperative.charter();
         });
   }
@@ -76,20 +75,18 @@ record Amendments(Path folder, GridOptions grid, Output output) {
         folder,
         cooperative -> {
           boolean rotates = over == null;
-          Witnesses witnesses = findWitnesses(cooperative);
-          Map<Contact, HeldCharters> held =
-              learn(
-                  cooperative,
-                  witnesses.contacts(rotates ? ArrearsPoll.MAX_ASKED : GridPoll.PEERS_ASKED));
-          if (!allowed.peers) {
-            requireAnswers(keysOf(held.values()), witnesses, rotates);
-          }
+          Witnesses witnesses =
+              learn(cooperative, rotates ? ArrearsPoll.MAX_ASKED : GridPoll.PEERS_ASKED);
+          requireAnswers(witnesses, rotates, allowed);
           PublishedRenewals renewals = new PublishedRenewals(cooperative, grid, output);
           PublishedRenewals.Learnt learnt =
               renewals.learn(
-                  held.keySet().stream().limit(GridPoll.PEERS_ASKED).toList(), allowed.renewals);
+                  witnesses.answers().keySet().stream().limit(GridPoll.PEERS_ASKED).toList(),
+                  allowed.renewals);
+          // The renewals may have witnesses whom an old folder lacked, or took for expired.
+          requireAnswers(witnesses, rotates, allowed);
           change.make(cooperative);
-          Set<PeerId> savers = tell(cooperative.charter(), held.keySet(), witnesses, ifUnsafe);
+          Set<Identity> savers = tell(cooperative.charter(), witnesses, ifUnsafe);
           if (!rotates || learnt.mayExist()) {
             try {
               renewals.publish(requireNonNullElse(over, PublishedRenewals.USUAL_SPREAD), learnt);
@@ -102,26 +99,27 @@ record Amendments(Path folder, GridOptions grid, Output output) {
         });
   }
 
-  private Witnesses findWitnesses(Cooperative cooperative) throws IOException {
+  private Witnesses learn(Cooperative cooperative, int mostAsked) throws IOException {
     Charter.Body profiles = grid.profile(output).charter().getBody();
     if (!profiles.getRootKey().equals(cooperative.charter().getBody().getRootKey())) {
       throw Problem.usage(
           "nothing was changed: your profile belongs to \"%s\", which is another cooperative"
               .formatted(profiles.getName()));
     }
-    return Witnesses.find(poll(), cooperative);
+    Witnesses witnesses = Witnesses.ask(poll(), cooperative, mostAsked);
+    catchUp(cooperative, witnesses.answers().values());
+    warnOfMissedRevocations(cooperative, witnesses.answers().values());
+    return witnesses;
   }
 
-  private Map<Contact, HeldCharters> learn(Cooperative cooperative, List<Contact> peers)
-      throws IOException {
+  private void catchUp(Cooperative cooperative, Collection<HeldCharters> held) throws IOException {
     Charter.Body own = cooperative.charter().getBody();
-    Map<Contact, HeldCharters> held = poll().chartersAt(peers);
     if (held.isEmpty()) {
       throw new Problem(
           Exit.NO_ANSWER, "nothing was changed: no peer answers; see `quarry doctor`");
     }
     List<Charter> charters = new ArrayList<>();
-    held.values().forEach(it -> charters.addAll(it.charters()));
+    held.forEach(it -> charters.addAll(it.charters()));
     // Once the grid has a rotation, a charter of the key before may be a thief's.
     int rotations = charters.stream().mapToInt(Amendments::rotationsOf).max().orElseThrow();
     charters.add(grid.profile(output).charter());
@@ -133,57 +131,84 @@ record Amendments(Path folder, GridOptions grid, Output output) {
               + " If you did not run it, someone else holds the root key");
     }
     cooperative.catchUp(charters);
-    return held;
+  }
+
+  /** Only the operator can tell their own revocation from one that a thief has signed or claims. */
+  private void warnOfMissedRevocations(Cooperative cooperative, Collection<HeldCharters> held) {
+    Map<ByteString, String> names = new HashMap<>();
+    cooperative.members().forEach(it -> names.put(it.getOwnerKey(), it.getName()));
+    List<String> missed =
+        held.stream()
+            .flatMap(it -> it.otherRevoked().stream())
+            .filter(key -> key.size() == Hash.BYTES && !cooperative.isRevoked(key))
+            .map(key -> names.getOrDefault(key, Hash.from(key).hex()))
+            .distinct()
+            .toList();
+    if (!missed.isEmpty() && rotationsOf(cooperative.charter()) > 0) {
+      output.note(
+          "Warning: the last rotation lacks revocations that some peers had and still keep: %s. Revoke again those that you made."
+              .formatted(some(missed)));
+    }
+  }
+
+  private static String some(List<String> names) {
+    String first = String.join("; ", names.stream().limit(NAMES_SHOWN).toList());
+    return names.size() <= NAMES_SHOWN
+        ? first
+        : "%s; and %,d more".formatted(first, names.size() - NAMES_SHOWN);
   }
 
   private static int rotationsOf(Charter charter) {
     return charter.getBody().getSuccessionsCount();
   }
 
-  private static Set<PeerId> keysOf(Collection<HeldCharters> answers) {
-    return answers.stream().map(it -> it.peer().peer()).collect(Collectors.toSet());
-  }
-
   /** Only a rotation undoes a change of the charter that it has missed. */
-  private static void requireAnswers(Set<PeerId> answering, Witnesses witnesses, boolean rotates) {
-    int heard = witnesses.countAmong(answering);
-    int silent = witnesses.countMissingFrom(answering);
-    if (heard < Math.min(Witnesses.ENOUGH, silent) || (rotates && silent >= Witnesses.ENOUGH)) {
+  private static void requireAnswers(Witnesses witnesses, boolean rotates, Unlearnt allowed) {
+    int heard = witnesses.heard();
+    List<String> silent = witnesses.silent();
+    boolean areTooFew =
+        heard < Math.min(Witnesses.ENOUGH, silent.size())
+            || (rotates && silent.size() >= Witnesses.ENOUGH);
+    if (areTooFew && !allowed.peers) {
       throw new Problem(
           Exit.NO_ANSWER,
-          "nothing was changed: only %d of %d known peers answer, and they may have missed a revocation or a renewal, which this would undo. Try again later, or add --few-peers if the others are gone"
-              .formatted(heard, heard + silent));
+          "nothing was changed: only %d of %d known peers answer, and they may have missed a revocation or a renewal, which this would undo. These do not: %s. Try again later, or add --few-peers if they are gone"
+              .formatted(heard, heard + silent.size(), some(silent)));
     }
   }
 
-  private static void requireSafe(Set<PeerId> savers, Witnesses witnesses, String ifUnsafe) {
+  private static void requireSafe(Set<Identity> savers, Witnesses witnesses, String ifUnsafe) {
     int have = witnesses.countAmong(savers);
     if (have < witnesses.needed()) {
+      List<String> silent = witnesses.silent();
       throw new Problem(
           Exit.NO_ANSWER,
-          "%s: only %d of the %d peers that it needs have it on disk. It is in force, and spreads as the others return"
-              .formatted(ifUnsafe, have, witnesses.needed()));
+          "%s: only %d of the %d peers that it needs have it on disk. It is in force, and spreads as the others return%s"
+              .formatted(
+                  ifUnsafe, have, witnesses.needed(), silent.isEmpty() ? "" : ": " + some(silent)));
     }
   }
 
   /** Returns the peers that have it on disk, of which there is at least one. */
-  private Set<PeerId> tell(
-      Charter changed, Set<Contact> peers, Witnesses witnesses, String ifUnsafe)
+  private Set<Identity> tell(Charter changed, Witnesses witnesses, String ifUnsafe)
       throws IOException {
     Profile profile = grid.profile(output);
     profile.adopt(changed);
     // Whichever side has the newer charter hands it over before the first answer.
     List<Contact> unsaved =
         List.copyOf(
-            GridPoll.ask(List.copyOf(peers), it -> GridPoll.arrearsAt(profile, it)).keySet());
-    Set<PeerId> savers = new HashSet<>();
+            GridPoll.ask(
+                    List.copyOf(witnesses.answers().keySet()),
+                    it -> GridPoll.arrearsAt(profile, it))
+                .keySet());
+    Set<Identity> savers = new HashSet<>();
     for (int i = 0; i < CONFIRMATIONS && !unsaved.isEmpty(); i++) {
       Map<Contact, HeldCharters> held = poll().chartersAt(unsaved);
       held.values()
           .removeIf(peer ->
               peer.charters().stream()
                   .noneMatch(it -> Charters.covers(it.getBody(), changed.getBody())));
-      savers.addAll(keysOf(held.values().stream().filter(HeldCharters::areOnDisk).toList()));
+      held.values().stream().filter(HeldCharters::areOnDisk).forEach(it -> savers.add(it.peer()));
       held.values().removeIf(HeldCharters::areOnDisk);
       unsaved =
           witnesses.countAmong(savers) >= witnesses.needed()

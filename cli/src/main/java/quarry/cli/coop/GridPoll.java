@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import quarry.cli.Exit;
@@ -27,6 +26,7 @@ import quarry.core.identity.PeerId;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException;
 import quarry.peer.keys.Contact;
+import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.peer.net.ClientConnection.HeldCharters;
@@ -80,9 +80,12 @@ record GridPoll(GridOptions grid, Output output) {
 
   /**
    * After other holders restart, a peer claims a loss until they have confirmed their copies, which
-   * takes seconds. Any {@code survived} members may vanish at once.
+   * takes seconds.
+   *
+   * @param owner the name of the member whose machines are meant, if all of them are
    */
-  Loss lossWithout(Predicate<PeerListing> meant, int survived) throws IOException {
+  Loss lossWithout(Predicate<PeerListing> meant, String owner, Cooperative cooperative)
+      throws IOException {
     List<PeerListing> listed = online().stream().filter(meant).toList();
     List<Keeper> peers = listed.stream().map(ArrearsPoll::keeperOf).toList();
     // A peer that falls silent has not taken its word back.
@@ -100,23 +103,22 @@ record GridPoll(GridOptions grid, Output output) {
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
     List<PeerListing> missed = absent.stream().filter(it -> !it.getGone()).toList();
-    long members = missed.stream().map(PeerListing::getOwnerName).distinct().count();
-    boolean isAway = members > survived && missed.stream().anyMatch(meant);
-    return isAway || (listed.isEmpty() && isHalfForgotten(absent, survived))
-        ? Loss.UNKNOWN
-        : Loss.NONE;
+    Witnesses witnesses = Witnesses.ask(this, cooperative, PEERS_ASKED);
+    Set<String> unlisted = witnesses.unlistedMembers();
+    long away =
+        missed.stream().map(PeerListing::getOwnerName).distinct().count()
+            + Math.max(unlisted.size(), witnesses.forgotten());
+    int survived = cooperative.charter().getBody().getCrashedKeepers();
+    boolean mayBeAway =
+        missed.stream().anyMatch(meant)
+            || unlisted.contains(owner)
+            || (listed.isEmpty() && witnesses.forgotten() > survived);
+    return mayBeAway && (away > survived || isAJobDownToItsQuorum()) ? Loss.UNKNOWN : Loss.NONE;
   }
 
-  /** Peers that come back first from a blackout do not list the others, but this profile does. */
-  private boolean isHalfForgotten(List<PeerListing> absent, int survived) throws IOException {
-    List<PeerListing> online = online();
-    Set<PeerId> listed =
-        Stream.concat(online.stream(), absent.stream())
-            .map(it -> PeerId.from(it.getPeerKey()))
-            .collect(Collectors.toSet());
-    List<Contact> unlisted = known().stream().filter(it -> !listed.contains(it.key())).toList();
-    int forgotten = unlisted.size() - chartersAt(unlisted).size();
-    return forgotten > survived && forgotten >= online.size();
+  /** Members who were revoked with no heir are no longer away, but their seats are empty. */
+  private boolean isAJobDownToItsQuorum() throws IOException {
+    return arrearsOf(keepers()).values().stream().anyMatch(it -> it.getSole() != 0);
   }
 
   List<PeerListing> away() throws IOException {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
@@ -169,20 +170,16 @@ public final class ReleaseCommand {
           "no peer online has a runtime named " + what + "; --force retires it all the same");
     }
     List<String> retired = cooperative.charter().getBody().getRetiredRuntimesList();
-    long behind =
-        peers.stream()
-            .filter(it ->
-                isProtocol
-                    ? it.getProtocol() < oldest
-                    : it.getRuntimesList().stream()
-                        .noneMatch(name -> isLater(name, what) && !retired.contains(name)))
-            .count();
-    if (10 * behind > peers.size() && (isProtocol || !force)) {
-      throw new Problem(
-          Exit.BUSY,
-          "nothing was changed: %,d of the %,d peers online have nothing newer"
-              .formatted(behind, peers.size()));
-    } else if (what.equals(JobPackage.RUNTIME) && !force) {
+    Predicate<PeerListing> isBehind =
+        it ->
+            isProtocol
+                ? it.getProtocol() < oldest
+                : it.getRuntimesList().stream()
+                    .noneMatch(name -> isLater(name, what) && !retired.contains(name));
+    if (isProtocol || !force) {
+      requireFewBehind(peers, isBehind);
+    }
+    if (what.equals(JobPackage.RUNTIME) && !force) {
       throw Problem.usage("this command's own jobs need " + what + "; use a newer release's");
     }
     Consumer<Charter.Body.Builder> change =
@@ -190,6 +187,24 @@ public final class ReleaseCommand {
             ? it -> it.setOldestProtocol(Math.max(oldest, it.getOldestProtocol()))
             : it -> it.addRetiredRuntimes(what);
     cooperative.amend(change);
+  }
+
+  /** The always-on peers keep the jobs, however few they are. */
+  static void requireFewBehind(List<PeerListing> peers, Predicate<PeerListing> isBehind) {
+    requireFewBehind(peers, isBehind, "peers");
+    requireFewBehind(
+        peers.stream().filter(PeerListing::getAlwaysOn).toList(), isBehind, "always-on peers");
+  }
+
+  private static void requireFewBehind(
+      List<PeerListing> peers, Predicate<PeerListing> isBehind, String kind) {
+    long behind = peers.stream().filter(isBehind).count();
+    if (10 * behind > peers.size()) {
+      throw new Problem(
+          Exit.BUSY,
+          "nothing was changed: %,d of the %,d %s online have nothing newer"
+              .formatted(behind, peers.size(), kind));
+    }
   }
 
   /** Whether both are of one language, and the first has the greater version. */

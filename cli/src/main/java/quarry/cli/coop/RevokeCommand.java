@@ -79,8 +79,7 @@ public final class RevokeCommand implements Callable<Integer> {
     }
     Predicate<PeerListing> meant =
         it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner);
-    int survived = cooperative.charter().getBody().getCrashedKeepers();
-    GridPoll.Loss loss = force ? GridPoll.Loss.NONE : poll.lossWithout(meant, survived);
+    GridPoll.Loss loss = force ? GridPoll.Loss.NONE : poll.lossWithout(meant, owner, cooperative);
     if (loss != GridPoll.Loss.NONE) {
       String why =
           switch (loss) {

@@ -2,7 +2,6 @@ package quarry.cli.coop;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -13,8 +12,9 @@ import quarry.cli.GridOptions;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Units;
+import quarry.core.identity.Shares;
+import quarry.model.Hash;
 import quarry.peer.keys.Cooperative;
-import quarry.wire.Charter;
 
 /** {@code quarry shares}. */
 @Command(description = "Set how many shares of a busy grid a researcher gets.")
@@ -54,15 +54,6 @@ public final class SharesCommand implements Callable<Integer> {
             .orElseThrow(() ->
                 Problem.usage("no researcher is named \"" + name + "\"; see `quarry members`"))
             .getOwnerKey();
-    cooperative.amend(it -> set(it, key));
-  }
-
-  private void set(Charter.Body.Builder charter, ByteString key) {
-    List<Charter.Shares> others =
-        charter.getSharesList().stream().filter(it -> !it.getOwnerKey().equals(key)).toList();
-    charter.clearShares().addAllShares(others);
-    if (count > 1) {
-      charter.addShares(Charter.Shares.newBuilder().setOwnerKey(key).setCount(count));
-    }
+    cooperative.amend(it -> Shares.set(it, Hash.from(key), count, System.currentTimeMillis()));
   }
 }

@@ -1,102 +1,188 @@
 package quarry.cli.coop;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
+import quarry.peer.keys.Terms;
+import quarry.peer.net.ClientConnection.HeldCharters;
 import quarry.wire.PeerListing;
 
 /**
- * The peers that hold the charter for an operator who has lost the folder: the always-on ones, or
- * all that have an address if those are too few. A change is safe on three of them, so whoever
- * hears from all but two has learnt every safe change.
+ * Those who hold the charter for an operator who has lost the folder. A change is safe with three
+ * of them, so whoever hears from all but two has learnt every safe change.
  *
- * @param listed the peers with an address that the grid lists, online or away
- * @param known the profile's. Peers that come back first from a blackout do not list the others
+ * <p>They are the members whom the operator has invited as always on. If those are too few, they
+ * are the machines of the volunteers, and all others that have an address. Peers forget each other
+ * and change what they announce, so what they say only adds witnesses.
+ *
+ * <p>Each count is by the folder as it is then, so a peer is no witness of its own revocation.
+ *
+ * @param listed the peers that the grid lists, online or away
+ * @param known the profile's contacts and remembered peers
+ * @param answers what those hold that were asked, and have answered
  */
-record Witnesses(List<PeerListing> listed, List<Contact> known, Cooperative cooperative) {
+record Witnesses(
+    List<PeerListing> listed,
+    List<Contact> known,
+    Map<Contact, HeldCharters> answers,
+    Cooperative cooperative) {
   /** Any two machines may be cut off, or lose their disks. */
   static final int ENOUGH = 3;
 
-  static Witnesses find(GridPoll poll, Cooperative cooperative) throws IOException {
-    return new Witnesses(
-        Stream.concat(poll.online().stream(), poll.away().stream()).toList(),
-        poll.known(),
-        cooperative);
-  }
-
-  /** The known peers, and up to so many witnesses besides. */
-  List<Contact> contacts(int most) {
-    boolean areAlwaysOn = areAlwaysOn();
+  /** Asks the known peers for their charters, and up to so many witnesses besides. */
+  static Witnesses ask(GridPoll poll, Cooperative cooperative, int most) throws IOException {
+    List<PeerListing> listed = Stream.concat(poll.online().stream(), poll.away().stream()).toList();
+    List<Contact> known = poll.known();
     Stream<Contact> others =
-        present()
-            .filter(it -> it.getAlwaysOn() || !areAlwaysOn)
-            .map(it -> ArrearsPoll.keeperOf(it).contact())
-            .filter(Objects::nonNull);
-    return Stream.concat(known.stream(), others.distinct().limit(most)).distinct().toList();
+        new Witnesses(listed, known, Map.of(), cooperative)
+            .machines().stream().map(it -> ArrearsPoll.keeperOf(it).contact());
+    List<Contact> asked =
+        Stream.concat(known.stream(), others.filter(Objects::nonNull).distinct().limit(most))
+            .distinct()
+            .toList();
+    return new Witnesses(listed, known, poll.chartersAt(asked), cooperative);
   }
 
   /** How many must have a change on disk. The profile may know peers that are long gone. */
   int needed() {
+    if (areAlwaysOn()) {
+      return ENOUGH;
+    }
     int ofCharter = cooperative.charter().getBody().getCrashedKeepers() + 1;
-    return Math.clamp(
-        Math.max(keysOf(present()).size(), Math.min(all().size(), ofCharter)), 1, ENOUGH);
+    int sure = Math.max(signed().size(), keysOf(machines()).size());
+    return Math.clamp(Math.max(sure, Math.min(heard() + silent().size(), ofCharter)), 1, ENOUGH);
   }
 
-  int countAmong(Collection<PeerId> peers) {
-    Set<PeerId> counted = new HashSet<>(peers);
+  int heard() {
+    return countAmong(answerers());
+  }
+
+  int countAmong(Collection<Identity> peers) {
+    boolean areAlwaysOn = areAlwaysOn();
+    Set<String> signed = signed();
+    return (int)
+        peers.stream()
+            .filter(it -> !isRevoked(it.owner().bytes()) && !isRevoked(it.peer().bytes()))
+            .filter(it -> !areAlwaysOn || signed.contains(it.ownerName()) || isAlwaysOn(it))
+            .map(it -> areAlwaysOn ? it.ownerName() : it.peer().key().hex())
+            .distinct()
+            .count();
+  }
+
+  /** The name or address of each witness that has not answered. */
+  List<String> silent() {
+    Set<PeerId> heard = answerers().stream().map(Identity::peer).collect(Collectors.toSet());
+    Stream<String> ofListed =
+        machines().stream()
+            .filter(it -> heard.add(PeerId.from(it.getPeerKey())))
+            .map(PeerListing::getOwnerName);
     if (areAlwaysOn()) {
-      counted.retainAll(all());
+      return Stream.concat(ofListed, unheardMembers().stream()).distinct().sorted().toList();
     }
-    return counted.size();
+    List<String> names = ofListed.toList();
+    List<String> members = unheardMembers().stream().filter(it -> !names.contains(it)).toList();
+    // Nothing tells whose machine a silent contact is, so it may be one of those members'.
+    List<String> others =
+        Collections.max(List.of(members, unlistedContacts()), Comparator.comparingInt(List::size));
+    return Stream.concat(names.stream(), others.stream()).sorted().toList();
   }
 
-  int countMissingFrom(Collection<PeerId> peers) {
-    Set<PeerId> missing = all();
-    peers.forEach(missing::remove);
-    return missing.size();
+  /** The silent members whom no peer lists either, as after a blackout. */
+  Set<String> unlistedMembers() {
+    Set<String> members = unheardMembers();
+    listed.forEach(it -> members.remove(it.getOwnerName()));
+    return members;
   }
 
-  private Set<PeerId> all() {
-    if (areAlwaysOn()) {
-      return keysOf(present().filter(PeerListing::getAlwaysOn));
-    }
-    Set<PeerId> all = keysOf(present());
-    Set<PeerId> everListed = keysOf(listed.stream());
-    known.stream()
-        .map(Contact::key)
-        .filter(Objects::nonNull)
-        .filter(it -> !everListed.contains(it) && !cooperative.isRevoked(it.bytes()))
-        .forEach(all::add);
-    return all;
+  /** How many peers are known to have been forgotten. A volunteer may never have run one. */
+  int forgotten() {
+    return areAlwaysOn() ? unlistedMembers().size() : unlistedContacts().size();
+  }
+
+  private List<String> unlistedContacts() {
+    Set<PeerId> keys = keysOf(listed);
+    answerers().forEach(it -> keys.add(it.peer()));
+    Set<String> addresses =
+        listed.stream().map(PeerListing::getAddress).collect(Collectors.toSet());
+    return known.stream()
+        .filter(it -> !answers.containsKey(it))
+        .filter(it ->
+            it.key() == null
+                ? !addresses.contains(it.address().toString())
+                : keys.add(it.key()) && !isRevoked(it.key().bytes()))
+        .map(it -> it.address().toString())
+        .toList();
+  }
+
+  private Set<String> unheardMembers() {
+    Set<String> members = signed();
+    answerers().forEach(it -> members.remove(it.ownerName()));
+    return members;
+  }
+
+  private List<Identity> answerers() {
+    return answers.values().stream().map(HeldCharters::peer).toList();
+  }
+
+  /** The members whom the operator has invited to run a peer that a command can reach. */
+  private Set<String> signed() {
+    return areAlwaysOn()
+        ? members(Terms::alwaysOn)
+        : members(it -> it.alwaysOn() || !it.maySubmit());
   }
 
   private boolean areAlwaysOn() {
-    return keysOf(present().filter(PeerListing::getAlwaysOn)).size() >= ENOUGH;
+    return members(Terms::alwaysOn).size() >= ENOUGH;
   }
 
-  /** By the folder as it is now, so a peer is no witness of its own revocation. */
-  private Stream<PeerListing> present() {
+  private Set<String> members(Predicate<Terms> test) {
+    return cooperative.termsInForce().values().stream()
+        .filter(test)
+        .map(Terms::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The witnesses' machines that the grid lists. */
+  private List<PeerListing> machines() {
+    boolean areAlwaysOn = areAlwaysOn();
+    Set<String> signed = signed();
     Set<String> revoked =
         cooperative.members().stream()
-            .filter(it -> cooperative.isRevoked(it.getOwnerKey()))
+            .filter(it -> isRevoked(it.getOwnerKey()))
             .map(it -> it.getName())
             .collect(Collectors.toSet());
     return listed.stream()
         .filter(it -> !it.getGone() && !it.getAddress().isEmpty())
-        .filter(it -> !cooperative.isRevoked(it.getPeerKey()))
-        .filter(it -> !revoked.contains(it.getOwnerName()));
+        .filter(it -> !isRevoked(it.getPeerKey()) && !revoked.contains(it.getOwnerName()))
+        .filter(it -> !areAlwaysOn || it.getAlwaysOn() || signed.contains(it.getOwnerName()))
+        .toList();
   }
 
-  private static Set<PeerId> keysOf(Stream<PeerListing> peers) {
-    return peers
+  private boolean isRevoked(ByteString key) {
+    return cooperative.isRevoked(key);
+  }
+
+  private static boolean isAlwaysOn(Identity peer) {
+    return peer.credential().getMember().getBody().getAlwaysOn();
+  }
+
+  private static Set<PeerId> keysOf(List<PeerListing> peers) {
+    return peers.stream()
         .map(it -> PeerId.from(it.getPeerKey()))
         .collect(Collectors.toCollection(HashSet::new));
   }

@@ -1,11 +1,25 @@
 package quarry.cli.coop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quarry.wire.PeerListing;
 
 class ReleaseCommandTest {
+  @Test
+  void keepersAreNotShutOutThoughTheyAreFew() {
+    List<PeerListing> peers =
+        IntStream.range(0, 100)
+            .mapToObj(i -> PeerListing.newBuilder().setAlwaysOn(i < 8).build())
+            .toList();
+    assertThatThrownBy(() -> ReleaseCommand.requireFewBehind(peers, PeerListing::getAlwaysOn))
+        .hasMessageContaining("8 of the 8 always-on peers");
+  }
+
   @Test
   void onlyALaterRuntimeOfTheSameLanguageStandsInForARetiredOne() {
     assertThat(

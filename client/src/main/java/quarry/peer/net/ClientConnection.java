@@ -1,5 +1,6 @@
 package quarry.peer.net;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
@@ -116,7 +117,8 @@ public final class ClientConnection implements AutoCloseable {
   }
 
   /** The charter that a peer has, and then its rivals, all verified. */
-  public record HeldCharters(Identity peer, List<Charter> charters, boolean areOnDisk) {}
+  public record HeldCharters(
+      Identity peer, List<Charter> charters, List<ByteString> otherRevoked, boolean areOnDisk) {}
 
   /** Neither side adopts the other's. */
   public static HeldCharters chartersAt(Profile profile, Contact contact, Duration timeout)
@@ -132,7 +134,8 @@ public final class ClientConnection implements AutoCloseable {
       ClientReply.Rivals rivals = connection.read().getAnswer().getReply().getRivals();
       charters.addAll(rivals.getChartersList());
       charters.forEach(profile.trust().signatures()::verify);
-      return new HeldCharters(connection.server, charters, !rivals.getUnsaved());
+      return new HeldCharters(
+          connection.server, charters, rivals.getRevokedList(), !rivals.getUnsaved());
     } catch (Malformed e) {
       throw new IOException("the peer sent no sound charter: " + e.getMessage(), e);
     }

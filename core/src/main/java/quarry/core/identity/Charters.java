@@ -1,14 +1,12 @@
 package quarry.core.identity;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import quarry.model.Hash;
-import quarry.model.Incoming;
 import quarry.wire.Charter;
 import quarry.wire.CharterAdditions;
 
@@ -44,6 +42,7 @@ public final class Charters {
             .addAllRetiredRuntimes(union(all, Charter.Body::getRetiredRuntimesList))
             .setOldestProtocol(
                 all.stream().mapToInt(Charter.Body::getOldestProtocol).max().orElseThrow());
+    Shares.merge(merged, all);
     Charter.Body keyed = withLatestReleaseKey(all);
     if (!keyed.equals(newest)) {
       setReleaseKey(merged, keyed.getReleaseKey(), releaseKeyMs(keyed));
@@ -59,6 +58,7 @@ public final class Charters {
   static boolean keepsAllOf(Charter.Body one, Charter.Body other) {
     return one.getOldestProtocol() >= other.getOldestProtocol()
         && releaseKeyMs(one) >= releaseKeyMs(other)
+        && Shares.areKept(one, other)
         && one.getRetiredRuntimesList().containsAll(other.getRetiredRuntimesList())
         && Set.copyOf(one.getRevokedList()).containsAll(other.getRevokedList())
         && Set.copyOf(one.getLiftedList()).containsAll(other.getLiftedList());
@@ -69,12 +69,16 @@ public final class Charters {
     setReleaseKey(charter, key.bytes(), Math.max(wallMs, releaseKeyMs(charter) + 1));
   }
 
-  /** The same with that key, as if no other had been named before it. It may be empty. */
+  /**
+   * The same with that key, which may be empty, and with no dates. So any later key or count of
+   * shares replaces what a thief has dated far ahead.
+   */
   public static Charter.Body withFirstReleaseKey(Charter.Body charter, ByteString key) {
-    Charter.Body.Builder changed = charter.toBuilder();
-    setReleaseKey(changed, key, 0);
+    Charter.Body.Builder changed = charter.toBuilder().setReleaseKey(key);
+    CharterDates.change(changed, CharterAdditions.Builder::clear);
     // A thief may have hidden a date among the other additions.
-    return (releaseKeyMs(changed) == 0 ? changed : changed.clearAdditions()).build();
+    boolean hasDates = !CharterDates.of(changed).equals(CharterAdditions.getDefaultInstance());
+    return (hasDates ? changed.clearAdditions() : changed).build();
   }
 
   static Charter.Body withLatestReleaseKey(List<Charter.Body> charters) {
@@ -84,24 +88,11 @@ public final class Charters {
   }
 
   static long releaseKeyMs(Charter.BodyOrBuilder charter) {
-    return additionsOf(charter).getReleaseKeyMs();
+    return CharterDates.of(charter).getReleaseKeyMs();
   }
 
-  /** This release's field goes last, and the fields of later releases stay as they are. */
   private static void setReleaseKey(Charter.Body.Builder charter, ByteString key, long namedMs) {
-    ByteString all = charter.getAdditions();
-    ByteString known = additionsOf(charter).toByteString();
-    ByteString others = all.endsWith(known) ? all.substring(0, all.size() - known.size()) : all;
-    var named = CharterAdditions.newBuilder().setReleaseKeyMs(namedMs);
-    charter.setReleaseKey(key).setAdditions(others.concat(named.build().toByteString()));
-  }
-
-  private static CharterAdditions additionsOf(Charter.BodyOrBuilder charter) {
-    try {
-      return Incoming.parse(CharterAdditions.parser(), charter.getAdditions());
-    } catch (InvalidProtocolBufferException ofAnotherForm) {
-      return CharterAdditions.getDefaultInstance();
-    }
+    CharterDates.change(charter.setReleaseKey(key), it -> it.setReleaseKeyMs(namedMs));
   }
 
   private static <T> List<T> union(List<Charter.Body> all, Function<Charter.Body, List<T>> field) {

@@ -1,6 +1,7 @@
 package quarry.core.identity;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +45,7 @@ public final class Trust {
    * Adopts the charter if it is newer, and says whether it was. Throws on a forgery, and on a chain
    * of root keys that parts from the known one, as a retired key could sign. Copies of the
    * operator's folder can sign rival charters, so all that the present root key has revoked,
-   * retired, lifted or replaced stays so.
+   * retired, lifted or replaced stays so. What an earlier key revoked in its time stays revoked.
    */
   public boolean update(Charter offered) {
     Charter.Body body = signatures.verify(offered);
@@ -53,14 +54,8 @@ public final class Trust {
         "a charter follows another succession of root keys");
     boolean isNewer = body.getSerial() > charter.getBody().getSerial();
     if (isNewer) {
-      if (!hasPresentKey(body)) {
-        revoked.clear();
-      }
       rivals.add(charter);
       charter = offered;
-      shares.clear();
-      body.getSharesList()
-          .forEach(it -> shares.put(Hash.from(it.getOwnerKey()).a(), Math.max(1, it.getCount())));
       rivals.removeIf(it -> !isRival(it.getBody()));
     }
     if (isNewer || (hasPresentKey(body) && !Charters.keepsAllOf(inForce, body))) {
@@ -71,6 +66,10 @@ public final class Trust {
       inForce =
           Charters.merge(
               Stream.concat(Stream.of(charter), rivals.stream()).map(Charter::getBody).toList());
+      shares.clear();
+      inForce
+          .getSharesList()
+          .forEach(it -> shares.put(Shares.idOf(it), Math.max(1, it.getCount())));
     }
     return isNewer;
   }
@@ -97,8 +96,18 @@ public final class Trust {
     return shares.isEmpty() ? 1 : shares.getOrDefault(researcher, 1);
   }
 
+  /** It only grows. */
+  public Set<Hash> revoked() {
+    return Collections.unmodifiableSet(revoked);
+  }
+
   public int revokedKeys() {
     return revoked.size();
+  }
+
+  /** Adds keys that this peer has taken for revoked in an earlier life. */
+  public void keepRevoked(Set<Hash> keys) {
+    revoked.addAll(keys);
   }
 
   private boolean hasPresentKey(Charter.Body body) {

@@ -60,6 +60,7 @@ public final class Membership {
   private final Topology topology;
   private final BulletinBoard board;
   private final SavedList saved;
+  private final StoredRevocations revocations;
   private final Lookups lookups;
   private final Registry registry;
   private final UnlistedPeerCache unlistedPeerCache;
@@ -115,6 +116,7 @@ public final class Membership {
             () -> Stream.concat(links.neighbours().stream(), registry.ofOwnSegment()).toList(),
             () -> !listingPolicy.isUnlisted());
     saved = new SavedList(env, list);
+    revocations = new StoredRevocations(env);
     lookups = new Lookups(env, list, gossip, links, listSync, registry, unlistedPeerCache);
     view =
         new View(
@@ -196,6 +198,7 @@ public final class Membership {
 
   public void start(Member.Presence presence, List<Member> firstContacts) {
     offered = presence;
+    revocations.load();
     list.open();
     boolean enrolled = list.roster().size > 0;
     if (presence.steady() || list.isAlive(env.self().peer())) {
@@ -610,6 +613,7 @@ public final class Membership {
 
   private void tidy() {
     board.expire();
+    revocations.save();
     if (listSync.settled()) {
       contacts.saveIfDue();
       saved.saveIfDue();
@@ -673,6 +677,7 @@ public final class Membership {
       throw new Malformed("a charter cannot be read");
     }
     env.trust().update(charter);
+    revocations.save();
     Charter newest = env.trust().charter();
     boolean isNew = newest.getBody().getSerial() != adopted.getBody().getSerial();
     if (isNew || !inForce.equals(env.trust().inForce())) {

@@ -1,5 +1,6 @@
 package quarry.core.operator;
 
+import com.google.protobuf.ByteString;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
@@ -7,6 +8,7 @@ import quarry.core.members.Bulletins;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.members.Membership;
+import quarry.model.Hash;
 import quarry.wire.ClientReply;
 import quarry.wire.GetRenewals;
 
@@ -63,6 +65,11 @@ public final class OperatorRequests {
 
   private ClientReply rivals(boolean saved) {
     var rivals = ClientReply.Rivals.newBuilder().addAllCharters(env.trust().rivals());
+    Set<ByteString> inCharters = Set.copyOf(env.trust().inForce().getRevokedList());
+    env.trust().revoked().stream()
+        .map(Hash::bytes)
+        .filter(it -> !inCharters.contains(it))
+        .forEach(rivals::addRevoked);
     return ClientReply.newBuilder().setRivals(rivals.setUnsaved(!saved)).build();
   }
 

@@ -237,7 +237,7 @@ final class ShareRebalancer {
                 TURN_CHANCE,
                 fetches.divideTheGrid() ? SMALL_SHARE_TURN_CORES / (1 + shares.level()) : 0)
             + (running.size() - 1) / (4 * (1 + cores));
-    if (env.trust().charter().getBody().getSharesCount() > 0) {
+    if (env.trust().inForce().getSharesCount() > 0) {
       // The many peers of a large share would together give a small one far more than it lacks.
       gain =
           Math.min(1, gain)

@@ -50,9 +50,23 @@ class RotationTest {
     }
     Charter rotated = cooperative.operator().rotate();
     assertThat(trust.update(rotated)).isTrue();
-    assertThat(trust.admits(member.identity())).isTrue();
     assertThat(trust.update(oldCopy.amend(_ -> {}))).isFalse();
     assertThat(trust.charter()).isEqualTo(rotated);
+    assertThat(trust.inForce()).isEqualTo(rotated.getBody());
+  }
+
+  @Test
+  void aRevocationOutlastsARotationThatLacksIt() throws IOException {
+    trust.update(oldCopy.revoke("member"));
+    assertThat(trust.update(cooperative.operator().rotate())).isTrue();
+    assertThat(trust.admits(member.identity())).isFalse();
+  }
+
+  @Test
+  void butARetiredKeyRevokesNobody() throws IOException {
+    trust.update(cooperative.operator().rotate());
+    trust.update(oldCopy.revoke("member"));
+    assertThat(trust.admits(member.identity())).isTrue();
   }
 
   @Test

@@ -1,0 +1,141 @@
+package quarry.cli.coop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quarry.core.identity.Identity;
+import quarry.peer.keys.Address;
+import quarry.peer.keys.Contact;
+import quarry.peer.keys.Cooperative;
+import quarry.peer.net.ClientConnection.HeldCharters;
+import quarry.wire.PeerListing;
+
+class WitnessesTest {
+  @TempDir Path dir;
+  private Cooperative cooperative;
+  private final List<Identity> peers = new ArrayList<>();
+
+  @BeforeEach
+  void found() throws IOException {
+    cooperative = Cooperative.create(dir.resolve("cooperative"), "Test", _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whoeverMayRotateHearsAPeerThatConfirmedWhateverThePeersListOrAnnounce(boolean alwaysOn)
+      throws IOException {
+    for (int i = 0; i < 8; i++) {
+      join("m" + i, false, alwaysOn);
+    }
+    for (int i = 0; alwaysOn && i < 3; i++) {
+      join("laptop" + i, false, false);
+    }
+    Random random = new Random(1);
+    int bothAllowed = 0;
+    for (int round = 0; round < 2000; round++) {
+      List<Identity> savers = some(peers, random);
+      List<Identity> heard = some(peers, random);
+      Witnesses confirming = seenBy(savers, random);
+      if (confirming.countAmong(savers) >= confirming.needed()
+          && seenBy(heard, random).silent().size() < Witnesses.ENOUGH) {
+        bothAllowed++;
+        assertThat(heard).containsAnyElementsOf(savers);
+      }
+    }
+    assertThat(bothAllowed).isGreaterThan(100);
+  }
+
+  @Test
+  void aFirstContactThatDoesNotAnswerCountsThoughItHasNoKey() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      join("m" + i, true, false);
+    }
+    List<Contact> first = peers.stream().map(it -> new Contact(addressOf(it), null)).toList();
+    Witnesses witnesses =
+        new Witnesses(
+            List.of(listing(peers.getFirst()).build()),
+            first,
+            Map.of(first.getFirst(), answerOf(peers.getFirst())),
+            cooperative);
+    assertThat(witnesses.needed()).isEqualTo(3);
+    assertThat(witnesses.silent()).hasSize(3);
+    assertThat(witnesses.forgotten()).isEqualTo(3);
+  }
+
+  @Test
+  void theMachinesOfOneAlwaysOnMemberAreOneWitness() throws IOException {
+    for (String name : List.of("lab", "lab", "lab", "other", "third")) {
+      join(name, false, true);
+    }
+    Witnesses witnesses = new Witnesses(List.of(), List.of(), Map.of(), cooperative);
+    assertThat(witnesses.countAmong(peers.subList(0, 3))).isOne();
+  }
+
+  @Test
+  void onlyTheOperatorOrTheDateEndsAWitness() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      join("m" + i, false, true);
+    }
+    cooperative.invite("expired", "main", false, true, Instant.now().minusSeconds(1));
+    cooperative.revoke("m3");
+    List<PeerListing> gone = peers.stream().map(it -> listing(it).setGone(true).build()).toList();
+    assertThat(new Witnesses(gone, List.of(), Map.of(), cooperative).silent())
+        .containsExactly("m0", "m1", "m2");
+  }
+
+  private Witnesses seenBy(List<Identity> answering, Random random) {
+    List<PeerListing> listed =
+        some(peers, random).stream()
+            .map(it ->
+                listing(it)
+                    .setAlwaysOn(it.ownerName().startsWith("m") && random.nextBoolean())
+                    .setGone(random.nextInt(8) == 0)
+                    .build())
+            .toList();
+    Map<Contact, HeldCharters> answers = new HashMap<>();
+    answering.forEach(it -> answers.put(new Contact(addressOf(it), it.peer()), answerOf(it)));
+    return new Witnesses(listed, List.copyOf(answers.keySet()), answers, cooperative);
+  }
+
+  private static List<Identity> some(List<Identity> all, Random random) {
+    double chance = random.nextDouble();
+    return all.stream().filter(_ -> random.nextDouble() < chance).toList();
+  }
+
+  private PeerListing.Builder listing(Identity peer) {
+    return PeerListing.newBuilder()
+        .setPeerKey(peer.peer().bytes())
+        .setOwnerName(peer.ownerName())
+        .setAddress(addressOf(peer).toString());
+  }
+
+  private Address addressOf(Identity peer) {
+    return new Address("127.0.0.1", 1 + peers.indexOf(peer));
+  }
+
+  private static HeldCharters answerOf(Identity peer) {
+    return new HeldCharters(peer, List.of(), List.of(), true);
+  }
+
+  private void join(String name, boolean maySubmit, boolean alwaysOn) throws IOException {
+    Instant end = Instant.now().plus(Duration.ofDays(1));
+    peers.add(
+        cooperative
+            .invite(name, "main", maySubmit, alwaysOn, end)
+            .join(dir.resolve("peer" + peers.size()))
+            .identity());
+  }
+}
