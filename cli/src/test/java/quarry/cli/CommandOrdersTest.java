@@ -433,6 +433,9 @@ class CommandOrdersTest {
     }
     assertThat(attempt("rotate").expect(Exit.NO_ANSWER).err())
         .contains("only 3 of 6", "peer3; peer4; peer5");
+    revoke("m0");
+    assertThat(revoked).as("who has no peer").contains("m0");
+    boolean _ = folder.resolve("revocation.lock").toFile().delete();
     attempt("revoke", "peer3").expect(Exit.BUSY);
     attempt("revoke", "peer3", "--force").expect(Exit.OK);
     attempt("rotate").expect(Exit.OK);

@@ -3,6 +3,7 @@ package quarry.core;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import quarry.core.blobs.BlobStore;
 import quarry.core.facts.Defences;
@@ -50,12 +51,21 @@ public final class Peer {
 
   private boolean hasBequeathed;
 
-  /** Simulated peers share one {@code rosters}, and so the memory of their member lists. */
-  public Peer(Env env, Rosters rosters) {
-    this(env, rosters, Defences.DEFAULT, KeeperLimits.DEFAULT);
+  /**
+   * Simulated peers share one {@code rosters}, and so the memory of their member lists.
+   *
+   * @param spareTrafficBytes how much this machine may still send and receive today
+   */
+  public Peer(Env env, Rosters rosters, LongSupplier spareTrafficBytes) {
+    this(env, rosters, spareTrafficBytes, Defences.DEFAULT, KeeperLimits.DEFAULT);
   }
 
-  public Peer(Env env, Rosters rosters, Defences defences, KeeperLimits keeperLimits) {
+  public Peer(
+      Env env,
+      Rosters rosters,
+      LongSupplier spareTrafficBytes,
+      Defences defences,
+      KeeperLimits keeperLimits) {
     this.env = env;
     membership = new Membership(env, rosters);
     Env joined = env.withNetwork(membership.network());
@@ -71,7 +81,10 @@ public final class Peer {
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
     operatorRequests = new OperatorRequests(joined, membership.bulletins(), publications);
-    usage = new UsageSurvey(joined, membership.members(), this::keptJobs);
+    usage = new UsageSurvey(joined, membership.members());
+    usage.reportJobsFrom(this::keptJobs);
+    membership.readSpareTrafficFrom(spareTrafficBytes);
+    keepers.readSpareTrafficFrom(spareTrafficBytes);
   }
 
   private Stream<KeptJob> keptJobs() {
@@ -202,12 +215,6 @@ public final class Peer {
     if (keepers.stay()) {
       membership.setGoing(false);
     }
-  }
-
-  /** How much this machine may still send and receive today. */
-  public void setSpareTrafficBytes(long bytes) {
-    membership.setSpareTrafficBytes(bytes);
-    keepers.setSpareTrafficBytes(bytes);
   }
 
   /** The running jobs in whose committees this peer sits. */

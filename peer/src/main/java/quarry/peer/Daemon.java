@@ -87,12 +87,15 @@ public final class Daemon implements LocalPeer, AutoCloseable {
             Preferences.defaults(options.alwaysWilling(), options.slots()),
             options.alwaysWilling(),
             Volunteer.Sensors.real(() -> workerCores));
+    volunteer.status().getAlarmsMsMap().forEach(metrics.alarms()::raise);
     volunteer.controls().takeStopRequest();
     // It may be left over from long ago, or a command may be waiting for the answer.
     if (volunteer.controls().takeLeaveRequest()) {
       volunteer.controls().answerLeave(false);
     }
     offer = volunteer.tick(VolunteerStatus.Connection.getDefaultInstance(), 0);
+    // After the other parts have stopped, since that may raise an alarm.
+    parts.push(this::saveStatus);
     Loop loop = new Loop(metrics);
     this.loop = loop;
     parts.push(loop);
@@ -140,7 +143,7 @@ public final class Daemon implements LocalPeer, AutoCloseable {
     Profile profile = Profile.open(folder);
     FolderLock lock = FolderLock.acquire(folder);
     EventLog log = new EventLog(folder);
-    Metrics metrics = new Metrics(log);
+    Metrics metrics = new Metrics(log, AlarmTimes.of(folder));
     Deque<AutoCloseable> parts = new ArrayDeque<>(List.of(log, lock));
     Daemon daemon;
     try {
@@ -210,8 +213,9 @@ public final class Daemon implements LocalPeer, AutoCloseable {
    * whether it stopped only to begin afresh from its disk, and should be started again.
    */
   public boolean runUntilStopped() {
-    Runtime.getRuntime().addShutdownHook(new Thread(this::closeInTime));
-    stopped.join();
+    try (var _ = new OnExit(this::closeInTime)) {
+      stopped.join();
+    }
     return stopWanted.getCount() > 0 && restarts;
   }
 
@@ -256,7 +260,6 @@ public final class Daemon implements LocalPeer, AutoCloseable {
           handedOver ? "it handed over" : "it could not hand everything over in time");
       tick();
     } finally {
-      parts.push(this::saveStatus);
       closeAll(parts, metrics);
       stopped.complete(true);
     }
@@ -334,6 +337,7 @@ public final class Daemon implements LocalPeer, AutoCloseable {
         profile.requirePresent();
         profile.adopt(hosted.charter());
       }
+      volunteer.alarmed(metrics.alarms().recentMs());
       volunteer.saveIfDue();
     } catch (IOException e) {
       // Tried again at the next tick, so an event would fill the log.
@@ -344,13 +348,18 @@ public final class Daemon implements LocalPeer, AutoCloseable {
   private UsageMessage.Report state() {
     int slots = volunteer.status().getSlots();
     int working = Math.min(slots, volunteer.ledger().runningFor().size());
-    return UsageMessage.Report.newBuilder()
+    long nowMs = System.currentTimeMillis();
+    UsageMessage.Report.Builder report = UsageMessage.Report.newBuilder();
+    metrics
+        .alarms()
+        .recentMs()
+        .forEach((name, ms) -> report.putAlarmAgesMs(name, Math.max(0, nowMs - ms)));
+    return report
         .setCores(
             Cores.newBuilder()
                 .setWorking(working)
                 .setIdle(slots - working)
                 .setPaused(Math.max(0, volunteer.preferences().cores() - slots)))
-        .putAllAlarmAgesMs(metrics.alarmAgesMs())
         .build();
   }
 
@@ -365,6 +374,7 @@ public final class Daemon implements LocalPeer, AutoCloseable {
 
   private void saveStatus() {
     try {
+      volunteer.alarmed(metrics.alarms().recentMs());
       volunteer.save();
     } catch (IOException full) {
       metrics.count("peer_file_writes_failed", 1);

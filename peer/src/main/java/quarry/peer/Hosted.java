@@ -92,7 +92,8 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     Env wrapped = host.loop().call(() -> options.hooks().wrap(env));
     stepRunner = wrapped.workers();
     runtimes = stepRunner.runtimes();
-    peer = host.loop().call(() -> new Peer(wrapped, new Rosters()));
+    peer =
+        host.loop().call(() -> new Peer(wrapped, new Rosters(), network.trafficCap()::spareBytes));
     members = peer.membership().members();
     contacts = new FirstContacts(host, network, profile, peer.membership()::introduce);
     address = bind(network, options);
@@ -179,7 +180,6 @@ final class Hosted implements Receiver, Suspends.Sleeper {
     }
     peer.work().obstacles().setShortOfTraffic(next.shortOfTraffic());
     network.trafficCap().setCeilingBytes(next.trafficCeilingBytes());
-    peer.setSpareTrafficBytes(next.trafficCeilingBytes() - trafficBytes());
     offer = next;
   }
 

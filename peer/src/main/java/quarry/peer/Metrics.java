@@ -1,6 +1,5 @@
 package quarry.peer;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,13 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import quarry.core.kernel.Monitor;
-import quarry.peer.client.Alarms;
 import quarry.peer.net.Bugs;
 
 /** A peer's counters, gauges and recent events. Any thread may read or write them. */
 public final class Metrics implements Monitor {
   private static final int EVENTS_KEPT = 256;
-  private static final Duration ALARMS_KEPT = Duration.ofDays(1);
   private static final int MAX_DETAIL_LENGTH = 4000;
 
   /** Something that an operator may want to read. */
@@ -27,19 +24,24 @@ public final class Metrics implements Monitor {
 
   private final Map<String, AtomicLong> counters = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> gauges = new ConcurrentHashMap<>();
-  private final Map<String, Instant> lastAlarms = new ConcurrentHashMap<>();
   private final Deque<Event> events = new ArrayDeque<>();
   private final Consumer<Event> log;
+  private final AlarmTimes alarms;
 
   public Metrics(Consumer<Event> log) {
+    this(log, new AlarmTimes());
+  }
+
+  Metrics(Consumer<Event> log, AlarmTimes alarms) {
     this.log = log;
+    this.alarms = alarms;
   }
 
   @Override
   public void count(String name, long amount) {
     counters.computeIfAbsent(name, _ -> new AtomicLong()).addAndGet(amount);
-    if (amount > 0 && Alarms.MEANINGS.containsKey(name)) {
-      lastAlarms.put(name, Instant.now());
+    if (amount > 0) {
+      alarms.raise(name, System.currentTimeMillis());
     }
   }
 
@@ -84,13 +86,8 @@ public final class Metrics implements Monitor {
     return snapshot(gauges);
   }
 
-  /** How long ago each alarm of the last day was last raised. */
-  public Map<String, Long> alarmAgesMs() {
-    Map<String, Long> ages = new TreeMap<>();
-    lastAlarms.forEach((name, last) ->
-        ages.put(name, Math.max(0, Duration.between(last, Instant.now()).toMillis())));
-    ages.values().removeIf(ms -> ms > ALARMS_KEPT.toMillis());
-    return ages;
+  public AlarmTimes alarms() {
+    return alarms;
   }
 
   /** Oldest first. */

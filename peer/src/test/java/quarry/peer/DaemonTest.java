@@ -21,6 +21,7 @@ import quarry.core.identity.Successions;
 import quarry.core.members.Member;
 import quarry.peer.client.Draft;
 import quarry.peer.client.GridClient;
+import quarry.peer.client.GridException;
 import quarry.peer.disk.FolderLock;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -305,6 +306,23 @@ class DaemonTest {
         .isBetween(1L << 20, (1L << 20) + (64 << 10));
     Preferences.change(data, List.of("traffic_mb_per_day=100"));
     eventually("it rejoins", () -> daemons.stream().allMatch(daemon -> alive(daemon) == 3));
+  }
+
+  @Test
+  void anUploadThatWouldUseUpTheTrafficIsTurnedAwayFromTheStartOn() throws Exception {
+    cooperative.operator().amend(charter -> charter.setLyingKeepers(0).setCrashedKeepers(0));
+    Profile capped = cooperative.join("capped");
+    Preferences.change(capped.folder(), List.of("traffic_mb_per_day=50"));
+    cooperative.operator().setContacts(List.of(new Contact(start(capped).address(), null)));
+    Path fib = Path.of(System.getProperty("quarry.root"), "examples/Fib.java");
+    Path input = Files.write(folder.resolve("input"), new byte[45 << 20]);
+    Draft job = Draft.of(JobPackage.prepare(fib, List.of("1"), List.of(input), folder), "", 0);
+    Profile researcher = cooperative.join("researcher");
+    try (GridClient client = new GridClient(researcher, researcher.contacts())) {
+      assertThatThrownBy(() -> client.submit(job, _ -> {}))
+          .isInstanceOf(GridException.Busy.class)
+          .hasMessageContaining("traffic");
+    }
   }
 
   @Test

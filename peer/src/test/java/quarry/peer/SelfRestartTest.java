@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.peer.Eventually.eventually;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import quarry.core.Peer;
 import quarry.peer.disk.SqliteDisk;
 import quarry.peer.keys.Address;
 
@@ -45,6 +47,39 @@ class SelfRestartTest {
     }
     try (Daemon daemon = start()) {
       assertThat(daemon.metrics().counter("disk_restored")).isOne();
+    }
+  }
+
+  @Test
+  void theAlarmOutlastsTheRestartAndTheProcess(@TempDir Path elsewhere) throws IOException {
+    try (Daemon daemon = start()) {
+      breakDown(daemon);
+      assertRestarts(daemon);
+    }
+    // This process has no memory of a folder under another name.
+    folder = Files.move(folder, elsewhere.resolve("moved"));
+    try (Daemon daemon = start()) {
+      assertThat(daemon.metrics().alarms().recentMs()).containsKey("peer_bugs");
+    }
+  }
+
+  @Test
+  void thePeerThatWasReplacedLeavesTheHeap() throws IOException {
+    WeakReference<Peer> former = restarted();
+    eventually(
+        "it is collected",
+        () -> {
+          System.gc();
+          return former.refersTo(null);
+        });
+  }
+
+  private WeakReference<Peer> restarted() throws IOException {
+    try (Daemon daemon = start()) {
+      WeakReference<Peer> peer = daemon.call(WeakReference::new);
+      breakDown(daemon);
+      assertRestarts(daemon);
+      return peer;
     }
   }
 

@@ -26,6 +26,7 @@ public final class AlarmsCommand implements Callable<Integer> {
       overview.alarms().forEach(alarm -> text.append(describe(alarm)));
       Map<String, Object> json = overview.json();
       json.remove("jobs");
+      json.remove("other_jobs");
       output.answer(json, (text.isEmpty() ? "No alarms.\n" : text) + overview.note());
       return Exit.OK;
     }
@@ -38,6 +39,6 @@ public final class AlarmsCommand implements Callable<Integer> {
             Units.count(alarm.machines(), "machine"),
             Units.date(alarm.lastMs()),
             alarm.meaning(),
-            String.join(", ", alarm.members()));
+            String.join(", ", alarm.peers()));
   }
 }

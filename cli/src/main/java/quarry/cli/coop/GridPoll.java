@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -104,16 +103,14 @@ record GridPoll(GridOptions grid, Output output) {
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
     List<PeerListing> missed = absent.stream().filter(it -> !it.getGone()).toList();
     Witnesses witnesses = Witnesses.ask(this, cooperative, PEERS_ASKED);
-    Set<String> unlisted = witnesses.unlistedMembers();
     long away =
-        missed.stream().map(PeerListing::getOwnerName).distinct().count()
-            + Math.max(unlisted.size(), witnesses.forgotten());
+        missed.stream().map(PeerListing::getOwnerName).distinct().count() + witnesses.forgotten();
     int survived = cooperative.charter().getBody().getCrashedKeepers();
-    boolean mayBeAway =
-        missed.stream().anyMatch(meant)
-            || unlisted.contains(owner)
-            || (listed.isEmpty() && witnesses.forgotten() > survived);
-    return mayBeAway && (away > survived || isAJobDownToItsQuorum()) ? Loss.UNKNOWN : Loss.NONE;
+    boolean isAway = missed.stream().anyMatch(meant) || witnesses.unlistedMembers().contains(owner);
+    return (isAway && (away > survived || isAJobDownToItsQuorum()))
+            || (listed.isEmpty() && witnesses.mayHaveForgottenAnyKeeper(online().size()))
+        ? Loss.UNKNOWN
+        : Loss.NONE;
   }
 
   /** Members who were revoked with no heir are no longer away, but their seats are empty. */

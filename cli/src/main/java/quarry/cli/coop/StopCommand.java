@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -72,9 +73,9 @@ public final class StopCommand implements Callable<Integer> {
     if (start.length() == 2 * Hash.BYTES) {
       return client.resolve(start);
     }
+    Overview overview = client.overview();
     List<Hash> named =
-        client.overview().jobs().stream()
-            .map(Overview.Job::id)
+        Stream.concat(overview.jobs().stream().map(Overview.Job::id), overview.otherJobs().stream())
             .filter(it -> start.length() >= MIN_PREFIX && it.hex().startsWith(start))
             .distinct()
             .toList();

@@ -109,9 +109,19 @@ record Witnesses(
     return members;
   }
 
-  /** How many peers are known to have been forgotten. A volunteer may never have run one. */
+  /** How many peers no list has. A silent contact may be an unlisted member's machine. */
   int forgotten() {
-    return areAlwaysOn() ? unlistedMembers().size() : unlistedContacts().size();
+    return Math.max(unlistedMembers().size(), areAlwaysOn() ? 0 : unlistedContacts().size());
+  }
+
+  /**
+   * Whether the grid has forgotten so many of the profile's peers that a keeper of any member may
+   * be among them. Where always-on members keep the jobs, some laptops are always forgotten.
+   */
+  boolean mayHaveForgottenAnyKeeper(int online) {
+    int contacts = unlistedContacts().size();
+    return contacts > cooperative.charter().getBody().getCrashedKeepers()
+        && (!areAlwaysOn() || contacts >= online);
   }
 
   private List<String> unlistedContacts() {

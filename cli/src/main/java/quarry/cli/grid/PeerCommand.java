@@ -27,6 +27,7 @@ import quarry.peer.Daemon;
 import quarry.peer.DaemonOptions;
 import quarry.peer.DataFolder;
 import quarry.peer.Hooks;
+import quarry.peer.OnExit;
 import quarry.peer.disk.UnreadableDisk;
 import quarry.peer.http.WebServer;
 import quarry.peer.keys.Address;
@@ -122,7 +123,7 @@ public final class PeerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try {
+    try (var _ = new OnExit(this::stopServing)) {
       DaemonOptions options = options();
       Path folder = profile.open(output).folder();
       HeapTrimmer.start();
@@ -217,14 +218,14 @@ public final class PeerCommand implements Callable<Integer> {
     }
   }
 
-  private void stopServing() {
+  private synchronized void stopServing() {
     if (web != null) {
       web.close();
       web = null;
     }
   }
 
-  private void serve(Daemon daemon) throws IOException {
+  private synchronized void serve(Daemon daemon) throws IOException {
     Profile member = httpFor == null ? daemon.profile() : Profile.open(httpFor);
     WebServer last = web;
     web = null;
@@ -232,6 +233,5 @@ public final class PeerCommand implements Callable<Integer> {
         last == null
             ? WebServer.start(daemon, member, http, UserFolders.cache())
             : last.handOver(daemon, member);
-    Runtime.getRuntime().addShutdownHook(new Thread(web::close));
   }
 }

@@ -5,7 +5,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.record.Statements;
 import quarry.model.Hash;
@@ -39,9 +43,15 @@ public final class Overview {
    * An event that machines have had in the last day.
    *
    * @param members the owners of some of them
+   * @param peers those machines, each as its owner's name and the start of its key
    */
   public record Alarm(
-      String name, String meaning, int machines, long lastMs, List<String> members) {}
+      String name,
+      String meaning,
+      int machines,
+      long lastMs,
+      List<String> members,
+      List<String> peers) {}
 
   private final GridUsage usage;
   private final Trust trust;
@@ -73,8 +83,30 @@ public final class Overview {
                 Alarms.MEANINGS.getOrDefault(it.getName(), ""),
                 it.getMachines(),
                 it.getLastMs(),
-                it.getMembersList().stream().map(Overview::plain).toList()))
+                it.getMembersList().stream().map(Overview::plain).distinct().toList(),
+                peersOf(it)))
         .sorted(Comparator.comparingLong(Alarm::lastMs).reversed())
+        .toList();
+  }
+
+  /** A gateway of 0.6.0 sends no keys. */
+  private static List<String> peersOf(GridUsage.Alarm alarm) {
+    return IntStream.range(0, alarm.getMembersCount())
+        .mapToObj(i ->
+            plain(alarm.getMembers(i))
+                + (i < alarm.getPeerKeysCount() ? "/" + PeerId.from(alarm.getPeerKeys(i)) : ""))
+        .toList();
+  }
+
+  /** The running jobs that {@link #jobs} lacks, since the keepers' reports had no room. */
+  public List<Hash> otherJobs() {
+    if (usage.getOtherJobsCount() == 0) {
+      return List.of();
+    }
+    Set<Hash> listed = jobs().stream().map(Job::id).collect(Collectors.toSet());
+    return usage.getOtherJobsList().stream()
+        .map(Hash::from)
+        .filter(it -> !listed.contains(it))
         .toList();
   }
 
@@ -87,6 +119,7 @@ public final class Overview {
   }
 
   public String note() {
+    int others = otherJobs().size();
     return "Reported %,d s ago by %,d of the %,d peers online, and not certified."
             .formatted(
                 Math.max(0, System.currentTimeMillis() - usage.getTakenMs()) / 1000,
@@ -94,6 +127,10 @@ public final class Overview {
                 usage.getPeers())
         + (usage.getPeersAsked() < usage.getPeers()
             ? " They are a sample, from which the numbers of cores and machines are estimated."
+            : "")
+        + (others > 0
+            ? " The list of jobs lacks %,d more, whose IDs `quarry list --all --json` gives."
+                .formatted(others)
             : "");
   }
 
@@ -111,6 +148,7 @@ public final class Overview {
     cores.put("paused", usage.getCores().getPaused());
     object.put("cores", cores);
     object.put("jobs", jobs().stream().map(Overview::json).toList());
+    object.put("other_jobs", otherJobs().stream().map(Hash::hex).toList());
     object.put("alarms", alarms().stream().map(Overview::json).toList());
     return object;
   }
@@ -160,6 +198,7 @@ public final class Overview {
     object.put("machines", alarm.machines());
     object.put("last", Instant.ofEpochMilli(alarm.lastMs()).toString());
     object.put("members", alarm.members());
+    object.put("peers", alarm.peers());
     return object;
   }
 }

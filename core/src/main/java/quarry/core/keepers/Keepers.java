@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.BlobStore;
 import quarry.core.cores.InputFetcher;
@@ -161,9 +162,8 @@ public final class Keepers implements KeeperRecords {
     keeperContext.env().clock().after(JOINING_MS, this::greet);
   }
 
-  /** How much this machine may still send and receive today. */
-  public void setSpareTrafficBytes(long bytes) {
-    inputs.setSpareTrafficBytes(bytes);
+  public void readSpareTrafficFrom(LongSupplier bytes) {
+    inputs.readSpareTrafficFrom(bytes);
   }
 
   public void receive(Identity from, KeepersMessage message) {

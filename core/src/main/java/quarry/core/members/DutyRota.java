@@ -1,5 +1,6 @@
 package quarry.core.members;
 
+import java.util.function.LongSupplier;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member.Duty;
 
@@ -37,7 +38,7 @@ final class DutyRota {
   private final Env env;
   private final MemberList list;
   private final UnlistedEstimate unlistedEstimate;
-  private long spareBytes = Long.MAX_VALUE;
+  private LongSupplier spareBytes = () -> Long.MAX_VALUE;
   private long fitFromMs = Long.MIN_VALUE;
   private long servedMs;
 
@@ -50,7 +51,7 @@ final class DutyRota {
     this.unlistedEstimate = unlistedEstimate;
   }
 
-  void setSpareBytes(long bytes) {
+  void readSpareBytesFrom(LongSupplier bytes) {
     spareBytes = bytes;
   }
 
@@ -66,7 +67,7 @@ final class DutyRota {
   Duty next(Member member) {
     Member.Presence self = member.presence();
     boolean keepsManyJobs = member.isAlwaysOn() && areFewAlwaysOn();
-    boolean isSpent = spareBytes < SPENT_BELOW_BYTES || keepsManyJobs;
+    boolean isSpent = spareBytes.getAsLong() < SPENT_BELOW_BYTES || keepsManyJobs;
     int size = list.roster().live + unlistedEstimate.unlisted();
     latelyLargestSize = Math.max(size, KEPT_PER_BEAT * latelyLargestSize);
     int wanted = size / PEERS_PER_DUTY;
@@ -90,7 +91,7 @@ final class DutyRota {
       int rivals = keepsManyJobs ? list.roster().owners(Group.ALWAYS_ON) : among;
       return drawsLot(among - least, rivals) ? Duty.EXCUSED : self.duty();
     }
-    boolean isFit = spareBytes >= FIT_FROM_BYTES && env.clock().nowMs() >= fitFromMs;
+    boolean isFit = spareBytes.getAsLong() >= FIT_FROM_BYTES && env.clock().nowMs() >= fitFromMs;
     return !self.isOnDuty() && isFit && drawsLot(wanted - serving, size)
         ? Duty.DEPUTY
         : self.duty();

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
@@ -181,9 +182,8 @@ public final class Membership {
     this.hasRole = hasRole;
   }
 
-  /** How much this machine may still send and receive today. */
-  public void setSpareTrafficBytes(long bytes) {
-    rota.setSpareBytes(bytes);
+  public void readSpareTrafficFrom(LongSupplier bytes) {
+    rota.readSpareBytesFrom(bytes);
   }
 
   /** Call it for each message of the other protocols, before they get it. */

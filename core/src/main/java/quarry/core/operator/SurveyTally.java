@@ -1,15 +1,17 @@
 package quarry.core.operator;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.Cores;
 import quarry.wire.GridUsage;
@@ -28,14 +30,17 @@ final class SurveyTally {
   private static final int MAX_CORES = 256;
   private static final int MAX_JOB_BYTES = 4 << 10;
   private static final int MAX_JOBS_LISTED = 2048;
-  private static final int MAX_MEMBERS_NAMED = 20;
+  private static final int MAX_MACHINES_NAMED = 20;
+
+  /** About what it takes to remember an ID that comes alone. */
+  private static final int ID_HEAP_BYTES = 256;
 
   /** One member may have a thousand machines. */
   private static final int MAX_JOB_BYTES_PER_MEMBER = 4 * MAX_REPORT_BYTES;
 
   /** The machines that have raised one alarm. */
   private static final class Raised {
-    final Set<String> members = new LinkedHashSet<>();
+    final List<Identity> peers = new ArrayList<>();
     double machines;
     long lastMs;
   }
@@ -46,6 +51,9 @@ final class SurveyTally {
 
   /** By the whole card, so that a forged one takes no true one's place. */
   private final Map<JobCard, Map<OwnerId, KeptJob>> jobs = new LinkedHashMap<>();
+
+  /** Who has named each job, with its card or without. */
+  private final Map<Hash, Set<OwnerId>> namers = new LinkedHashMap<>();
 
   private final Map<OwnerId, Integer> jobBytes = new HashMap<>();
   private final long wallMs;
@@ -78,19 +86,44 @@ final class SurveyTally {
         .getAlarmAgesMsMap()
         .forEach((name, ageMs) -> {
           Raised raised = alarms.computeIfAbsent(name, _ -> new Raised());
-          raised.members.add(from.ownerName());
+          raised.peers.add(from);
           raised.machines += weight;
           raised.lastMs = Math.max(raised.lastMs, wallMs - Math.clamp(ageMs, 0, wallMs));
         });
     for (KeptJob job : report.getJobsList()) {
-      if (jobBytes.merge(from.owner(), job.getSerializedSize(), Integer::sum)
-          <= MAX_JOB_BYTES_PER_MEMBER) {
+      if (name(from.owner(), idOf(job), job.getSerializedSize())) {
         jobs.computeIfAbsent(job.getCard(), _ -> new LinkedHashMap<>()).put(from.owner(), job);
       }
     }
+    report.getOtherJobsList().forEach(id -> name(from.owner(), Hash.from(id), ID_HEAP_BYTES));
   }
 
-  GridUsage.Builder sum() {
+  /** False if the member has named too many. */
+  private boolean name(OwnerId member, Hash job, int bytes) {
+    if (jobBytes.merge(member, bytes, Integer::sum) > MAX_JOB_BYTES_PER_MEMBER) {
+      return false;
+    }
+    namers.computeIfAbsent(job, _ -> new HashSet<>()).add(member);
+    return true;
+  }
+
+  static Hash idOf(KeptJob job) {
+    return Hash.from(job.getCard().getBody().getJobId());
+  }
+
+  GridUsage.Builder sum(int lyingKeepers) {
+    List<KeptJob> listed =
+        jobs.values().stream()
+            .sorted(Comparator.comparingInt(it -> -it.size()))
+            .limit(MAX_JOBS_LISTED)
+            .map(SurveyTally::median)
+            .toList();
+    Map<Hash, Set<OwnerId>> others = new LinkedHashMap<>(namers);
+    others.values().removeIf(it -> it.size() <= lyingKeepers);
+    // One keeper's card may be forged, and is then dropped.
+    listed.stream()
+        .filter(it -> it.getKeepers() > lyingKeepers)
+        .forEach(it -> others.remove(idOf(it)));
     return GridUsage.newBuilder()
         .setTakenMs(wallMs)
         .setPeersReporting(reports)
@@ -103,16 +136,15 @@ final class SurveyTally {
                 .setPaused((int) Math.round(paused)))
         .addAllAlarms(
             alarms.entrySet().stream()
-                .sorted(Comparator.comparingInt(it -> -it.getValue().members.size()))
+                .sorted(
+                    Comparator.comparingInt(it ->
+                        -(int)
+                            it.getValue().peers.stream().map(Identity::person).distinct().count()))
                 .limit(16 * MAX_ALARMS)
                 .map(it -> describe(it.getKey(), it.getValue()))
                 .toList())
-        .addAllJobs(
-            jobs.values().stream()
-                .sorted(Comparator.comparingInt(it -> -it.size()))
-                .limit(MAX_JOBS_LISTED)
-                .map(SurveyTally::median)
-                .toList());
+        .addAllJobs(listed)
+        .addAllOtherJobs(others.keySet().stream().map(Hash::bytes).toList());
   }
 
   private static void check(Report report) {
@@ -133,11 +165,17 @@ final class SurveyTally {
   }
 
   private static GridUsage.Alarm describe(String name, Raised raised) {
+    List<Identity> named =
+        raised.peers.stream()
+            .sorted(Comparator.comparing(Identity::ownerName))
+            .limit(MAX_MACHINES_NAMED)
+            .toList();
     return GridUsage.Alarm.newBuilder()
         .setName(name)
         .setMachines((int) Math.round(raised.machines))
         .setLastMs(raised.lastMs)
-        .addAllMembers(raised.members.stream().sorted().limit(MAX_MEMBERS_NAMED).toList())
+        .addAllMembers(named.stream().map(Identity::ownerName).toList())
+        .addAllPeerKeys(named.stream().map(it -> it.peer().bytes()).toList())
         .build();
   }
 

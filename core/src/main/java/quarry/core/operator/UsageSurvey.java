@@ -19,6 +19,7 @@ import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.model.Hash;
 import quarry.wire.GridUsage;
 import quarry.wire.JobCard;
 import quarry.wire.KeptJob;
@@ -47,6 +48,9 @@ public final class UsageSurvey {
 
   /** What a report costs beyond its bytes. */
   private static final int REPORT_OVERHEAD_BYTES = 1024;
+
+  /** With its field's tag and length. */
+  private static final int ID_BYTES = Hash.BYTES + 2;
 
   /** Its figures are given again for so long for each peer asked, which bounds the traffic. */
   private static final long FRESH_MS_PER_PEER = 500;
@@ -77,18 +81,17 @@ public final class UsageSurvey {
 
   private final Env env;
   private final Members members;
-  private final Supplier<Stream<KeptJob>> keptJobs;
   private final ByteQuota answers;
   private Supplier<Map<String, Long>> ownCpuMicros = Map::of;
+  private Supplier<Stream<KeptJob>> keptJobs = Stream::empty;
   private Supplier<Report> ownState = Report::getDefaultInstance;
   private @Nullable Round round;
   private GridUsage last = GridUsage.getDefaultInstance();
   private long freshUntilMs = Long.MIN_VALUE;
 
-  public UsageSurvey(Env env, Members members, Supplier<Stream<KeptJob>> keptJobs) {
+  public UsageSurvey(Env env, Members members) {
     this.env = env;
     this.members = members;
-    this.keptJobs = keptJobs;
     answers = new ByteQuota(env.clock(), SurveyTally.MAX_REPORT_BYTES, QUOTA_MS);
   }
 
@@ -105,6 +108,11 @@ public final class UsageSurvey {
   /** Names the source of this machine's CPU time for each researcher. */
   public void reportFrom(Supplier<Map<String, Long>> cpuMicros) {
     ownCpuMicros = cpuMicros;
+  }
+
+  /** Names the source of the running jobs that this peer keeps. */
+  public void reportJobsFrom(Supplier<Stream<KeptJob>> jobs) {
+    keptJobs = jobs;
   }
 
   /** Names the source of this machine's cores and alarms. */
@@ -125,7 +133,7 @@ public final class UsageSurvey {
   public void receive(Identity from, UsageMessage message) {
     Double weight = round == null ? null : round.awaited.get(from.peer());
     if (!message.hasReport()) {
-      answer(from);
+      answer(from, message.getJobsFrom());
     } else if (round != null && weight != null) {
       round.tally.add(from, message.getReport(), weight);
       round.largestBytes = Math.max(round.largestBytes, message.getReport().getSerializedSize());
@@ -136,7 +144,7 @@ public final class UsageSurvey {
     }
   }
 
-  private void answer(Identity asker) {
+  private void answer(Identity asker, long jobsFrom) {
     if (answers.isSpent(asker.owner())) {
       return;
     }
@@ -149,13 +157,23 @@ public final class UsageSurvey {
                 it.getValue() / 1000,
                 Long::sum));
     Report.Builder report = ownState.get().toBuilder().putAllCpuMsByResearcher(rows);
-    int bytes = REPORT_OVERHEAD_BYTES + report.build().getSerializedSize();
-    for (KeptJob job :
-        keptJobs.get().sorted(Comparator.comparingLong(KeptJob::getCores).reversed()).toList()) {
-      int more = CodedOutputStream.computeMessageSize(Report.JOBS_FIELD_NUMBER, job);
+    List<KeptJob> jobs =
+        keptJobs
+            .get()
+            .sorted(
+                Comparator.comparingLong(KeptJob::getCores)
+                    .reversed()
+                    .thenComparing(
+                        it -> SurveyTally.idOf(it).a() - jobsFrom, Long::compareUnsigned))
+            .toList();
+    int bytes = REPORT_OVERHEAD_BYTES + report.build().getSerializedSize() + jobs.size() * ID_BYTES;
+    for (KeptJob job : jobs) {
+      int more = CodedOutputStream.computeMessageSize(Report.JOBS_FIELD_NUMBER, job) - ID_BYTES;
       if (bytes + more <= SurveyTally.MAX_REPORT_BYTES) {
         bytes += more;
         report.addJobs(job);
+      } else {
+        report.addOtherJobs(job.getCard().getBody().getJobId());
       }
     }
     answers.charge(asker.owner(), bytes);
@@ -177,7 +195,13 @@ public final class UsageSurvey {
           members.sample(UNLISTED_ASKED, it -> !keys.contains(it.peer())),
           members.size() - listed.size());
     }
-    begun.awaited.keySet().forEach(peer -> send(peer, UsageMessage.newBuilder()));
+    long keepers = listed.stream().filter(Member::isAlwaysOn).count();
+    long step = Long.divideUnsigned(-1, Math.max(1, keepers > 0 ? keepers : begun.asked));
+    long jobsFrom = 0;
+    for (PeerId peer : begun.awaited.keySet()) {
+      send(peer, UsageMessage.newBuilder().setJobsFrom(jobsFrom));
+      jobsFrom += step;
+    }
     env.clock().after(WAIT_MS, () -> end(begun));
     return begun;
   }
@@ -187,7 +211,13 @@ public final class UsageSurvey {
       return;
     }
     round = null;
-    last = ended.tally.sum().setPeers(ended.peers).setPeersAsked(ended.asked).build();
+    last =
+        ended
+            .tally
+            .sum(env.trust().inForce().getLyingKeepers())
+            .setPeers(ended.peers)
+            .setPeersAsked(ended.asked)
+            .build();
     // A keeper of many jobs would not answer sooner.
     long quotaMs =
         QUOTA_MS * (ended.largestBytes + REPORT_OVERHEAD_BYTES) / SurveyTally.MAX_REPORT_BYTES;

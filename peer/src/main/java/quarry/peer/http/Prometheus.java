@@ -5,6 +5,7 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +44,22 @@ final class Prometheus {
                 .name(PREFIX + name)
                 .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
                 .build()));
+    // Unlike a counter, it outlasts a restart, and needs no earlier sample to show a rise.
+    GaugeSnapshot.Builder alarms =
+        GaugeSnapshot.builder()
+            .name(PREFIX + "alarm_last_time_seconds")
+            .help("When each alarm of the last day was last raised.");
+    daemon
+        .metrics()
+        .alarms()
+        .recentMs()
+        .forEach((name, ms) ->
+            alarms.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of("alarm", name))
+                    .value(ms / 1000.0)
+                    .build()));
+    all.metricSnapshot(alarms.build());
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     PrometheusTextFormatWriter.create().write(text, all.build());
     return Reply.of(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());

@@ -33,6 +33,11 @@ public final class TrafficCap extends ChannelDuplexHandler {
     this.ceilingBytes = ceilingBytes;
   }
 
+  /** What may still pass today. */
+  public long spareBytes() {
+    return ceilingBytes - usedBytes.get();
+  }
+
   TrafficUse use(long bytesPerDay) {
     return new TrafficUse(usedBytes.get(), ceilingBytes, bytesPerDay);
   }

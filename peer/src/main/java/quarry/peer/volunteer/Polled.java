@@ -2,25 +2,26 @@ package quarry.peer.volunteer;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Gives a slow sensor's last answer at once, since a pause must never wait for the system. */
-final class Polled implements BooleanSupplier {
+final class Polled<T> implements Supplier<T> {
   private static final long ASK_EVERY_SECONDS = 10;
 
-  private final BooleanSupplier sensor;
-  private volatile boolean answer;
+  private final Supplier<T> sensor;
+  private volatile T answer;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
 
-  Polled(BooleanSupplier sensor) {
+  Polled(Supplier<T> sensor, T first) {
     this.sensor = sensor;
+    answer = first;
   }
 
   @Override
-  public boolean getAsBoolean() {
+  public T get() {
     if (asking.isDone()) {
       asking =
-          CompletableFuture.runAsync(() -> answer = sensor.getAsBoolean())
+          CompletableFuture.runAsync(() -> answer = sensor.get())
               .thenRunAsync(
                   () -> {}, CompletableFuture.delayedExecutor(ASK_EVERY_SECONDS, TimeUnit.SECONDS));
     }

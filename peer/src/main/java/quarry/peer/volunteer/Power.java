@@ -11,7 +11,8 @@ public enum Power {
   BATTERY,
   UNKNOWN;
 
-  private static final String UNDER_95 = "[1-8]?\\d|9[0-4]";
+  /** A battery may sink by so many percent before it is charged again. */
+  private static final int SLACK = 5;
 
   /** Asks the operating system. */
   public static Power now() {
@@ -22,7 +23,10 @@ public enum Power {
     };
   }
 
-  /** A full battery on the charger may call itself discharging. Any other is on a weak charger. */
+  /**
+   * A battery that is full, or at its charge limit, may call itself discharging on the charger. Any
+   * other is on a weak charger.
+   */
   static Power onLinux(Path supplies) {
     Power power = MAINS;
     boolean hasCharger = false;
@@ -33,10 +37,10 @@ public enum Power {
           continue; // A mouse or a headset.
         }
         if (!word(supply, "type").equals("Battery")) {
-          hasCharger |= word(supply, "online").equals("1");
+          hasCharger |= number(supply, "online", 0) > 0;
         } else if (word(supply, "status").equals("Discharging")) {
           power = BATTERY;
-          isRunningDown |= word(supply, "capacity").matches(UNDER_95);
+          isRunningDown |= number(supply, "capacity", 100) < chargedBelow(supply) - SLACK;
         } else if (power == MAINS
             && !word(supply, "status").matches("Charging|Full|Not charging")) {
           power = UNKNOWN;
@@ -53,6 +57,18 @@ public enum Power {
       return MAINS;
     }
     return report.contains("'Battery Power'") || report.contains("'UPS Power'") ? BATTERY : UNKNOWN;
+  }
+
+  /** A threshold of 0 is none. */
+  private static int chargedBelow(Path battery) throws IOException {
+    int start = number(battery, "charge_control_start_threshold", 0);
+    int end = number(battery, "charge_control_end_threshold", 0);
+    return start > 0 ? start : end > 0 ? end : 100;
+  }
+
+  private static int number(Path supply, String name, int ifNone) throws IOException {
+    String word = word(supply, name);
+    return word.matches("\\d{1,3}") ? Integer.parseInt(word) : ifNone;
   }
 
   private static String word(Path supply, String name) throws IOException {

@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
@@ -37,11 +39,15 @@ public final class Volunteer {
   /** On a metered network it may use this much, to hand its work over. */
   private static final long METERED_BYTES = 2 << 20;
 
+  /** An alarm that repeats is news only this often. */
+  private static final long ALARM_STEP_MS = 60_000;
+
   private static final int FAILED_SAVES_TO_STOP = 3;
 
   /** What it can find out about the machine. */
   public record Sensors(
       InstantSource clock,
+      Supplier<ZoneId> zone,
       Supplier<Power> power,
       DoubleSupplier workerCores,
       DoubleSupplier othersShare,
@@ -51,11 +57,12 @@ public final class Volunteer {
     public static Sensors real(DoubleSupplier workerCores) {
       return new Sensors(
           InstantSource.system(),
+          new Polled<>(SystemZone::now, ZoneId.systemDefault()),
           Power::now,
           workerCores,
           new OtherPrograms(workerCores),
-          new Polled(UserActivity::now),
-          new Polled(MeteredNetwork::now),
+          new Polled<>(UserActivity::now, false)::get,
+          new Polled<>(MeteredNetwork::now, false)::get,
           Drive::shortage);
     }
   }
@@ -143,6 +150,11 @@ public final class Volunteer {
     breakdown = Optional.of(reason).filter(it -> !it.isEmpty());
   }
 
+  /** Takes the time of each recent alarm, to be saved with the status. */
+  public synchronized void alarmed(Map<String, Long> timesMs) {
+    status = status.toBuilder().clearAlarmsMs().putAllAlarmsMs(timesMs).build();
+  }
+
   /**
    * Looks at the machine and the volunteer's files. {@code bytes} is the traffic since the start.
    */
@@ -161,6 +173,7 @@ public final class Volunteer {
     ledger.runtimeWarning().ifPresent(next::addWarnings);
     ledger.observe(now, sensors.workerCores().getAsDouble());
     next.addAllWarnings(connection.getWarningsList())
+        .putAllAlarmsMs(status.getAlarmsMsMap())
         .setConfinement(confinement)
         .setProcessId(ProcessHandle.current().pid())
         .setDedicated(dedicated)
@@ -183,7 +196,11 @@ public final class Volunteer {
             .objection(
                 preferences,
                 new Willingness.Reading(
-                    now, controls.pausedUntil(now), power, othersShare, bytesToday))
+                    now.atZone(sensors.zone().get()),
+                    controls.pausedUntil(now),
+                    power,
+                    othersShare,
+                    bytesToday))
             .or(() -> Optional.of("its network is metered").filter(_ -> metered))
             .or(() -> noRoom)
             .or(() -> breakdown.map(reason -> "no worker starts here (" + reason + ")"));
@@ -242,6 +259,7 @@ public final class Volunteer {
   private static VolunteerStatus news(VolunteerStatus status) {
     VolunteerStatus.Builder news = status.toBuilder().clearUpdatedMs().clearTotals();
     news.getConnectionBuilder().setPeersAlive(Math.min(2, status.getConnection().getPeersAlive()));
+    status.getAlarmsMsMap().forEach((name, ms) -> news.putAlarmsMs(name, ms / ALARM_STEP_MS));
     return news.setRunningSteps(Math.min(1, status.getRunningSteps())).build();
   }
 }

@@ -1,8 +1,8 @@
 package quarry.peer.volunteer;
 
 import java.time.Instant;
-import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,11 +18,11 @@ final class Willingness {
   private static final int CALM_AFTER_SECONDS = 15;
 
   private static final DateTimeFormatter LOCAL_TIME =
-      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm", Locale.ROOT).withZone(ZoneId.systemDefault());
+      DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm", Locale.ROOT);
 
   /** What is known of the machine in one second. */
   record Reading(
-      Instant now,
+      ZonedDateTime now,
       Optional<Instant> pausedUntil,
       Power power,
       double othersShare,
@@ -44,9 +44,9 @@ final class Willingness {
               .formatted(preferences.trafficMbPerDay()));
     }
     if (reading.pausedUntil().isPresent()) {
-      return reading.pausedUntil().map(Willingness::pausedByUser);
+      return reading.pausedUntil().map(end -> pausedByUser(end, reading.now().getZone()));
     }
-    if (!preferences.hours().include(LocalTime.ofInstant(reading.now(), ZoneId.systemDefault()))) {
+    if (!preferences.hours().include(reading.now().toLocalTime())) {
       return Optional.of("its hours are " + preferences.hours());
     }
     if (reading.power() == Power.BATTERY && !preferences.onBattery()) {
@@ -66,8 +66,8 @@ final class Willingness {
     return DefaultCaps.isNearTrafficCap(preferences.trafficBytesPerDay(), bytesToday);
   }
 
-  private static String pausedByUser(Instant end) {
+  private static String pausedByUser(Instant end, ZoneId zone) {
     return "you paused it until "
-        + (end.equals(Instant.MAX) ? "`quarry resume`" : LOCAL_TIME.format(end));
+        + (end.equals(Instant.MAX) ? "`quarry resume`" : LOCAL_TIME.format(end.atZone(zone)));
   }
 }

@@ -21,7 +21,7 @@ function drawAlarm(alarm) {
     "div",
     { class: "entry" },
     html("div", { class: "row" }, html("b", { class: "clip" }, alarm.name), note(moment(alarm.last)), html("span", {}, count(alarm.machines, "machine"))),
-    note(`${alarm.meaning} Raised by ${alarm.members.join(", ")}.`),
+    note(`${alarm.meaning} Raised by ${alarm.peers.join(", ")}.`),
   );
 }
 

@@ -856,7 +856,10 @@ class ApiTest {
   void everyAlarmHasAnAlertRule() throws IOException {
     String rules = Files.readString(Path.of(System.getProperty("quarry.root"), "docs/alerts.yml"));
     assertThat(
-            Pattern.compile("quarry_(\\w+)_total").matcher(rules).results().map(it -> it.group(1)))
+            Pattern.compile("alarm=~?\"([^\"]+)")
+                .matcher(rules)
+                .results()
+                .flatMap(it -> Stream.of(it.group(1).split("\\|"))))
         .containsExactlyInAnyOrderElementsOf(Alarms.MEANINGS.keySet());
   }
 

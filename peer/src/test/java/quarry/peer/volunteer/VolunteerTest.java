@@ -47,6 +47,8 @@ class VolunteerTest {
   private long bytes;
   private boolean metered;
 
+  private ZoneId zone = ZoneId.systemDefault();
+
   @BeforeEach
   void join() throws IOException {
     profile = TestCooperative.in(folder).join("member");
@@ -57,6 +59,7 @@ class VolunteerTest {
     Volunteer.Sensors sensors =
         new Volunteer.Sensors(
             () -> now,
+            () -> zone,
             () -> power,
             () -> 1.5,
             () -> othersShare,
@@ -365,6 +368,16 @@ class VolunteerTest {
   }
 
   @Test
+  void hoursFollowTheMachineToAnotherZone() throws IOException {
+    now = Instant.parse("2027-01-10T16:00:00Z");
+    zone = ZoneId.of("Asia/Tokyo");
+    Preferences.change(profile.folder(), List.of("hours=0-3"));
+    assertThat(after(1).slots()).isPositive();
+    zone = ZoneId.of("Europe/London");
+    assertThat(after(1).slots()).isZero();
+  }
+
+  @Test
   void powerIsReadAsTheSystemsReportIt() throws IOException {
     Path supplies = folder.resolve("power_supply");
     assertThat(Power.onLinux(supplies)).isEqualTo(Power.UNKNOWN);
@@ -381,6 +394,13 @@ class VolunteerTest {
     assertThat(Power.onLinux(supplies)).isEqualTo(Power.MAINS);
     supply(supplies, "BAT0", "capacity", "9");
     assertThat(Power.onLinux(supplies)).as("on a weak charger").isEqualTo(Power.BATTERY);
+    supply(supplies, "AC", "online", "2");
+    supply(supplies, "BAT0", "capacity", "79", "charge_control_end_threshold", "80");
+    assertThat(Power.onLinux(supplies)).as("at its charge limit").isEqualTo(Power.MAINS);
+    supply(supplies, "BAT0", "capacity", "45");
+    assertThat(Power.onLinux(supplies)).isEqualTo(Power.BATTERY);
+    supply(supplies, "BAT0", "charge_control_start_threshold", "40");
+    assertThat(Power.onLinux(supplies)).as("not due for a charge").isEqualTo(Power.MAINS);
     assertThat(Power.fromPmset("Now drawing from 'Battery Power'")).isEqualTo(Power.BATTERY);
     assertThat(Power.fromPmset("Now drawing from 'AC Power'")).isEqualTo(Power.MAINS);
   }

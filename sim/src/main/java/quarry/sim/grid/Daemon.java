@@ -130,7 +130,6 @@ public final class Daemon {
             new TrafficUse(machine.line().usedBytes(), bytesBeforeToday + perDay, perDay));
     relays = transport().relays();
     long bytesToday = machine.line().usedBytes() - bytesBeforeToday;
-    peer.setSpareTrafficBytes(terms.trafficBytesPerDay() - bytesToday);
     boolean wasShort = shortOfTraffic;
     shortOfTraffic = DefaultCaps.isNearTrafficCap(terms.trafficBytesPerDay(), bytesToday);
     // Each second, since waking gives it its cores back.

@@ -141,8 +141,13 @@ public final class Host {
     }
   }
 
+  private long spareTrafficBytes() {
+    return machine.hasLine() ? machine.line().spareBytes() : Long.MAX_VALUE;
+  }
+
   private Program launch(Env env) {
-    Peer started = new Peer(env, machine.rosters(), grid.defences(), grid.limits());
+    Peer started =
+        new Peer(env, machine.rosters(), this::spareTrafficBytes, grid.defences(), grid.limits());
     peer = started;
     if (daemon != null) {
       daemon.start(started, env.clock());

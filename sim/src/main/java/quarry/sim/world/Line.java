@@ -76,6 +76,10 @@ public final class Line {
     return uses;
   }
 
+  public long spareBytes() {
+    return ceilingBytes - usedBytes;
+  }
+
   public void setCeilingBytes(long ceilingBytes) {
     this.ceilingBytes = ceilingBytes;
   }

@@ -270,11 +270,11 @@ class InputSharesTest {
   @Test
   void keepersWithoutRoomOrTrafficSayBusyBeforeAnythingIsSent() {
     Bench bench = new Bench(10, 9).start();
-    bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(300 * MB));
+    bench.stations.forEach(it -> it.keepers.readSpareTrafficFrom(() -> 300 * MB));
     assertBusy(bench, "of the peer that was asked");
-    bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(450 * MB));
+    bench.stations.forEach(it -> it.keepers.readSpareTrafficFrom(() -> 450 * MB));
     assertBusy(bench, "traffic for today");
-    bench.stations.forEach(it -> it.keepers.setSpareTrafficBytes(Long.MAX_VALUE));
+    bench.stations.forEach(it -> it.keepers.readSpareTrafficFrom(() -> Long.MAX_VALUE));
     bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(90 * MB));
     assertBusy(bench, "room for their share");
     bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(300 * MB));

@@ -37,7 +37,7 @@ class DutyRotaTest {
   }
 
   private void setSpareMb(List<Machine> machines, long mb) {
-    machines.forEach(it -> grid.membership(it).setSpareTrafficBytes(mb << 20));
+    machines.forEach(it -> grid.membership(it).readSpareTrafficFrom(() -> mb << 20));
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quarry.model.Hash;
+import quarry.model.Hasher;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -64,6 +65,37 @@ class UsageSurveyTest {
         .allMatch(job -> job.getKeepers() >= 8)
         .map(job -> Hash.from(job.getCard().getBody().getJobId()))
         .containsExactlyInAnyOrderElementsOf(orders.stream().map(Order::id).toList());
+  }
+
+  @Test
+  void aBacklogIsListedWholeThoughNoReportHoldsIt() {
+    assertThat(takeAmong(8, 2048).getJobsList()).hasSize(2048);
+  }
+
+  @Test
+  void jobsThatNoReportHasRoomForAreNamedByTheirIds() {
+    GridUsage usage = takeAmong(3, 2048);
+    assertThat(usage.getJobsCount()).isLessThan(2048);
+    assertThat(
+            Stream.concat(
+                    usage.getJobsList().stream().map(it -> it.getCard().getBody().getJobId()),
+                    usage.getOtherJobsList().stream())
+                .distinct())
+        .hasSize(2048);
+  }
+
+  /** Each peer keeps all the jobs. */
+  private static GridUsage takeAmong(int peers, int jobs) {
+    Grid grid = new Grid(1, Fleet.uniform(peers)).start();
+    grid.world().runFor(10_000);
+    List<KeptJob> kept = new ArrayList<>();
+    for (int i = 0; i < jobs; i++) {
+      KeptJob.Builder job = KeptJob.newBuilder().setWaitReason("x".repeat(450));
+      job.getCardBuilder().getBodyBuilder().setJobId(Hasher.of("job").add(i).hash().bytes());
+      kept.add(job.build());
+    }
+    grid.hosts().forEach(it -> it.peer().usage().reportJobsFrom(kept::stream));
+    return take(grid);
   }
 
   @Test

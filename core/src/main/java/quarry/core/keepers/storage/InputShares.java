@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +130,7 @@ public final class InputShares {
   private final Map<Hash, Kept> jobs = new LinkedHashMap<>();
   private final Map<Hash, Kept> keptForTwins = new HashMap<>();
   private Predicate<Hash> isNeeded = _ -> true;
-  private long spareTrafficBytes = Long.MAX_VALUE;
+  private LongSupplier spareTrafficBytes = () -> Long.MAX_VALUE;
   private boolean affordsAll;
   private final Repeater reviews;
 
@@ -170,8 +171,7 @@ public final class InputShares {
     releaseStrayPins();
   }
 
-  /** How much this machine may still send and receive today. */
-  public void setSpareTrafficBytes(long bytes) {
+  public void readSpareTrafficFrom(LongSupplier bytes) {
     spareTrafficBytes = bytes;
   }
 
@@ -245,13 +245,13 @@ public final class InputShares {
   boolean affordsToPassOn(OwnerId researcher, long inputBytes) {
     boolean isOwn = researcher.equals(keeperContext.env().self().owner());
     return inputBytes
-        <= Math.max(InputIndex.SEGMENT_BYTES, spareTrafficBytes / 4 * (isOwn ? 3 : 1));
+        <= Math.max(InputIndex.SEGMENT_BYTES, spareTrafficBytes.getAsLong() / 4 * (isOwn ? 3 : 1));
   }
 
   /** Whether this peer can take over a share of a saved job. */
   public boolean canInherit(Chain chain) {
     return jobs.containsKey(chain.id())
-        || shareBytes(chain) <= spareTrafficBytes / TRAFFIC_PER_BYTE;
+        || shareBytes(chain) <= spareTrafficBytes.getAsLong() / TRAFFIC_PER_BYTE;
   }
 
   /** Gets and pins the shares of those seats. The callback runs once, unless the job is dropped. */
@@ -503,7 +503,7 @@ public final class InputShares {
   }
 
   private boolean affordsTraffic(long keptBytes) {
-    return keptBytes <= spareTrafficBytes / 2 / TRAFFIC_PER_BYTE;
+    return keptBytes <= spareTrafficBytes.getAsLong() / 2 / TRAFFIC_PER_BYTE;
   }
 
   private long roomBytesOf(Predicate<OwnerId> whose) {
