@@ -20,7 +20,7 @@ one peer of eight confirmed a revocation, and three of eight let a rotation undo
 | Stop counting a member whose peer says that it has left for good | That is an announcement again, and the member may have another machine that was forgotten |
 
 **A wrong guess.** I first let volunteers who had never run a peer count as forgotten peers in `revoke`'s guard. Three unused invitations then stopped the revocation of a researcher who had no peer at all, which `OperatorCommandsTest` showed.
-Then three forgotten always-on members did the same, in a tester's script. Such members now count only when the one to revoke is away too.
+Three forgotten always-on members did the same, in a tester's script. The guard now counts only always-on members and silent contacts, and only when the one to revoke may be away too.
 
 **Costs.** An always-on member who has gone stays a silent witness until revoked or expired, and the refusal names them. A grid with no always-on members needs `rotate --few-peers` once three volunteers are away or have not joined.
 A thief's revocation that reached a sleeper before the rotation did stays in force on that peer. The thief could already keep that peer with a rotation of their own.

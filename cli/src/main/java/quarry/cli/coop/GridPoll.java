@@ -106,7 +106,9 @@ record GridPoll(GridOptions grid, Output output) {
     long away =
         missed.stream().map(PeerListing::getOwnerName).distinct().count() + witnesses.forgotten();
     int survived = cooperative.charter().getBody().getCrashedKeepers();
-    boolean isAway = missed.stream().anyMatch(meant) || witnesses.unlistedMembers().contains(owner);
+    boolean isAway =
+        missed.stream().anyMatch(meant)
+            || (witnesses.forgotten() > 0 && witnesses.unlistedMembers().contains(owner));
     return (isAway && (away > survived || isAJobDownToItsQuorum()))
             || (listed.isEmpty() && witnesses.mayHaveForgottenAnyKeeper(online().size()))
         ? Loss.UNKNOWN

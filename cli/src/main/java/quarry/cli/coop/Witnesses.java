@@ -109,9 +109,9 @@ record Witnesses(
     return members;
   }
 
-  /** How many peers no list has. A silent contact may be an unlisted member's machine. */
+  /** How many peers no list has. A volunteer who is not always on may never have run one. */
   int forgotten() {
-    return Math.max(unlistedMembers().size(), areAlwaysOn() ? 0 : unlistedContacts().size());
+    return (areAlwaysOn() ? unlistedMembers() : unlistedContacts()).size();
   }
 
   /**

@@ -57,7 +57,8 @@ public final class Shares {
     for (Shares one : all) {
       one.datesMs.forEach((researcher, ms) -> datesMs.merge(researcher, ms, Math::max));
       for (Charter.Shares count : one.charter.getSharesList()) {
-        if (one.equals(Collections.max(all, Comparator.comparing(it -> it.dateMs(idOf(count)))))) {
+        if (one.equals(
+            Collections.max(all, Comparator.comparingLong(it -> it.dateMs(idOf(count)))))) {
           merged.addShares(count);
         }
       }
