@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.facts.Certified;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
@@ -34,12 +35,20 @@ import quarry.wire.StepReport;
  */
 final class Sponsor {
   /** A member's machines may lend to each other all the way down a job. */
-  private static final int MAX_ROUTE = 64;
+  private static final int MAX_HOPS = 64;
+
+  /** One member's allowance takes a quarter of a minute to push the others' out. */
+  private static final int MAX_PASSED = 1 << 14;
 
   /** What one member can make this peer send in a second, with a signature at so many bytes. */
   private static final long MAX_BYTES_PER_OWNER = 4 << 20;
 
   private static final long SIGNATURE_BYTES = 4 << 10;
+
+  /**
+   * A demand that has gone up, as it came and as it went. The answer says only which one it is for.
+   */
+  private record Passed(LoanMessage.Demand below, long ticketAbove) {}
 
   private final Env env;
   private final Lender lender;
@@ -47,6 +56,8 @@ final class Sponsor {
   private final Eligibility standing;
   private final Supplier<KeeperRecords> keepers;
   private final ByteQuota quota;
+  private final Lru<Long, Passed> passed = new Lru<>(MAX_PASSED);
+  private long lastNumber;
 
   Sponsor(
       Env env,
@@ -63,7 +74,8 @@ final class Sponsor {
   }
 
   void demanded(Identity from, LoanMessage.Demand demand) {
-    Malformed.unless(demand.getRouteCount() <= MAX_ROUTE, "a demand has come too far");
+    Malformed.unless(
+        Integer.toUnsignedLong(demand.getHops()) <= MAX_HOPS, "a demand has come too far");
     Loan loan = lender.loanOf(demand.getTicket());
     if (loan == null
         || !loan.holder().equals(from.peer())
@@ -72,7 +84,7 @@ final class Sponsor {
       return;
     }
     var next = demand.toBuilder();
-    boolean isLender = demand.getRouteCount() == 0;
+    boolean isLender = demand.getHops() == 0;
     if (isLender) {
       next.setTaskId(loan.task().taskId().bytes()).setHolder(from.peer().bytes());
     }
@@ -81,7 +93,8 @@ final class Sponsor {
     } else if (loan.task() instanceof KeptRoot root) {
       countersign(from, loan, next.build(), keepers.get().recordOf(root.job().id()));
     } else {
-      passUp(loan, next);
+      quota.charge(from.owner(), SIGNATURE_BYTES);
+      passUp(loan, next.build());
     }
   }
 
@@ -89,11 +102,15 @@ final class Sponsor {
     Holding holding = holdings.byTicket(warrant.getTicket());
     if (holding == null || holding.claims.isAnothers(warrant.getTicket(), from.peer())) {
       return;
-    } else if (warrant.getRouteCount() == 0) {
+    } else if (warrant.getNumber() == 0) {
       holding.warrant.shown(
           from, warrant, sponsor -> isSecondWord(sponsor, from, holding, warrant));
     } else if (!quota.isSpent(from.owner())) {
-      passDown(from, holding, warrant);
+      Passed demand = passed.get(warrant.getNumber());
+      if (demand != null && demand.ticketAbove() == warrant.getTicket()) {
+        passed.remove(warrant.getNumber());
+        passDown(from, holding, demand.below(), warrant);
+      }
     }
   }
 
@@ -115,7 +132,7 @@ final class Sponsor {
     return seated.contains(sponsor.peer()) && others <= (seated.size() - 1) / 3;
   }
 
-  private void passUp(Loan loan, LoanMessage.Demand.Builder demand) {
+  private void passUp(Loan loan, LoanMessage.Demand demand) {
     JobShare share = holdings.shareOf(loan.task().job());
     List<Leases.Claim> sponsors = new ArrayList<>();
     Node lent = share == null ? null : share.graph.find(loan.task().taskId());
@@ -130,10 +147,15 @@ final class Sponsor {
         .forEach(it -> sponsors.addAll(it.claims.awaiting()));
     // A keeper of this member's own is the last resort.
     sponsors.sort(Comparator.comparing(it -> it.identity().person().equals(env.self().person())));
-    if (!sponsors.isEmpty() && demand.getRouteCount() < MAX_ROUTE) {
+    if (!sponsors.isEmpty() && demand.getHops() < MAX_HOPS) {
       Leases.Claim sponsor = sponsors.get(Math.floorMod(demand.getAttempt(), sponsors.size()));
-      demand.addRoute(demand.getTicket()).setTicket(sponsor.ticket());
-      WorkMessages.send(env, sponsor.lender(), LoanMessage.newBuilder().setDemand(demand));
+      passed.put(++lastNumber, new Passed(demand, sponsor.ticket()));
+      var next =
+          demand.toBuilder()
+              .setTicket(sponsor.ticket())
+              .setNumber(lastNumber)
+              .setHops(demand.getHops() + 1);
+      WorkMessages.send(env, sponsor.lender(), LoanMessage.newBuilder().setDemand(next));
     }
   }
 
@@ -149,12 +171,11 @@ final class Sponsor {
       return;
     }
     env.monitor().count("loans_warrants_signed", 1);
-    Hash digest = Warrants.digest(loan.task().job(), topId, taskId, holder, demand.getNonce());
+    Hash digest = digestOf(loan.task().job(), topId, demand);
     var warrant =
         LoanMessage.Warrant.newBuilder()
             .setTicket(demand.getTicket())
-            .addAllRoute(demand.getRouteList())
-            .setMaxTrailBytes(demand.getMaxTrailBytes())
+            .setNumber(demand.getNumber())
             .setTopId(topId.bytes())
             .setSignature(env.signer().sign(digest));
     if (record != null) {
@@ -164,21 +185,23 @@ final class Sponsor {
     WorkMessages.send(env, from.peer(), LoanMessage.newBuilder().setWarrant(warrant));
   }
 
-  private void passDown(Identity from, Holding top, LoanMessage.Warrant warrant) {
-    int below = warrant.getRouteCount() - 1;
-    Loan loan = lender.loanOf(warrant.getRoute(below));
+  private void passDown(
+      Identity from, Holding top, LoanMessage.Demand demand, LoanMessage.Warrant warrant) {
+    Loan loan = lender.loanOf(demand.getTicket());
     Node node = loan == null ? null : top.share.graph.find(loan.task().taskId());
-    if (loan == null || node == null) {
+    // Another member gives only its signature. Its word must not put this peer in the wrong.
+    boolean isOwn = from.person().equals(env.self().person());
+    if (loan == null || node == null || !(isOwn || isSignedFor(top, demand, warrant))) {
       return;
     }
-    boolean isOwn = from.person().equals(env.self().person());
-    // Another member signs for itself. Its word must not put this peer in the wrong.
-    var next = warrant.toBuilder().setTicket(warrant.getRoute(below)).clearRoute();
-    next.addAllRoute(warrant.getRouteList().subList(0, below));
-    if (!isOwn) {
-      next.clearTrail().clearOmittedBytes().clearRecord().setTopId(top.node().id().bytes());
-    }
-    if (warrant.getMaxTrailBytes() > 0) {
+    var next =
+        isOwn
+            ? warrant.toBuilder()
+            : LoanMessage.Warrant.newBuilder()
+                .setTopId(top.node().id().bytes())
+                .setSignature(warrant.getSignature());
+    next.setTicket(demand.getTicket()).setNumber(demand.getNumber());
+    if (demand.getMaxTrailBytes() > 0) {
       List<LoanMessage.Link> trail = trail(top.node(), node);
       if (trail == null) {
         return;
@@ -188,7 +211,7 @@ final class Sponsor {
               .mapToLong(LoanMessage.Link::getSerializedSize)
               .sum();
       if (next.getOmittedBytes() > 0
-          || bytes > Math.min(warrant.getMaxTrailBytes(), TrailAudit.MAX_BYTES)) {
+          || bytes > Math.min(demand.getMaxTrailBytes(), TrailAudit.MAX_BYTES)) {
         next.clearTrail().setOmittedBytes(next.getOmittedBytes() + bytes);
       } else {
         next.addAllTrail(trail);
@@ -197,6 +220,20 @@ final class Sponsor {
     LoanMessage.Warrant built = next.build();
     quota.charge(from.owner(), built.getSerializedSize());
     WorkMessages.send(env, loan.holder(), LoanMessage.newBuilder().setWarrant(built));
+  }
+
+  private boolean isSignedFor(Holding top, LoanMessage.Demand demand, LoanMessage.Warrant warrant) {
+    Hash digest = digestOf(top.share.job, top.node().id(), demand);
+    return Warrants.signerOf(digest, warrant, env.trust()) != null;
+  }
+
+  private static Hash digestOf(Job job, Hash topId, LoanMessage.Demand demand) {
+    return Warrants.digest(
+        job,
+        topId,
+        Hash.from(demand.getTaskId()),
+        PeerId.from(demand.getHolder()),
+        demand.getNonce());
   }
 
   /** Null if the node is no longer below the top, or a graph between them is only a hint. */

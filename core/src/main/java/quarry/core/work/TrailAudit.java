@@ -113,6 +113,10 @@ final class TrailAudit implements QueuedStep.Errand {
       largeBytes = Math.clamp(warrant.getOmittedBytes(), USUAL_BYTES, MAX_BYTES);
       listener.accept(isDue ? Finding.UNKNOWN : Finding.PUT_OFF);
       return;
+    } else if (warrant.getTrailCount() == 0
+        && !warrant.getTopId().equals(holding.node().id().bytes())) {
+      listener.accept(Finding.UNKNOWN);
+      return;
     }
     try {
       read(warrant);

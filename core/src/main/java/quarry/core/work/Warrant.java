@@ -12,7 +12,6 @@ import quarry.core.loans.Leases;
 import quarry.core.loans.Warrants;
 import quarry.core.members.Eligibility;
 import quarry.model.Hash;
-import quarry.model.Malformed;
 import quarry.wire.LoanMessage;
 
 /**
@@ -272,12 +271,8 @@ final class Warrant {
     Hash topId = Hash.from(warrant.getTopId());
     Hash digest =
         Warrants.digest(holding.share.job, topId, holding.node().id(), env.self().peer(), nonce);
-    try {
-      Identity sponsor = env.trust().signatures().signer(digest, warrant.getSignature());
-      return env.trust().reliesOn(sponsor) && maySponsor.test(sponsor);
-    } catch (Malformed e) {
-      return false;
-    }
+    Identity sponsor = Warrants.signerOf(digest, warrant, env.trust());
+    return sponsor != null && maySponsor.test(sponsor);
   }
 
   private void audited(Identity lender, TrailAudit.Finding finding) {

@@ -1,6 +1,8 @@
 package quarry.sim.liars;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
@@ -64,6 +66,7 @@ public final class FalseLender {
   private final Grid grid;
   private final Way way;
   private final Lru<Long, Lent> loans = new Lru<>(200);
+  private final Map<Long, LoanMessage.Demand> passed = new HashMap<>();
   private @Nullable Env env;
   private @Nullable Borrowed borrowed;
   private int lies;
@@ -88,7 +91,7 @@ public final class FalseLender {
 
   private void send(PeerId to, Message truth) {
     LoanMessage loan = truth.getWork().getLoan();
-    if (way == Way.WITHHOLDS && loan.getWarrant().getRouteCount() > 0) {
+    if (way == Way.WITHHOLDS && loan.getWarrant().getNumber() != 0) {
       lies++;
     } else if (way != Way.WITHHOLDS
         && borrowed != null
@@ -135,7 +138,7 @@ public final class FalseLender {
     } else if (way == Way.INVENTS_UNDER_A_LOAN || way == Way.COPIES) {
       if (loan.hasDemand()) {
         passUp(from, loan.getDemand());
-      } else if (loan.getWarrant().getRouteCount() == 1) {
+      } else if (passed.containsKey(loan.getWarrant().getNumber())) {
         passDown(loan.getWarrant());
       }
     }
@@ -152,8 +155,11 @@ public final class FalseLender {
     }
     // An invented task may shelter under any true loan, and the latest is likeliest to be open.
     Borrowed under = way == Way.COPIES ? lent.under() : Objects.requireNonNull(borrowed);
-    var up = demand.toBuilder().setTicket(under.lend().getTicket()).addRoute(demand.getTicket());
-    if (demand.getRouteCount() == 0) {
+    if (demand.getHops() == 0) {
+      // Its honest half counts upwards.
+      long number = -1L - passed.size();
+      passed.put(number, demand);
+      var up = demand.toBuilder().setTicket(under.lend().getTicket()).setNumber(number).setHops(1);
       up.setTaskId(lent.renewal().getTaskId()).setHolder(holder.peer().bytes());
       say(under.lender(), LoanMessage.newBuilder().setDemand(up));
     } else {
@@ -173,21 +179,21 @@ public final class FalseLender {
     var warrant =
         LoanMessage.Warrant.newBuilder()
             .setTicket(demand.getTicket())
-            .addAllRoute(demand.getRouteList())
-            .setMaxTrailBytes(demand.getMaxTrailBytes())
+            .setNumber(demand.getNumber())
             .setSignature(env().signer().sign(digest));
     say(victim.peer(), LoanMessage.newBuilder().setWarrant(warrant));
   }
 
   private void passDown(LoanMessage.Warrant warrant) {
-    Lent lent = loans.get(warrant.getRoute(0));
+    LoanMessage.Demand demand = Objects.requireNonNull(passed.get(warrant.getNumber()));
+    Lent lent = loans.get(demand.getTicket());
     if (lent == null) {
       return;
     }
-    var down = warrant.toBuilder().setTicket(warrant.getRoute(0)).clearRoute();
-    if (way == Way.COPIES && warrant.getMaxTrailBytes() > 0) {
+    var down = warrant.toBuilder().setTicket(demand.getTicket()).clearNumber();
+    if (way == Way.COPIES && demand.getMaxTrailBytes() > 0) {
       down.addTrailBuilder().setTask(lent.under().lend().getTask()).setStep(lent.under().step());
-    } else if (warrant.getMaxTrailBytes() > 0) {
+    } else if (demand.getMaxTrailBytes() > 0) {
       // A long step, which an audit may put off.
       var link = down.addTrailBuilder().setTask(Objects.requireNonNull(borrowed).lend().getTask());
       link.getStepBuilder().setCpuMicros(10_000_000).setFuel(Long.MAX_VALUE).setCut(Cuts.after(1));

@@ -80,7 +80,7 @@ class WarrantsTest {
     machines.forEach(it ->
         it.overhear((_, message) ->
             longestRoute =
-                Math.max(longestRoute, message.getWork().getLoan().getDemand().getRouteCount())));
+                Math.max(longestRoute, message.getWork().getLoan().getDemand().getHops())));
     finish(JobSpec.of(Shape.BINARY, 1024, 500), 600_000);
 
     assertThat(longestRoute).isGreaterThan(1);
