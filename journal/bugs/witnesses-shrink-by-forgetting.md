@@ -11,7 +11,6 @@
 **Cause.** `Witnesses` counted the peers that the grid listed as always on. A small grid's list is not saved, a peer that shuts down is no longer steady, and a first contact has no key and was not counted.
 
 **Fix.** [The witnesses are those whom the operator has invited](../witnesses.md), and a peer keeps each revocation that it has stored.
-`revoke` also refuses an absent member while a job is down to its quorum, so keepers that are stopped and revoked one at a time do not strand it unasked.
 
 **Tests.** `WitnessesTest`, `CommandOrdersTest.alwaysOnMembersCountThoughNoPeerOrProfileRemembersThem` and `peersKeepARevocationThatARotationLacksAndTheOperatorIsTold`, and `RotationTest.aRevocationOutlastsARotationThatLacksIt`.
 `aLaterKeysCharterWinsWhateverTheSerialOfAnEarlier` demanded that a rotation drop a stored revocation, which is the bug. It now demands that the whole rotated charter be in force, and `butARetiredKeyRevokesNobody` has the defence against a thief.

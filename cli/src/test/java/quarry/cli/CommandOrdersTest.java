@@ -380,6 +380,15 @@ class CommandOrdersTest {
   }
 
   @Test
+  void norIsTheStopOfARelease() throws Exception {
+    replaceReleaseKey();
+    runOnly(List.of(0));
+    Shell stop =
+        quarry("release", "stop", "--key", releaseKeys.getLast(), "--profile", operator.folder());
+    assertThat(stop.expect(Exit.NO_ANSWER).err()).contains("only 1 of the 3");
+  }
+
+  @Test
   void aRotationKeepsAConfirmedRevocationThoughTwoOfItsThreePeersSleep() throws Exception {
     List<Integer> six = List.of(0, 1, 2, 3, 4, 5);
     for (int peer : six.subList(3, 6)) {

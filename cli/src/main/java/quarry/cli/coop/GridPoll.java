@@ -81,10 +81,12 @@ record GridPoll(GridOptions grid, Output output) {
    * After other holders restart, a peer claims a loss until they have confirmed their copies, which
    * takes seconds.
    *
-   * @param owner the name of the member whose machines are meant, if all of them are
+   * @param key that of the machine or the member to revoke
+   * @param owner the member's name, if all of their machines are meant
    */
-  Loss lossWithout(Predicate<PeerListing> meant, String owner, Cooperative cooperative)
-      throws IOException {
+  Loss lossWithout(ByteString key, String owner, Cooperative cooperative) throws IOException {
+    Predicate<PeerListing> meant =
+        it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner);
     List<PeerListing> listed = online().stream().filter(meant).toList();
     List<Keeper> peers = listed.stream().map(ArrearsPoll::keeperOf).toList();
     // A peer that falls silent has not taken its word back.
@@ -109,15 +111,12 @@ record GridPoll(GridOptions grid, Output output) {
     boolean isAway =
         missed.stream().anyMatch(meant)
             || (witnesses.forgotten() > 0 && witnesses.unlistedMembers().contains(owner));
-    return (isAway && (away > survived || isAJobDownToItsQuorum()))
+    return (isAway && away > survived)
             || (listed.isEmpty() && witnesses.mayHaveForgottenAnyKeeper(online().size()))
+            || arrearsOf(keepers()).values().stream()
+                .anyMatch(it -> it.getMissedList().contains(key))
         ? Loss.UNKNOWN
         : Loss.NONE;
-  }
-
-  /** Members who were revoked with no heir are no longer away, but their seats are empty. */
-  private boolean isAJobDownToItsQuorum() throws IOException {
-    return arrearsOf(keepers()).values().stream().anyMatch(it -> it.getSole() != 0);
   }
 
   List<PeerListing> away() throws IOException {

@@ -20,7 +20,6 @@ import quarry.core.identity.Trust;
 import quarry.core.operator.Edition;
 import quarry.core.operator.Publications;
 import quarry.core.operator.Topic;
-import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
@@ -107,9 +106,10 @@ record PublishedRenewals(Cooperative cooperative, GridOptions grid, Output outpu
     var body = Publication.Body.newBuilder().setSpreadMs(over.toMillis());
     body.getIncludedBuilder().addAllEditionsMs(learnt.editionsMs());
     List<Chunks.Split> files = shards(cooperative.certificatesToPublish());
-    Hash edition =
+    Publisher.Published edition =
         new Publisher(grid, output).publish(Topic.RENEWALS, cooperative.rootKey(), body, files);
-    cooperative.learnRenewals(edition, List.of());
+    cooperative.learnRenewals(edition.id(), List.of());
+    edition.requireSafe();
   }
 
   private static void doWithout(String lack, boolean mayDrop) {

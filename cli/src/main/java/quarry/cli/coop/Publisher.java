@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import quarry.cli.Exit;
 import quarry.cli.GridOptions;
 import quarry.cli.Output;
@@ -28,13 +30,32 @@ import quarry.wire.PublicationUpload;
 
 /** Signs files as a publication, and gives them to a few peers, from which they spread. */
 record Publisher(GridOptions grid, Output output) {
-  private static final int SEEDS = 3;
+  private static final int SEEDS = Witnesses.ENOUGH;
+  private static final int LISTED_TRIED = 16;
   private static final int UPLOAD_BYTES = 1 << 20;
   private static final Duration DIAL_TIME = Duration.ofSeconds(5);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(50);
 
-  /** Returns the edition's ID, once a peer has it on disk. */
-  Hash publish(Topic topic, SigningKey key, Publication.Body.Builder body, List<Chunks.Split> files)
+  /**
+   * An edition that at least one peer has on disk.
+   *
+   * @param peers how many are known, of which {@code takers} have it
+   */
+  record Published(Hash id, int takers, int peers) {
+    /** Any two machines may be lost. */
+    void requireSafe() {
+      int needed = Math.min(Witnesses.ENOUGH, peers);
+      if (takers < needed) {
+        throw new Problem(
+            Exit.NO_ANSWER,
+            "it is in force, but only %d of the %d peers that it needs have it on disk. Run this again when more are back"
+                .formatted(takers, needed));
+      }
+    }
+  }
+
+  Published publish(
+      Topic topic, SigningKey key, Publication.Body.Builder body, List<Chunks.Split> files)
       throws IOException {
     Map<ByteString, ByteString> chunks = new HashMap<>();
     for (Chunks.Split file : files) {
@@ -45,7 +66,32 @@ record Publisher(GridOptions grid, Output output) {
     }
     List<String> troubles = new ArrayList<>();
     Map<PeerId, Contact> seeds = new LinkedHashMap<>();
-    for (Contact peer : grid.gateways(output)) {
+    findSeeds(grid.gateways(output), seeds, troubles);
+    if (!seeds.isEmpty() && seeds.size() < SEEDS) {
+      findSeeds(listedBesides(grid.gateways(output), seeds.keySet()), seeds, troubles);
+    }
+    int known = seeds.size() + troubles.size();
+    seeds.keySet().forEach(it -> body.addSeeds(it.bytes()));
+    Publication publication =
+        topic.sign(body.setPublishedMs(System.currentTimeMillis()).build(), key);
+    requireTimely(publication, List.copyOf(seeds.values()));
+    int takers = 0;
+    for (Contact peer : seeds.values()) {
+      try {
+        upload(peer, publication, chunks);
+        takers++;
+      } catch (IOException e) {
+        troubles.add(peer.address() + ": " + e.getMessage());
+      }
+    }
+    if (takers == 0) {
+      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.getLast());
+    }
+    return new Published(topic.digest(publication.getBody()), takers, known);
+  }
+
+  private void findSeeds(List<Contact> peers, Map<PeerId, Contact> seeds, List<String> troubles) {
+    for (Contact peer : peers) {
       if (seeds.size() < SEEDS) {
         try (var connection = ClientConnection.open(grid.profile(output), peer, DIAL_TIME)) {
           seeds.put(connection.server().peer(), peer);
@@ -54,23 +100,18 @@ record Publisher(GridOptions grid, Output output) {
         }
       }
     }
-    seeds.keySet().forEach(it -> body.addSeeds(it.bytes()));
-    Publication publication =
-        topic.sign(body.setPublishedMs(System.currentTimeMillis()).build(), key);
-    requireTimely(publication, List.copyOf(seeds.values()));
-    boolean isTaken = false;
-    for (Contact peer : seeds.values()) {
-      try {
-        upload(peer, publication, chunks);
-        isTaken = true;
-      } catch (IOException e) {
-        troubles.add(peer.address() + ": " + e.getMessage());
-      }
-    }
-    if (!isTaken) {
-      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.getLast());
-    }
-    return topic.digest(publication.getBody());
+  }
+
+  /** The profile may know fewer peers than the grid has, online or away. */
+  private List<Contact> listedBesides(List<Contact> tried, Set<PeerId> seeds) throws IOException {
+    GridPoll poll = new GridPoll(grid, output);
+    return Stream.concat(poll.online().stream(), poll.away().stream())
+        .filter(it -> !it.getGone() && !seeds.contains(PeerId.from(it.getPeerKey())))
+        .flatMap(it -> Contact.announced(it.getAddress(), PeerId.from(it.getPeerKey())).stream())
+        .filter(it -> tried.stream().noneMatch(known -> known.address().equals(it.address())))
+        .distinct()
+        .limit(LISTED_TRIED)
+        .toList();
   }
 
   /** One of the peers may share this machine's wrong clock, and would spread what it takes. */

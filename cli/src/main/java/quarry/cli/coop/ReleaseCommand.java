@@ -117,7 +117,9 @@ public final class ReleaseCommand {
     }
     String version = versions.iterator().next();
     var body = Publication.Body.newBuilder().setVersion(version).setSpreadMs(over.toMillis());
-    new Publisher(grid, output).publish(Topic.RELEASE, signer, body, List.copyOf(files.values()));
+    new Publisher(grid, output)
+        .publish(Topic.RELEASE, signer, body, List.copyOf(files.values()))
+        .requireSafe();
     output.answer(
         Map.of("version", version, "platforms", List.copyOf(files.keySet())),
         "Published %s for %s. Peers of earlier releases now take it in turn, which `quarry peers` shows."
@@ -128,8 +130,8 @@ public final class ReleaseCommand {
   void stop(@Mixin KeyOption key, @Mixin GridOptions grid, @Mixin Output output)
       throws IOException {
     new Publisher(grid, output)
-        .publish(
-            Topic.RELEASE, ReleaseKey.read(key.file), Publication.Body.newBuilder(), List.of());
+        .publish(Topic.RELEASE, ReleaseKey.read(key.file), Publication.Body.newBuilder(), List.of())
+        .requireSafe();
     output.answer(Map.of("stopped", true), "No more peers will update.");
   }
 

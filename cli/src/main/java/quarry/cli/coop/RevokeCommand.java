@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +18,6 @@ import quarry.model.Hash;
 import quarry.peer.keys.Cooperative;
 import quarry.wire.Charter;
 import quarry.wire.MemberCertificate;
-import quarry.wire.PeerListing;
 
 /** {@code quarry revoke}. */
 @Command(description = "Revoke a member or one machine, and tell the grid through your profile.")
@@ -77,8 +75,7 @@ public final class RevokeCommand implements Callable<Integer> {
       throw Problem.usage(
           "nobody was revoked: the grid knows no member or peer with that key. Check it, and add --unknown-key if its machine is off or runs no peer");
     }
-    Predicate<PeerListing> meant =
-        it -> it.getPeerKey().equals(key) || it.getOwnerName().equals(owner);
+    ByteString meant = cooperative.member(owner).map(it -> it.getOwnerKey()).orElse(key);
     GridPoll.Loss loss = force ? GridPoll.Loss.NONE : poll.lossWithout(meant, owner, cooperative);
     if (loss != GridPoll.Loss.NONE) {
       String why =

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.client.Answer;
+import quarry.core.identity.Identity;
 import quarry.core.keepers.record.Chain;
 import quarry.sim.world.SimNetwork;
 import quarry.wire.Charter;
@@ -189,6 +190,34 @@ class ArrearsTest {
     bench.strangersTo(job).forEach(it -> it.machine.disk().setFull(true));
     assertThat(soleAfterRevoking(keepers.subList(0, 2))).isZero();
     assertThat(soleAfterRevoking(keepers.subList(2, 3))).isEqualTo(5);
+  }
+
+  @Test
+  void andEachOfTooFewThatComeBackFromAPowerCut() {
+    Chain job = bench.save();
+    bench.world.runFor(10_000);
+    bench.up().forEach(it -> it.machine.powerOff());
+    bench.keepersOf(job).subList(0, 4).forEach(it -> it.machine.restart());
+    bench.world.runFor(20_000);
+    assertThat(arrears()).hasSize(4).allMatch(it -> it.getSole() == 1);
+  }
+
+  @Test
+  void theOthersNameAnAbsentKeeperOnceItsJobIsShortWithoutIt() {
+    Chain job = bench.save();
+    List<Station> keepers = bench.keepersOf(job);
+    bench.strangersTo(job).forEach(it -> it.machine.powerOff());
+    keepers.get(0).machine.powerOff();
+    bench.world.runFor(20_000);
+    assertThat(arrears()).allMatch(it -> it.getMissedCount() == 0);
+    revoke(keepers.get(0));
+    keepers.get(1).machine.powerOff();
+    bench.world.runFor(20_000);
+    Identity second = keepers.get(1).machine.identity();
+    assertThat(arrears())
+        .hasSize(6)
+        .allMatch(it ->
+            it.getMissedList().equals(List.of(second.peer().bytes(), second.owner().bytes())));
   }
 
   /** Summed over the peers, as soon as no revocation would wait any more. */

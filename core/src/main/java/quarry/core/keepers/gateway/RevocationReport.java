@@ -3,6 +3,7 @@ package quarry.core.keepers.gateway;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
@@ -86,32 +87,57 @@ public final class RevocationReport {
         .setCopies(replicaRepair.backlog())
         .setSole(countJobs(this::needsThisPeer) + replicaRepair.count(it -> it.lastCopy))
         .setScarce(
-            countJobs(this::isShortWithoutThisPeer) + replicaRepair.count(it -> it.fewCopies))
+            countJobs(it -> isShortWithout(keeperContext.self(), it))
+                + replicaRepair.count(it -> it.fewCopies))
+        .addAllMissed(
+            committees()
+                .flatMap(this::missedKeepers)
+                .flatMap(it -> Stream.of(it.peer().bytes(), it.owner().bytes()))
+                .distinct()
+                .toList())
         .build();
   }
 
-  private long countJobs(Predicate<Committee> test) {
+  /** Of the jobs that may have been saved, even if no quorum has met since a restart. */
+  private Stream<Committee> committees() {
     return seatManager.tenures().stream()
-        .filter(tenure -> tenure.hasStarted() && test.test(tenure.chain().committee()))
-        .count();
+        .filter(tenure -> tenure.hasStarted() || tenure.hasSeenQuorum())
+        .map(tenure -> tenure.chain().committee());
+  }
+
+  private long countJobs(Predicate<Committee> test) {
+    return committees().filter(test).count();
+  }
+
+  private Stream<Identity> missedKeepers(Committee committee) {
+    return seated(committee)
+        .filter(it -> !isPresent(it.peer()) && isShortWithout(it.peer(), committee));
   }
 
   private boolean needsThisPeer(Committee committee) {
-    return others(committee) < committee.shape().quorum();
+    return others(keeperContext.self(), committee) < committee.shape().quorum();
   }
 
   /** A full committee has not looked for an heir yet, so it may well find one. */
-  private boolean isShortWithoutThisPeer(Committee committee) {
+  private boolean isShortWithout(PeerId keeper, Committee committee) {
     int safe = committee.shape().quorum() + keeperContext.charter().getCrashedKeepers();
-    return others(committee) < Math.min(safe, committee.shape().size() - 1);
+    return others(keeper, committee) < Math.min(safe, committee.shape().size() - 1);
   }
 
-  private long others(Committee committee) {
-    return committee.keepers().stream()
-        .filter(it -> !keeperContext.env().trust().isRevoked(it))
+  private long others(PeerId keeper, Committee committee) {
+    return seated(committee)
         .map(Identity::peer)
-        .filter(it -> !it.equals(keeperContext.self()) && committee.seatOf(it) >= 0)
-        .filter(keeperContext.members()::isAlive)
+        .filter(it -> !it.equals(keeper) && isPresent(it))
         .count();
+  }
+
+  private boolean isPresent(PeerId peer) {
+    return peer.equals(keeperContext.self()) || keeperContext.members().isAlive(peer);
+  }
+
+  private Stream<Identity> seated(Committee committee) {
+    return committee.keepers().stream()
+        .filter(
+            it -> !keeperContext.env().trust().isRevoked(it) && committee.seatOf(it.peer()) >= 0);
   }
 }
