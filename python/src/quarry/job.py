@@ -92,9 +92,7 @@ class Job(Future[Any]):
         # hook, so only the caller tells that from a user's wish to end the job.
         is_open = self._is_not_final or not self.done()
         if is_open and sys._getframe(1).f_globals.get("__name__") != "asyncio.futures":
-            reply = self._peer.call(
-                "POST", f"jobs/{self.id}/cancel?numbers=typed", work_s=FETCHING_S
-            )
+            reply = self._peer.call("POST", f"jobs/{self.id}/cancel?{READING}", work_s=FETCHING_S)
             if reply["state"] == "running":
                 raise NoAnswer("the keepers have not yet decided on the cancellation")
             self._settle(reply)

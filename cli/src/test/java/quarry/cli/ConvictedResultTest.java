@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,24 @@ class ConvictedResultTest {
   @TempDir Path folder;
   private final List<Daemon> daemons = new ArrayList<>();
 
+  private Cooperative cooperative;
+  private Daemon liar;
+
+  @BeforeEach
+  void start() throws Exception {
+    cooperative =
+        Cooperative.create(
+            folder.resolve("cooperative"),
+            "Test",
+            it -> it.setLyingKeepers(0).setCrashedKeepers(0));
+    liar =
+        Daemon.start(
+            join(cooperative, "liar").folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1));
+    daemons.add(liar);
+    cooperative.setContacts(List.of(new Contact(liar.address(), null)));
+    join(cooperative, "reader");
+  }
+
   @AfterEach
   void stop() {
     daemons.forEach(Daemon::close);
@@ -46,39 +65,29 @@ class ConvictedResultTest {
   @Test
   @Timeout(240)
   void noneGivesItsResultUnlessThatIsAccepted() throws Exception {
-    Cooperative cooperative =
-        Cooperative.create(
-            folder.resolve("cooperative"),
-            "Test",
-            it -> it.setLyingKeepers(0).setCrashedKeepers(0));
-    Daemon liar =
-        Daemon.start(
-            join(cooperative, "liar").folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1));
-    daemons.add(liar);
-    cooperative.setContacts(List.of(new Contact(liar.address(), null)));
-    join(cooperative, "reader");
-    String id =
-        ask("submit", example("Fib"), "--collusion=0", "--json", "--", 10)
-            .expect(Exit.OK)
-            .text("id");
+    String id = submit().expect(Exit.OK).text("id");
     // The sweep is saved, and then breaks off since it cannot write.
     Path values = Files.createSymbolicLink(folder.resolve("values.csv"), folder.resolve("no/such"));
     Files.writeString(folder.resolve("table.csv"), "n\n10\n");
     assertThat(sweep("--name=sweep").err()).contains("Saved as");
     ask("result", "sweep", "--wait").expect(Exit.OK);
     sweepInto("whole.csv", "--name=whole").expect(Exit.OK);
-    convict(liar, cooperative);
+    convict();
 
     assertThat(ask("result", id).expect(Exit.CONVICTED).out()).isEmpty();
     assertThat(ask("result", id, "--json").expect(Exit.CONVICTED).json().has("value")).isFalse();
     assertThat(ask("result", "sweep", "--partial").expect(Exit.CONVICTED).out()).isEmpty();
     assertThat(ask("submit", "--retry", id).expect(Exit.CONVICTED).out()).isEmpty();
     assertThat(ask("status", id).expect(Exit.CONVICTED).err()).contains("liar alone");
+    assertThat(ask("status", id).out()).containsPattern("Value +withheld");
+    assertThat(ask("cancel", id, "--json").expect(Exit.OK).json().has("value")).isFalse();
     assertThat(ask("result", id, ACCEPT).expect(Exit.OK).out().strip()).isEqualTo("55");
 
     Path export = folder.resolve("export");
     ask("result", id, "--export", export, "--output", folder.resolve("out")).expect(Exit.CONVICTED);
     assertThat(folder.resolve("out")).doesNotExist();
+    assertThat(export).doesNotExist();
+    ask("result", id, "--export", export, ACCEPT).expect(Exit.OK);
     assertThat(ask("verify", export, "--json").expect(Exit.CONVICTED).text("valid"))
         .isEqualTo("false");
     ask("verify", export, ACCEPT).expect(Exit.OK);
@@ -92,6 +101,42 @@ class ConvictedResultTest {
     Files.writeString(folder.resolve("table.csv"), "n\n10\nx\n");
     assertThat(sweepInto("whole.csv", "--name=whole").expect(Exit.USAGE).err())
         .contains("All rows run again");
+  }
+
+  @Test
+  @Timeout(240)
+  void theDoubtPassesToStagesAndToRowsThatAreUsedAgain() throws Exception {
+    String first = submit().expect(Exit.OK).text("id");
+    Files.writeString(folder.resolve("table.csv"), "n\n10\n");
+    sweep("--name=first").expect(Exit.OK);
+    liar.execute(peer -> peer.work().setSlots(0));
+    for (String name : List.of("second", "third")) {
+      daemons.add(
+          Daemon.start(
+              join(cooperative, name).folder(), DaemonOptions.dedicated(WebServer.LOOPBACK, 1)));
+    }
+    String apart = submit().expect(Exit.OK).text("id");
+    String stage = submit("--input-result", "r=" + first).expect(Exit.OK).text("id");
+    String last = submit("--input-result", "r=" + stage).expect(Exit.OK).text("id");
+    Files.writeString(folder.resolve("table.csv"), "n\n10\n11\n");
+    assertThat(sweep("--name=again").expect(Exit.OK).err()).contains("keep their values");
+    convict();
+
+    ask("result", apart).expect(Exit.OK);
+    for (String doubted : List.of(stage, last, "again")) {
+      assertThat(ask("result", doubted).expect(Exit.CONVICTED).err()).contains("liar alone");
+    }
+    Path export = folder.resolve("export");
+    ask("result", last, "--export", export, ACCEPT).expect(Exit.OK);
+    ask("verify", export).expect(Exit.CONVICTED);
+    assertThat(sweep("--name=anew").expect(Exit.OK).err()).contains("All rows run again");
+  }
+
+  private Shell submit(Object... options) {
+    List<Object> all = new ArrayList<>(List.of(example("Fib"), "--collusion=0", "--json"));
+    all.addAll(List.of(options));
+    all.addAll(List.of("--", 10));
+    return ask("submit", all.toArray());
   }
 
   private Shell sweep(String option) {
@@ -121,7 +166,7 @@ class ConvictedResultTest {
     return cooperative.invite(name, "main", true, expires).join(folder.resolve(name));
   }
 
-  private void convict(Daemon liar, Cooperative cooperative) throws Exception {
+  private void convict() throws Exception {
     long nowMs = System.currentTimeMillis();
     Basis basis =
         Basis.newBuilder()
@@ -138,11 +183,13 @@ class ConvictedResultTest {
     Hash mask = Facts.mask(LIE, liar.profile().identity().peer());
     Vote lie = vote(liar.profile(), basis, LIE);
     liar.execute(peer -> peer.work().lies().expose(basis, TASK, TRUTH, panel, mask, lie));
-    assertThat(
-            Patience.await(
-                Duration.ofMinutes(1),
-                () -> liar.call(peer -> !peer.work().lies().convictions().isEmpty())))
-        .isTrue();
+    for (Daemon daemon : daemons) {
+      assertThat(
+              Patience.await(
+                  Duration.ofMinutes(1),
+                  () -> daemon.call(peer -> !peer.work().lies().convictions().isEmpty())))
+          .isTrue();
+    }
   }
 
   private static Vote vote(Profile voter, Basis basis, Hash answer) {

@@ -1,7 +1,5 @@
 package quarry.cli.job;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quarry.cli.Exit;
 import quarry.cli.Output;
@@ -17,30 +15,22 @@ public final class ConvictedOption {
       description = "Give a result even if it may rest on members who were convicted of a lie.")
   private boolean accepts;
 
-  boolean withholds(JobStatus status) {
-    return !accepts && !status.convicted().isEmpty();
+  JobStatus applyTo(JobStatus status) {
+    return accepts ? status.accepting() : status;
   }
 
-  void warn(JobStatus status, Output output) {
+  static void warn(JobStatus status, Output output) {
     if (!status.convicted().isEmpty()) {
       output.note(
           "Warning: %s (see `quarry lies`). Submit the job again before you rely on it%s."
               .formatted(
                   JobJson.doubtAbout(status),
-                  accepts ? "" : ", or take this result with --accept-convicted"));
+                  status.isAccepted() ? "" : ", or take this result with --accept-convicted"));
     }
   }
 
-  /** The object for scripts, less any value that is withheld. */
-  Map<String, @Nullable Object> shown(JobStatus status, Map<String, @Nullable Object> object) {
-    if (withholds(status)) {
-      JobJson.outcomeIn(object).remove("value");
-    }
-    return object;
-  }
-
-  int exitStatus(JobStatus status) {
+  static int exitStatus(JobStatus status) {
     int plain = Results.exitStatus(status.chain());
-    return plain == Exit.OK && withholds(status) ? Exit.CONVICTED : plain;
+    return plain == Exit.OK && status.isWithheld() ? Exit.CONVICTED : plain;
   }
 }

@@ -9,11 +9,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Output;
 import quarry.cli.UserFolders;
 import quarry.core.client.JobStatus;
+import quarry.core.job.SourceJobs;
 import quarry.model.Attempts;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -35,6 +38,9 @@ final class EarlierRows implements Sweep.Memory {
   private static final int MAX_ROWS = 1_000_000;
   private static final long MAX_VALUES_BYTES = 256 << 20;
 
+  /** A sweep names so many before it, so that a client need not find them one after another. */
+  private static final int MAX_SOURCES = 16;
+
   private final JarCache cache = new JarCache(UserFolders.cache(), ".rows");
   private final Hash name;
   private final Hash inputs;
@@ -49,6 +55,7 @@ final class EarlierRows implements Sweep.Memory {
   private @Nullable Hash unread;
 
   private int found;
+  private List<Hash> sources = List.of();
 
   EarlierRows(Path outputFile, Hash inputs, int collusion, GridClient client, Output output) {
     String path = outputFile.toAbsolutePath().normalize().toString();
@@ -96,6 +103,11 @@ final class EarlierRows implements Sweep.Memory {
     }
   }
 
+  /** The sweeps from which the rows that keep their values may stem. */
+  List<Hash> sources() {
+    return found > 0 ? sources : List.of();
+  }
+
   /** That job has ended with the values of the rows that were asked for. */
   void remember(Hash job) {
     rows.writeBytes(job.toArray());
@@ -107,6 +119,8 @@ final class EarlierRows implements Sweep.Memory {
       JobStatus status = GridException.Convicted.requireNone(client.status(job));
       if (status.hasValue() && status.chain().job().collusion() >= collusion) {
         read(client.partial(status, 0, MAX_ROWS));
+        List<Hash> earlier = SourceJobs.of(status.chain().job().body());
+        sources = Stream.concat(Stream.of(job), earlier.stream()).limit(MAX_SOURCES).toList();
       }
     } catch (GridException | UncheckedIOException e) {
       values.clear();

@@ -16,9 +16,7 @@ final class PartialResults {
   /**
    * For people, each part is a line with its index, a tab and its value. Returns the exit status.
    */
-  static int show(
-      PartialResult result, @Nullable Path file, ConvictedOption convicted, Output output)
-      throws IOException {
+  static int show(PartialResult result, @Nullable Path file, Output output) throws IOException {
     Chain chain = result.status().chain();
     Map<String, @Nullable Object> object = result.json();
     if (file != null) {
@@ -47,7 +45,7 @@ final class PartialResults {
         "The job's state: "
             + object.get("state")
             + (object.containsKey("error") ? ", with " + object.get("error") : ""));
-    convicted.warn(result.status(), output);
+    ConvictedOption.warn(result.status(), output);
     Results.warnIfNotFinal(result.status(), output);
     return Results.exitStatus(chain);
   }

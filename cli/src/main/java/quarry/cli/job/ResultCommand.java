@@ -79,20 +79,20 @@ public final class ResultCommand implements Callable<Integer> {
     try (GridClient client = grid.connect(output)) {
       JobStatus status = ask(client);
       Chain chain = status.chain();
-      if (exportFile != null && chain.hasEnded()) {
+      if (exportFile != null && status.isWithheld()) {
+        output.note("Nothing is exported without --accept-convicted.");
+      } else if (exportFile != null && chain.hasEnded()) {
         ExportedResult.write(
             client.whole(chain), status.convicted(), grid.profile(output).charter(), exportFile);
       } else if (exportFile != null) {
         output.note("Nothing is exported, since the job has not ended.");
       }
       PartialResult parts =
-          partial && !convicted.withholds(status)
-              ? client.partial(status, 0, Integer.MAX_VALUE)
-              : null;
+          partial && !status.isWithheld() ? client.partial(status, 0, Integer.MAX_VALUE) : null;
       if (parts != null && (parts.total() != null || !status.hasValue())) {
-        return PartialResults.show(parts, valueFile, convicted, output);
+        return PartialResults.show(parts, valueFile, output);
       }
-      if (valueFile == null || !status.hasValue() || convicted.withholds(status)) {
+      if (valueFile == null || !status.hasValue() || status.isWithheld()) {
         return Results.show(status, client, grid.profile(output), convicted, output);
       }
       Map<String, @Nullable Object> object = JobJson.result(status);
@@ -101,7 +101,7 @@ public final class ResultCommand implements Callable<Integer> {
       Json.write(JobJson.outcomeIn(object).remove("value"), file);
       JobJson.outcomeIn(object).put("file", file.toString());
       output.note(Results.assurance(chain));
-      convicted.warn(status, output);
+      ConvictedOption.warn(status, output);
       if (chain.hasEnded()) {
         output.answer(object, "The value is in " + file);
       } else {
@@ -118,15 +118,16 @@ public final class ResultCommand implements Callable<Integer> {
       if (waits || waitsForEnd || timeout != null) {
         throw Problem.usage("--voided does not wait");
       }
-      JobStatus status = client.withValue(client.statusOrVoided(job.resolve(client)));
+      JobStatus status =
+          client.withValue(convicted.applyTo(client.statusOrVoided(job.resolve(client))));
       if (status.notFinal() != null) {
         output.note(
             "If `quarry result` does not give this outcome without --voided, it may be false.");
       }
       return status;
     } else if (!waits && !waitsForEnd && timeout == null) {
-      JobStatus status = client.status(job.resolve(client));
-      Outcome outcome = status.outcomeFinalOrNot();
+      JobStatus status = convicted.applyTo(client.status(job.resolve(client)));
+      Outcome outcome = status.isWithheld() ? null : status.outcomeFinalOrNot();
       boolean comesInParts =
           partial && outcome != null && TopJoins.isMarked(Rope.parse(outcome.getValue()));
       return comesInParts ? status : client.withValue(status);
@@ -134,7 +135,9 @@ public final class ResultCommand implements Callable<Integer> {
     Duration limit = Objects.requireNonNullElse(timeout, Follower.FOR_EVER);
     Follower follower = new Follower(client, output);
     Hash id = follower.find(job, limit);
-    return waitsForEnd ? follower.followToItsEnd(id, limit) : follower.follow(id, limit, _ -> {});
+    JobStatus status =
+        waitsForEnd ? follower.followToItsEnd(id, limit) : follower.follow(id, limit, _ -> {});
+    return client.withValue(convicted.applyTo(status));
   }
 
   /** Before the wait, which may take a day. */

@@ -28,18 +28,15 @@ public final class Results {
 
   /** Returns the exit status. */
   public static int show(
-      JobStatus status,
-      GridClient client,
-      Profile profile,
-      ConvictedOption convicted,
-      Output output)
-      throws InterruptedException {
-    if (status.hasValue() && convicted.withholds(status)) {
-      convicted.warn(status, output);
-      output.answerScripts(convicted.shown(status, JobJson.result(status)));
-      return convicted.exitStatus(status);
+      JobStatus found, GridClient client, Profile profile, ConvictedOption convicted, Output output)
+      throws IOException, InterruptedException {
+    JobStatus status = client.withValue(convicted.applyTo(found));
+    if (status.hasValue() && status.isWithheld()) {
+      ConvictedOption.warn(status, output);
+      output.answerScripts(JobJson.result(status));
+      return ConvictedOption.exitStatus(status);
     } else if (status.notFinal() != null) {
-      convicted.warn(status, output);
+      ConvictedOption.warn(status, output);
       return showNotFinal(status, status.notFinal().outcome(), output);
     }
     Chain chain = status.chain();
@@ -54,7 +51,7 @@ public final class Results {
     } else {
       output.note(assurance(chain));
     }
-    convicted.warn(status, output);
+    ConvictedOption.warn(status, output);
     if (outcome != null && outcome.hasValue()) {
       output.answerValue(JobJson.result(status));
     } else {

@@ -3,6 +3,7 @@ package quarry.cli.job;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,6 +19,7 @@ import quarry.peer.client.JobTimes;
 import quarry.peer.client.Json;
 import quarry.runtime.codec.PlainValues;
 import quarry.wire.JobCard;
+import quarry.wire.JobListing;
 import quarry.wire.Outcome;
 import quarry.wire.Submission;
 
@@ -35,15 +37,15 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (GridClient client = grid.connect(output)) {
-      JobStatus status = client.statusForProfile(job.resolve(client));
+      JobStatus status = convicted.applyTo(client.statusForProfile(job.resolve(client)));
       if (output.isJson()) {
-        output.answerScripts(convicted.shown(status, JobJson.status(client.withValue(status))));
+        output.answerScripts(JobJson.status(client.withValue(status)));
       } else {
         output.answer(
             "", describe(isShown(status.valueBytes()) ? client.withValue(status) : status));
       }
-      convicted.warn(status, output);
-      return convicted.exitStatus(status);
+      ConvictedOption.warn(status, output);
+      return ConvictedOption.exitStatus(status);
     }
   }
 
@@ -53,12 +55,12 @@ public final class StatusCommand implements Callable<Integer> {
 
   static Table describe(JobStatus status) {
     Chain chain = status.chain();
-    Table table = describe(chain);
+    Table table = describeEnd(status);
     if (status.stopReason().isPresent()) {
       table.row("", "It was " + JobJson.cancelled(status) + ".");
     }
     if (status.notFinal() != null) {
-      table.row("Not final", text(status.notFinal().outcome(), status.valueBytes()));
+      table.row("Not final", text(status));
       table.row("", Results.assurance(chain)).row("", Results.NOT_FINAL);
     }
     Duration elapsed = JobTimes.of(status).elapsed();
@@ -74,7 +76,8 @@ public final class StatusCommand implements Callable<Integer> {
     return table;
   }
 
-  static Table describe(Chain chain) {
+  static Table describeEnd(JobStatus status) {
+    Chain chain = status.chain();
     JobCard.Body card = chain.record().getCard().getBody();
     Table table = new Table().row("Job", card.getTitle()).row("ID", chain.id().hex());
     if (!card.getName().isEmpty()) {
@@ -92,15 +95,19 @@ public final class StatusCommand implements Callable<Integer> {
       table.row("Memory", Integer.toUnsignedString(job.getMemoryMib()) + " MiB for a task");
     }
     table.row("State", JobJson.state(chain.state()));
-    Outcome outcome = chain.outcome();
-    if (outcome == null) {
+    if (!chain.hasEnded() || chain.state() == JobListing.State.CANCELLED) {
       return table;
     }
-    table.row(outcome.hasFailure() ? "Error" : "Value", text(outcome, chain.valueBytes()));
+    table.row(status.hasValue() ? "Value" : "Error", text(status));
     return chain.hasRunToItsEnd() ? table.row("", Results.assurance(chain)) : table;
   }
 
-  private static String text(Outcome outcome, int valueBytes) {
+  private static String text(JobStatus status) {
+    if (status.hasValue() && status.isWithheld()) {
+      return "withheld";
+    }
+    Outcome outcome = Objects.requireNonNull(status.outcomeFinalOrNot());
+    int valueBytes = status.valueBytes();
     if (outcome.hasFailure()) {
       return JobJson.headline(outcome.getFailure());
     } else if (!isShown(valueBytes)) {

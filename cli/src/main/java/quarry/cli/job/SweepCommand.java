@@ -103,7 +103,7 @@ public final class SweepCommand implements Callable<Integer> {
       earlier.tell();
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
-        Hash id = save(options.draft(job, client), folder, client);
+        Hash id = save(options.draft(job, client).withSources(earlier.sources()), folder, client);
         output.note("Saved as " + id.hex());
         return follow(
             id, new Failures.Code(job.jar(), job.inputs()), table, folder, earlier, client);
@@ -252,11 +252,17 @@ public final class SweepCommand implements Callable<Integer> {
     Written written;
     try (SweepOutput rows = new SweepOutput(file, table)) {
       Follower follower = new Follower(client, output);
-      JobStatus end = follower.await(id, AGAIN, status -> addRows(status, rows, follower, client));
+      JobStatus end =
+          convicted.applyTo(
+              follower.await(id, AGAIN, status -> addRows(status, rows, follower, client)));
+      if (end.isWithheld()) {
+        folder.forget();
+        return withhold(end, file);
+      }
       written = finish(rows, file, end, client);
     }
     JobStatus end = written.rest().status();
-    boolean isWhole = end.hasValue() && !convicted.withholds(end);
+    boolean isWhole = end.hasValue();
     if (isWhole && written.early() > 0 && WholeFiles.isReplaceable(file)) {
       // A part that was read early may have been done again since, after a lie was proven.
       file = folder.rows;
@@ -281,6 +287,13 @@ public final class SweepCommand implements Callable<Integer> {
       earlier.remember(id);
     }
     return status;
+  }
+
+  private int withhold(JobStatus end, Path file) {
+    ConvictedOption.warn(end, output);
+    output.note("Any rows in " + file + " were written before that was known.");
+    output.answerScripts(JobJson.result(end));
+    return Exit.CONVICTED;
   }
 
   private static Written finish(SweepOutput rows, Path file, JobStatus end, GridClient client)
@@ -331,7 +344,7 @@ public final class SweepCommand implements Callable<Integer> {
                   + AGAIN);
     }
     output.note(Results.assurance(end.chain()));
-    convicted.warn(end, output);
+    ConvictedOption.warn(end, output);
     Results.warnIfNotFinal(end, output);
     object.put("rows", written.rows());
     object.put("errors", written.errors());
@@ -340,7 +353,7 @@ public final class SweepCommand implements Callable<Integer> {
         object,
         "Rows in %s: %,d with a value, %,d with an error"
             .formatted(file, written.rows() - written.errors(), written.errors()));
-    int status = convicted.exitStatus(end);
+    int status = Results.exitStatus(end.chain());
     return status == Exit.OK && written.errors() > 0 ? Exit.FAILED : status;
   }
 }

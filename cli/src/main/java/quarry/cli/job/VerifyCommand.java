@@ -14,6 +14,7 @@ import quarry.cli.Exit;
 import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.ProfileOption;
+import quarry.core.client.JobStatus;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -55,18 +56,19 @@ public final class VerifyCommand implements Callable<Integer> {
           "it is from another cooperative; to trust that, pass --root-key " + signedUnder);
     }
     noteIfCertifiedByKeys(result.chain());
-    convicted.warn(result.status(), output);
-    if (convicted.withholds(result.status())) {
+    JobStatus status = convicted.applyTo(result.status());
+    ConvictedOption.warn(status, output);
+    if (status.isWithheld()) {
       throw new Problem(Exit.CONVICTED, file + " is signed, but may rest on convicted members")
           .with("valid", false)
-          .with("convicted", result.status().convictedNames());
+          .with("convicted", status.convictedNames());
     }
-    Map<String, @Nullable Object> object = JobJson.result(result.status());
+    Map<String, @Nullable Object> object = JobJson.result(status);
     object.put("valid", true);
     object.put("root_key", signedUnder);
     output.answer(
         object,
-        StatusCommand.describe(result.chain())
+        StatusCommand.describeEnd(status)
             .row("Cooperative", result.charter().getName())
             .row("Root key", signedUnder)
             .row("Signatures", "valid"));

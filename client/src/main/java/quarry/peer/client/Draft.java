@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.AwaitedJobs;
+import quarry.core.job.SourceJobs;
 import quarry.model.Hash;
 import quarry.model.inputs.InputData;
 import quarry.runtime.job.PreparedJob;
@@ -36,7 +37,9 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
             .setWorkTotal(job.workTotal());
     if (job.inputs().tree().hasRoot()) {
       body.setInputTree(job.inputs().tree())
-          .setAdditions(AwaitedJobs.encode(job.inputs().local().getAwaitedJobsList()));
+          .setAdditions(
+              AwaitedJobs.encode(job.inputs().local().getAwaitedJobsList())
+                  .concat(SourceJobs.encode(job.inputs().local().getEndedJobsList())));
     }
     return new Draft(body.build(), chunks, job.inputs());
   }
@@ -59,6 +62,13 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
   /** Has the job go only to peers that can give one task this much heap. */
   public Draft withMemoryMib(int mebibytes) {
     return new Draft(body.toBuilder().setMemoryMib(mebibytes).build(), chunks, inputs);
+  }
+
+  /** Says that values of these ended jobs are built into this one. */
+  public Draft withSources(List<Hash> jobs) {
+    ByteString more = SourceJobs.encode(jobs.stream().map(Hash::bytes).toList());
+    return new Draft(
+        body.toBuilder().setAdditions(body.getAdditions().concat(more)).build(), chunks, inputs);
   }
 
   public Draft withName(String name) {

@@ -25,6 +25,7 @@ import quarry.core.facts.Conviction;
 import quarry.core.facts.FactSources;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Trust;
+import quarry.core.job.SourceJobs;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -88,7 +89,7 @@ public record ExportedResult(Chain chain, Charter.Body charter, List<Conviction>
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
     object.put("format", convicted.isEmpty() ? FORMATS.getLast() : FORMAT_WITH_CONVICTIONS);
     object.put("job", chain.job().body().getTitle());
-    object.putAll(JobJson.result(statusOf(chain, convicted)));
+    object.putAll(JobJson.result(statusOf(chain, convicted).accepting()));
     object.put("cooperative", charter.getBody().getName());
     object.put("root_key", Hash.from(charter.getBody().getRootKey()).hex());
     object.put("charter", Base64.getEncoder().encodeToString(charter.toByteArray()));
@@ -150,6 +151,7 @@ public record ExportedResult(Chain chain, Charter.Body charter, List<Conviction>
               .toList();
       Malformed.unless(
           convicted.isEmpty()
+              || !SourceJobs.of(chain.job().body()).isEmpty()
               || FactSources.restOn(
                   chain.job(), chain.record().getEnd().getMotion().getOutcome(), convicted),
           "it names liars that its result does not rest on");
@@ -168,7 +170,7 @@ public record ExportedResult(Chain chain, Charter.Body charter, List<Conviction>
                       && (key.equals(PAYLOADS) || JsonMatch.matches(in, signed.get(key))),
                   "its text differs from what was signed"));
       Malformed.unless(missing.isEmpty(), "its text lacks " + String.join(" and ", missing));
-      return new ExportedResult(chain, body, convicted);
+      return new ExportedResult(statusOf(chain, convicted).chain(), body, convicted);
     } catch (JacksonException | InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new Malformed("it is damaged, or is not an exported result");
     }

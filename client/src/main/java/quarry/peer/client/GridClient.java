@@ -269,7 +269,7 @@ public final class GridClient implements AutoCloseable {
 
   private Rope valueOnGrid(JobStatus status) throws GridException.Refused {
     Chain chain = status.chain();
-    if (!status.convicted().isEmpty()) {
+    if (status.isWithheld()) {
       throw new GridException.Refused(JobJson.doubtAbout(status) + "; submit that job again");
     }
     Resumption.require(
@@ -284,7 +284,8 @@ public final class GridClient implements AutoCloseable {
 
   private Outcome endOf(Hash id) {
     try {
-      Chain chain = withValue(status(id)).chain();
+      // A job that is run again here must get the input that it had on the grid.
+      Chain chain = withValue(status(id).accepting()).chain();
       return chain.hasEnded() ? chain.asInput() : InputData.notAtHand(id);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -333,8 +334,8 @@ public final class GridClient implements AutoCloseable {
   /**
    * Returns when the job ends, or after the wait with where it stands. A value comes whole.
    *
-   * @throws GridException.Convicted if it may rest on convicted members. {@link #withValue} gives
-   *     it even then
+   * @throws GridException.Convicted if it may rest on convicted members. {@code
+   *     withValue(status(id).accepting())} gives it even then
    */
   public JobStatus result(Hash id, Duration wait) throws IOException {
     return withValue(GridException.Convicted.requireNone(status(id, wait)));
@@ -371,25 +372,29 @@ public final class GridClient implements AutoCloseable {
     return answer(done -> client.statusOrVoided(id, done));
   }
 
-  /** Fetches the job's value, final or not, if it has one that is not at hand. */
+  /** Fetches the job's value, final or not, if it has one that is not at hand or withheld. */
   public JobStatus withValue(JobStatus status) throws IOException {
+    if (status.isWithheld()) {
+      return status;
+    }
     NotFinal notFinal = status.notFinal();
     if (notFinal != null && status.hasValue() && !notFinal.isWhole()) {
       return status.withNotFinal(
           notFinal.withContents(contents(status.chain().id(), notFinal.payloads())));
     }
     return status.chain().state() == JobListing.State.DONE
-        ? new JobStatus(whole(status.chain()), status.progress(), 0, 0, 0, status.convicted())
+        ? status.withChain(whole(status.chain()))
         : status;
   }
 
   /** The certified values of the finished parts of a job's top join, whatever the job's state. */
   public PartialResult partial(Hash id) throws IOException {
-    return partial(GridException.Convicted.requireNone(status(id)), 0, Integer.MAX_VALUE);
+    return partial(status(id), 0, Integer.MAX_VALUE);
   }
 
   /** The same, with only the parts from index {@code from} up to {@code to}. */
   public PartialResult partial(JobStatus status, int from, int to) throws IOException {
+    GridException.Convicted.requireNone(status);
     FinishedParts parts = answer(done -> client.finishedParts(status, from, to, done));
     Hash id = status.chain().id();
     Set<Payload> kept = Set.copyOf(status.payloads());

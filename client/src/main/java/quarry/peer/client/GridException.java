@@ -41,9 +41,9 @@ public abstract sealed class GridException extends IOException {
       members = status.convictedNames();
     }
 
-    /** Returns the status, unless its outcome is in that doubt. */
+    /** Returns the status, unless its outcome is withheld. */
     public static JobStatus requireNone(JobStatus status) throws Convicted {
-      if (!status.convicted().isEmpty()) {
+      if (status.isWithheld()) {
         throw new Convicted(status);
       }
       return status;

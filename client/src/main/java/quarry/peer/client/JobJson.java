@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.core.client.JobStatus;
+import quarry.core.job.SourceJobs;
 import quarry.core.keepers.record.Chain;
 import quarry.model.Hash;
 import quarry.runtime.codec.PlainValues;
@@ -46,7 +47,7 @@ public final class JobJson {
 
   private static Map<String, @Nullable Object> withValueAtHand(
       JobStatus status, Function<Decoder, Map<String, @Nullable Object>> describe) {
-    if (status.isWhole() || !status.hasValue()) {
+    if (status.isWhole() || !status.hasValue() || status.isWithheld()) {
       return describe.apply(PlainValues::decode);
     }
     Map<String, @Nullable Object> object = describe.apply(_ -> null);
@@ -63,21 +64,6 @@ public final class JobJson {
         : object;
   }
 
-  private static Map<String, @Nullable Object> result(Chain chain, Decoder decoder) {
-    Map<String, @Nullable Object> object = new LinkedHashMap<>();
-    object.put("id", chain.id().hex());
-    object.put("state", state(chain.state()));
-    Outcome outcome = chain.outcome();
-    if (outcome != null) {
-      object.putAll(outcome(outcome, decoder));
-    }
-    if (chain.hasRunToItsEnd()) {
-      object.put("assurance", assurance(chain));
-    }
-    object.put("collusion", chain.job().collusion());
-    return object;
-  }
-
   static String assurance(Chain chain) {
     return chain.job().collusion() == 0 ? "audited" : "certified";
   }
@@ -92,21 +78,38 @@ public final class JobJson {
 
   /** For a status that names convicted members. */
   public static String doubtAbout(JobStatus status) {
-    return "a part of the result of %s may rest on the word of %s alone, since convicted of a wrong answer"
-        .formatted(status.chain().id(), String.join(" and ", status.convictedNames()));
+    return "a part of the result of %s%s may rest on the word of %s alone, since convicted of a wrong answer"
+        .formatted(
+            status.chain().id(),
+            SourceJobs.of(status.chain().job().body()).isEmpty()
+                ? ""
+                : ", or of one that went into it,",
+            String.join(" and ", status.convictedNames()));
   }
 
-  /** The result, and the members on whose word alone it may rest and who were convicted since. */
+  /**
+   * The result, and the members on whose word alone it may rest and who were convicted since. A
+   * value that is withheld is left out.
+   */
   public static Map<String, @Nullable Object> result(JobStatus status) {
     return withValueAtHand(status, decoder -> result(status, decoder));
   }
 
   public static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
-    Map<String, @Nullable Object> object = result(status.chain(), decoder);
+    Chain chain = status.chain();
+    Outcome outcome = status.hasValue() && status.isWithheld() ? null : status.outcomeFinalOrNot();
+    Map<String, @Nullable Object> ending =
+        outcome == null ? new LinkedHashMap<>() : outcome(outcome, decoder);
+    if (chain.hasRunToItsEnd() || status.notFinal() != null) {
+      ending.put("assurance", assurance(chain));
+    }
+    Map<String, @Nullable Object> object = new LinkedHashMap<>();
+    object.put("id", chain.id().hex());
+    object.put("state", state(chain.state()));
+    object.putAll(status.notFinal() == null ? ending : Map.of());
+    object.put("collusion", chain.job().collusion());
     if (status.notFinal() != null) {
-      Map<String, @Nullable Object> notFinal = outcome(status.notFinal().outcome(), decoder);
-      notFinal.put("assurance", assurance(status.chain()));
-      object.put(NOT_FINAL, notFinal);
+      object.put(NOT_FINAL, ending);
     }
     status
         .stopReason()

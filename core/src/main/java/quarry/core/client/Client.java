@@ -13,6 +13,7 @@ import quarry.core.identity.Signer;
 import quarry.core.identity.Trust;
 import quarry.core.job.Electorate;
 import quarry.core.job.Job;
+import quarry.core.job.SourceJobs;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.Committee;
 import quarry.core.keepers.record.ListParts;
@@ -54,6 +55,9 @@ public final class Client {
   private static final long SHORTEST_SAVE_MS = 3_000;
   private static final long STARTING_ALLOWANCE_MS = 1_000;
   private static final long LONGEST_WAIT_MS = Long.MAX_VALUE / 4;
+
+  /** For the jobs whose values have gone into one, however long that one took to find. */
+  private static final long LEAST_SOURCES_MS = 1_000;
 
   private final Signer signer;
   private final Trust trust;
@@ -602,7 +606,28 @@ public final class Client {
 
   private void askGrid(
       ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done) {
-    new JobPoller(gatewayRotation, trust, request, waitMs, done).start(limitMs);
+    long untilMs = clock.nowMs() + waitMs + limitMs;
+    Consumer<Answer<JobStatus>> inherit =
+        answer -> answer.then(done, status -> addInheritedDoubt(status, untilMs, done));
+    new JobPoller(gatewayRotation, trust, request, waitMs, inherit).start(limitMs);
+  }
+
+  private void addInheritedDoubt(JobStatus status, long untilMs, Consumer<Answer<JobStatus>> done) {
+    Job job = status.chain().job();
+    if (!(status.chain().hasRunToItsEnd() || status.notFinal() != null)
+        || !status.convicted().isEmpty()
+        || SourceJobs.of(job.body()).isEmpty()) {
+      done.accept(new Answer.Got<>(status));
+      return;
+    }
+    long limitMs = Math.clamp(untilMs - clock.nowMs(), LEAST_SOURCES_MS, GatewayRetry.LIMIT_MS);
+    new InheritedDoubt(
+            (source, told) -> {
+              var find = ClientRequest.Find.newBuilder().setJobId(source.bytes()).build();
+              new JobPoller(gatewayRotation, trust, find, 0, told).start(limitMs);
+            },
+            convicted -> done.accept(new Answer.Got<>(status.withConvicted(convicted))))
+        .start(job, clock, limitMs);
   }
 
   private static String mistyped(String id) {

@@ -125,7 +125,8 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
             List.of(),
             found.hasUndecided() && !request.hasCancellation()
                 ? NotFinal.verify(chain.job(), found.getUndecided(), trust.signatures())
-                : null);
+                : null,
+            false);
     rotation.prefer(gateway + 1);
     long nowMs = clock.nowMs();
     if (nowMs >= untilMs && !onlyEnd) {

@@ -20,9 +20,10 @@ import quarry.wire.Progress;
  * @param keepersCatchingUp those of them that cannot vote yet
  * @param keepersDelayed others, which seem alive behind a link that is full
  * @param convicted verified proofs against members who may be the only voters on a part of its
- *     result
+ *     result, or of one that has gone into it
  * @param notFinal verified; null unless the job has not ended, and its keepers have been unable to
  *     decide on its certified outcome for half a minute or more
+ * @param isAccepted whether the user takes the result in spite of those proofs
  */
 public record JobStatus(
     Chain chain,
@@ -31,7 +32,13 @@ public record JobStatus(
     int keepersCatchingUp,
     int keepersDelayed,
     List<Conviction> convicted,
-    @Nullable NotFinal notFinal) {
+    @Nullable NotFinal notFinal,
+    boolean isAccepted) {
+  /** Every way to a value goes through a status, so code that forgets to ask fails. */
+  public JobStatus {
+    chain = convicted.isEmpty() ? chain : chain.withheld(!isAccepted);
+  }
+
   public JobStatus(Chain chain, Progress progress, int keepersAnswering) {
     this(chain, progress, keepersAnswering, 0, 0, List.of());
   }
@@ -43,12 +50,57 @@ public record JobStatus(
       int keepersCatchingUp,
       int keepersDelayed,
       List<Conviction> convicted) {
-    this(chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, null);
+    this(
+        chain,
+        progress,
+        keepersAnswering,
+        keepersCatchingUp,
+        keepersDelayed,
+        convicted,
+        null,
+        false);
   }
 
   public JobStatus withNotFinal(@Nullable NotFinal outcome) {
     return new JobStatus(
-        chain, progress, keepersAnswering, keepersCatchingUp, keepersDelayed, convicted, outcome);
+        chain,
+        progress,
+        keepersAnswering,
+        keepersCatchingUp,
+        keepersDelayed,
+        convicted,
+        outcome,
+        isAccepted);
+  }
+
+  public JobStatus withChain(Chain whole) {
+    return with(whole, convicted, isAccepted);
+  }
+
+  JobStatus withConvicted(List<Conviction> proofs) {
+    return with(chain, proofs, isAccepted);
+  }
+
+  /** The same, with a value that is given even if it may rest on convicted members. */
+  public JobStatus accepting() {
+    return with(chain, convicted, true);
+  }
+
+  private JobStatus with(Chain record, List<Conviction> proofs, boolean accepts) {
+    return new JobStatus(
+        record,
+        progress,
+        keepersAnswering,
+        keepersCatchingUp,
+        keepersDelayed,
+        proofs,
+        notFinal,
+        accepts);
+  }
+
+  /** Whether no client may show its value, or any part of it. */
+  public boolean isWithheld() {
+    return !convicted.isEmpty() && !isAccepted;
   }
 
   /** The outcome of the job's end, or else the one that is not final; null if there is neither. */
@@ -100,7 +152,7 @@ public record JobStatus(
    * What a search that is running, or was cancelled, has found. It is unchecked, and may be empty.
    */
   public String bestSoFar() {
-    return chain.outcome() == null && notFinal == null
+    return !hasValue() && chain.state() != JobListing.State.FAILED && notFinal == null
         ? GatewayRetry.plain(progress.getBest().getText())
         : "";
   }

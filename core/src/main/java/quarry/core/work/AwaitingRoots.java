@@ -19,7 +19,8 @@ import quarry.wire.Progress;
 
 /**
  * Holds a root back until the {@linkplain AwaitedJobs jobs that it reads} have ended. Nothing is
- * stored: a keeper that restarts, or an heir, asks again.
+ * stored: a keeper that restarts, or an heir, asks again. An end never changes, so all find the
+ * same. A doubt about one holds no job back, and clients pass it on to that job's result.
  */
 public final class AwaitingRoots implements Roots {
   /** Waiting jobs take turns to ask, so their number does not add to a keeper's load. */
@@ -90,7 +91,7 @@ public final class AwaitingRoots implements Roots {
   }
 
   private static boolean isUsable(ClientReply reply) {
-    return reply.getFound().getRecord().hasEnd() && reply.getFound().getConvictedCount() == 0;
+    return reply.getFound().getRecord().hasEnd();
   }
 
   private void answered(Waiting waiting, ClientReply reply) {
@@ -110,12 +111,7 @@ public final class AwaitingRoots implements Roots {
   }
 
   private static String troubleIn(ClientReply reply) {
-    if (!reply.hasFound()) {
-      return ", which no peer in reach holds";
-    }
-    return reply.getFound().getConvictedCount() > 0
-        ? ", which may rest on convicted members. Cancel this job, and submit both again"
-        : "";
+    return reply.hasFound() ? "" : ", which no peer in reach holds";
   }
 
   @Override

@@ -142,7 +142,7 @@ public final class Researcher implements AutoCloseable {
       long askedMs = time.nowMs();
       String result = "";
       try {
-        JobStatus status = asked.status(id, FOLLOW);
+        JobStatus status = asked.status(id, FOLLOW).accepting();
         chain = asked.whole(status.chain());
         boolean isNotFinal = status.notFinal() != null;
         Outcome outcome =

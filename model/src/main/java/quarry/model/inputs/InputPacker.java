@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -80,6 +81,7 @@ public final class InputPacker {
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
   private final List<LocalInputs.Source> sources = new ArrayList<>();
   private final SortedMap<Hash, Supplier<Outcome>> awaited = new TreeMap<>();
+  private final Set<Hash> ended = new TreeSet<>();
   private final FileStamps stamps = new FileStamps();
   private Recipe.Builder shared = Recipe.newBuilder();
   private long sharedBytes;
@@ -168,6 +170,7 @@ public final class InputPacker {
   /** Adds another job's value. Its payloads become chunks as they are, so none is read. */
   public InputPacker addResult(String given, Hash job, Rope value) {
     String name = list(given, value.size(), true);
+    ended.add(job);
     List<Runnable> appends = new ArrayList<>();
     for (Piece piece : value.pieces()) {
       if (piece.isLiteral()) {
@@ -234,6 +237,7 @@ public final class InputPacker {
     LocalInputs.Builder local =
         LocalInputs.newBuilder().addAllSourceJobs(sourceJobs).addAllSources(sources);
     awaited.keySet().forEach(job -> local.addAwaitedJobs(job.bytes()));
+    ended.forEach(job -> local.addEndedJobs(job.bytes()));
     InputRoot.Builder root = InputRoot.newBuilder();
     addSegments(root, local);
     for (List<InputFile> page :

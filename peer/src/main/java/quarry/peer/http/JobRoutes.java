@@ -65,7 +65,7 @@ final class JobRoutes implements AutoCloseable {
         Stream.of(
             Route.post("/v1/jobs", this::submit),
             Route.get("/v1/jobs", this::list, "offset", "limit"),
-            Route.get("/v1/jobs/{job}", this::status),
+            Route.get("/v1/jobs/{job}", this::status, ACCEPT_CONVICTED),
             Route.get(
                 "/v1/jobs/{job}/result",
                 this::result,
@@ -85,7 +85,7 @@ final class JobRoutes implements AutoCloseable {
             Route.get("/v1/jobs/{job}/value", this::value, ACCEPT_CONVICTED, JobJson.NOT_FINAL),
             Route.get("/v1/jobs/{job}/profile", this::profile),
             Route.post("/v1/jobs/{job}/trace", this::trace),
-            Route.post("/v1/jobs/{job}/cancel", this::cancel, "numbers"));
+            Route.post("/v1/jobs/{job}/cancel", this::cancel, ACCEPT_CONVICTED, "numbers"));
     return Stream.concat(jobs.map(member::guard), uploads.routes().stream()).toList();
   }
 
@@ -131,7 +131,7 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply status(Request request) throws IOException {
-    JobStatus status = find(request, client()::statusForProfile);
+    JobStatus status = asAccepted(request, find(request, client()::statusForProfile));
     Map<String, @Nullable Object> object = Values.statusWithPreview(status, client());
     if (JobProfile.isKept(status)) {
       object.put("profile", JobJson.profile(status));
@@ -163,12 +163,15 @@ final class JobRoutes implements AutoCloseable {
   private JobStatus findOutcome(Request request, Duration wait, boolean notFinalByDefault)
       throws IOException {
     boolean takesNotFinal = request.flag(JobJson.NOT_FINAL, notFinalByDefault);
-    boolean acceptsConvicted = request.flag(ACCEPT_CONVICTED, false);
-    JobStatus status = find(request, wait);
-    if (!acceptsConvicted && (takesNotFinal || status.chain().hasEnded())) {
+    JobStatus status = asAccepted(request, find(request, wait));
+    if (takesNotFinal || status.chain().hasEnded()) {
       GridException.Convicted.requireNone(status);
     }
     return takesNotFinal ? status : status.withNotFinal(null);
+  }
+
+  private static JobStatus asAccepted(Request request, JobStatus status) {
+    return request.flag(ACCEPT_CONVICTED, false) ? status.accepting() : status;
   }
 
   private static JobStatus done(JobStatus status) {
@@ -196,7 +199,8 @@ final class JobRoutes implements AutoCloseable {
   }
 
   private Reply cancel(Request request) throws IOException, InterruptedException {
-    return resultOf(request.numbers()::apply, cancelled(find(request, Duration.ZERO)));
+    return resultOf(
+        request.numbers()::apply, asAccepted(request, cancelled(find(request, Duration.ZERO))));
   }
 
   private JobStatus cancelled(JobStatus status) throws IOException {

@@ -73,7 +73,7 @@ final class Values {
 
   private Reply inForm(JobStatus status, GridClient client, Form form)
       throws IOException, InterruptedException {
-    if (!status.hasValue()) {
+    if (!status.hasValue() || status.isWithheld()) {
       return Reply.json(codeOf(status), form.of(JobJson.result(status)));
     } else if (isSmall(status)) {
       return decodedHere(status, client, form);

@@ -28,7 +28,7 @@ function lineOf({ index, value }) {
 }
 
 async function read(id, offset) {
-  const response = await request(`jobs/${id}/partial?offset=${offset}&limit=${PAGE}&accept_convicted=true`, "GET", AbortSignal.timeout(PATIENCE_MS));
+  const response = await request(`jobs/${id}/partial?offset=${offset}&limit=${PAGE}`, "GET", AbortSignal.timeout(PATIENCE_MS));
   const { total, assurance, parts } = JSON.parse(masked(await response.text()), exact);
   return { total: total && Number(total.rawJSON), assurance, lines: parts.map(lineOf) };
 }

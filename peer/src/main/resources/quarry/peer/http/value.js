@@ -45,13 +45,14 @@ function unquoted(json) {
 }
 
 export function drawValue(status, redraw) {
+  if (status.convicted) return [note(`Its value is withheld. To get it anyway: quarry result --accept-convicted ${status.id.slice(0, 10)}`)];
   const state = own(status);
   const fetchTo = (use) => async () => {
     if (state.busy) return;
     Object.assign(state, { busy: "Fetching the value…", trouble: "" });
     redraw();
     try {
-      await use(state, await request(`jobs/${state.id}/value?not_final=${!state.isFinal}&accept_convicted=true`, "GET", AbortSignal.timeout(PATIENCE_MS)));
+      await use(state, await request(`jobs/${state.id}/value?not_final=${!state.isFinal}`, "GET", AbortSignal.timeout(PATIENCE_MS)));
     } catch (error) {
       state.trouble = `The value did not arrive: ${error.message}`;
     }

@@ -21,6 +21,7 @@ import quarry.peer.client.Draft;
 import quarry.peer.client.ExportedResult;
 import quarry.peer.client.GridClient;
 import quarry.peer.client.GridException.Convicted;
+import quarry.peer.client.JobJson;
 import quarry.peer.client.RememberingClients;
 import quarry.peer.keys.Profile;
 import quarry.runtime.job.JobPackage;
@@ -65,7 +66,18 @@ class SuspectResultTest {
         assertThatThrownBy(() -> client.result(id, Duration.ZERO)).isInstanceOf(Convicted.class);
         assertThatThrownBy(() -> client.follow(id, Duration.ZERO)).isInstanceOf(Convicted.class);
         assertThatThrownBy(() -> client.partial(id)).isInstanceOf(Convicted.class);
+        for (JobStatus told : List.of(status, client.withValue(client.cancel(id)))) {
+          assertThat(JobJson.status(told)).containsKey("convicted").doesNotContainKey("value");
+          assertThat(JobJson.result(told.accepting())).containsKey("value");
+          assertThatThrownBy(told.chain()::outcome).hasMessageContaining("convicted");
+          assertThatThrownBy(told::outcomeFinalOrNot).hasMessageContaining("convicted");
+          assertThatThrownBy(() -> client.partial(told, 0, 1)).isInstanceOf(Convicted.class);
+        }
         try (WebServer server = grid.serve(0)) {
+          String about = "/v1/jobs/" + id.hex();
+          assertThat(new Caller(server).get(200, about).has("preview")).isFalse();
+          assertThat(new Caller(server).get(200, about + "?accept_convicted=true").has("preview"))
+              .isTrue();
           for (String route : List.of("/result", "/value", "/partial")) {
             String path = "/v1/jobs/" + id.hex() + route;
             assertThat(new Caller(server).get(409, path).get("convicted")).isNotEmpty();

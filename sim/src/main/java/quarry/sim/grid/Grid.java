@@ -278,6 +278,7 @@ public final class Grid {
     Books.Totals books = engine.totals();
     report
         .check(history)
+        .add("withheld", readings.stream().filter(LastReading::isWithheld).count())
         .add("lies_told", world.log().count("lies_told"))
         .add("faults_injected", world.log().count("faults_injected"))
         .measure(history, offered)

@@ -24,6 +24,7 @@ final class LastReading implements Consumer<Answer<JobStatus>> {
   private ByteString index = ByteString.EMPTY;
   private String trouble = "no answer at the end of the run";
   private boolean over;
+  private boolean isWithheld;
 
   LastReading(Client client, Hash id) {
     this.client = client;
@@ -33,6 +34,7 @@ final class LastReading implements Consumer<Answer<JobStatus>> {
   @Override
   public void accept(Answer<JobStatus> told) {
     if (told instanceof Answer.Got<JobStatus>(JobStatus status) && status.chain().hasEnded()) {
+      isWithheld = status.isWithheld();
       status.chain().payloads().forEach(payload -> unread.addAll(Parts.of(payload)));
       trouble = "the bytes of its result cannot be fetched";
       fetchNext();
@@ -40,6 +42,10 @@ final class LastReading implements Consumer<Answer<JobStatus>> {
       trouble = told instanceof Answer.Got ? "it is said to run after its end" : trouble;
       over = true;
     }
+  }
+
+  boolean isWithheld() {
+    return isWithheld;
   }
 
   boolean isOver() {

@@ -283,7 +283,7 @@ public final class Order {
     long askedMs = world.nowMs();
     return told -> {
       if (told instanceof Answer.Got<JobStatus>(JobStatus status)) {
-        Chain chain = status.chain();
+        Chain chain = status.accepting().chain();
         Outcome outcome = chain.outcome();
         State open = chain.hasEnded() ? State.CANCELLED : State.RUNNING;
         see(id, askedMs, outcome == null ? open : stateOf(outcome), textOf(outcome));

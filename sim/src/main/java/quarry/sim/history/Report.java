@@ -31,6 +31,7 @@ public final class Report {
           "peer_bugs",
           "never_saved",
           "refused",
+          "withheld",
           "lies_told",
           "faults_injected");
 

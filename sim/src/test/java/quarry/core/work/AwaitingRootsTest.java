@@ -46,14 +46,19 @@ class AwaitingRootsTest {
   }
 
   @Test
-  void itDoesNotStartOnAResultThatMayRestOnConvicts() {
+  void aKeeperThatRestartsRunsItThoughAnInputsVotersAreConvictedSince() {
+    ends.put(first, end().build());
+    ends.put(second, end().build());
+    roots.keep(stage, List.of(), false, _ -> {});
+    script.pass(5_000);
     ClientReply.Builder doubted = end();
     doubted.getFoundBuilder().addConvicted(ByteString.copyFromUtf8("a proof"));
-    ends.put(first, end().build());
     ends.put(second, doubted.build());
-    roots.keep(stage, List.of(), false, _ -> {});
+    new AwaitingRoots(new Starts(), script.env.clock(), this::find)
+        .keep(stage, List.of(), true, _ -> {});
+    script.pass(5_000);
 
-    assertWaitsFor(second, "convicted members");
+    assertThat(started).hasSize(2);
   }
 
   @Test

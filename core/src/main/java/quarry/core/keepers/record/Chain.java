@@ -48,10 +48,11 @@ public final class Chain {
   private final Committee committee;
   private final Signatures signatures;
   private final Map<Payload, ByteString> contents;
+  private final boolean isWithheld;
 
   private Chain(
       JobRecord record, Job job, Committee first, Committee committee, Signatures signatures) {
-    this(record, job, first, committee, signatures, Map.of());
+    this(record, job, first, committee, signatures, Map.of(), false);
   }
 
   private Chain(
@@ -60,7 +61,9 @@ public final class Chain {
       Committee first,
       Committee committee,
       Signatures signatures,
-      Map<Payload, ByteString> contents) {
+      Map<Payload, ByteString> contents,
+      boolean isWithheld) {
+    this.isWithheld = isWithheld;
     this.contents = contents;
     this.record = record;
     this.job = job;
@@ -255,7 +258,14 @@ public final class Chain {
 
   /** This chain with the bytes of all its {@link #payloads}, which the caller has verified. */
   public Chain withContents(Map<Payload, ByteString> verified) {
-    return new Chain(record, job, first, committee, signatures, Map.copyOf(verified));
+    return new Chain(record, job, first, committee, signatures, Map.copyOf(verified), isWithheld);
+  }
+
+  /** This chain, with an {@link #outcome} that gives no value, or else with one that does. */
+  public Chain withheld(boolean withholds) {
+    return withholds == isWithheld
+        ? this
+        : new Chain(record, job, first, committee, signatures, contents, withholds);
   }
 
   /** Whether the bytes of its payloads are at hand. */
@@ -275,6 +285,8 @@ public final class Chain {
   /**
    * The value or failure; null while the job runs, and if it was cancelled. A value can be decoded
    * only if this chain {@link #isWhole}.
+   *
+   * @throws IllegalStateException if it is a value that may rest on convicted members
    */
   public @Nullable Outcome outcome() {
     Motion end = record.getEnd().getMotion();
@@ -291,6 +303,11 @@ public final class Chain {
       return null;
     }
     Outcome outcome = end.getOutcome().getOutcome();
+    if (isWithheld && !outcome.hasFailure()) {
+      throw new IllegalStateException(
+          "the value of %s may rest on convicted members. Submit the job again, or take it from JobStatus.accepting()"
+              .formatted(id()));
+    }
     return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);
   }
 

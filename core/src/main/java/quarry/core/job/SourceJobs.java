@@ -1,0 +1,38 @@
+package quarry.core.job;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.stream.Stream;
+import quarry.model.Hash;
+import quarry.model.Incoming;
+import quarry.wire.Submission;
+import quarry.wire.SubmissionAdditions;
+
+/** The jobs whose values have gone into a job. A doubt about one of those is a doubt about it. */
+public final class SourceJobs {
+  private SourceJobs() {}
+
+  /** What to append to a submission's {@code additions} for sources that have ended. */
+  public static ByteString encode(List<ByteString> ids) {
+    return SubmissionAdditions.newBuilder().addAllEndedSources(ids).build().toByteString();
+  }
+
+  /** With those that it has {@linkplain AwaitedJobs waited for}. */
+  public static List<Hash> of(Submission.Body body) {
+    return Stream.concat(AwaitedJobs.of(body).stream(), endedOf(body)).distinct().toList();
+  }
+
+  /** The list protects only the job's owner. So one that cannot be read counts as empty. */
+  private static Stream<Hash> endedOf(Submission.Body body) {
+    try {
+      return Incoming.parse(SubmissionAdditions.parser(), body.getAdditions())
+          .getEndedSourcesList()
+          .stream()
+          .filter(id -> id.size() == Hash.BYTES)
+          .map(Hash::from);
+    } catch (InvalidProtocolBufferException e) {
+      return Stream.of();
+    }
+  }
+}
