@@ -48,6 +48,7 @@ from audit.promises.scenarios.inputs import (
     lying_holders,
 )
 from audit.promises.scenarios.keepers import (
+    backlog,
     crowded,
     desertion,
     emptied_cancel,
@@ -106,7 +107,7 @@ DEFAULT += [input_strike, broken_uploads, failing_holders, full_shares]
 EXTRA: Scenarios = [long_idle, needle, wake, lids, flapping, bridge, star, sieve, stale_address]
 EXTRA += [clocks, wrong_date, full_restart, large, setback, stranded, flood, night, late_night]
 EXTRA += [curfew, rot, cramped, no_room, shutdown, amnesia, queued_retry, stubborn]
-EXTRA += [crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
+EXTRA += [backlog, crowded, exodus, desertion, slow_leave, slow_desertion, last_five, forgetful]
 EXTRA += [
     leave_and_crash,
     second_leave,

@@ -1,6 +1,8 @@
 """Faults that are aimed at the keepers of one job. They need a grid with no liars."""
 
 import itertools
+import os
+import re
 import subprocess
 import threading
 import time
@@ -58,6 +60,35 @@ def crowded(run: Run) -> None:
         run.expect("P33", "full keepers are busy", set(refusals) == {"busy"}, refusals)
         lose_pairs(run, victims, 30)
     run.expect_ends("P2", f"{len(jobs)} jobs of full keepers outlive two pairs", jobs, 90)
+    replace(victims)
+
+
+def seats_of(peer: Peer) -> int:
+    """Its unfinished jobs, or 1 if it does not say."""
+    found = re.search(r"keepers_seats (\d+)", peer.get("/metrics")[1].get("text", ""))
+    return int(found[1]) if found else 1
+
+
+def backlog(run: Run) -> None:
+    """2,000 jobs wait, and two pairs go. For ten peers, which get half a core each."""
+    cores = sorted(os.sched_getaffinity(0))[-len(run.peers) // 2 :]
+    each(run.peers, lambda peer: peer.confine(cores))
+    victims = run.pick(4)
+    jobs: list[Job] = []
+
+    def pour(host: Peer) -> None:
+        jobs.extend(run.save("wide", 1, 1, host) for _ in range(2000 // len(run.peers)))
+
+    with run.paused():
+        each(run.peers, pour)
+        lose_pairs(run, victims)
+    t0 = run.now()
+    while (left := max(map(seats_of, run.live()))) and run.now() < t0 + 180:
+        run.read(run.random.choice(jobs), run.any_peer(), wait=1)
+        time.sleep(1)
+    got = f"{left} left after {run.now() - t0:.0f} s"
+    run.expect("P2", "2,000 waiting jobs outlive two pairs, and end in 180 s", not left, got)
+    run.expect_ends("P2", "all their results are read", jobs, 120)
     replace(victims)
 
 

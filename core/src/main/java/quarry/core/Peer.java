@@ -95,7 +95,7 @@ public final class Peer {
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */
   public void start(Member.Presence presence, List<Member> contacts, int slots) {
     payloads.start();
-    membership.listWhile(() -> !keepers.seats().isEmpty());
+    membership.listWhile(keepers::hasSeats);
     membership.start(presence, contacts);
     work.start(stealing, keepers, slots);
     stealing.start();

@@ -63,6 +63,11 @@ public final class JobQueue {
     return JobPace.of(job, attainedMicros, clock.wallMs());
   }
 
+  /** Its place in the order in which the jobs came. */
+  public long serial() {
+    return serial;
+  }
+
   public Job job() {
     return job;
   }
@@ -90,7 +95,8 @@ public final class JobQueue {
     return isFresh() ? attainedMicros / LATEST_FACTOR : attainedMicros;
   }
 
-  boolean isFresh() {
+  /** Whether it is its researcher's latest, and has had little. */
+  public boolean isFresh() {
     return isLatest && attainedMicros < LATEST_MICROS;
   }
 

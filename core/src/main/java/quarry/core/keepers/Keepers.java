@@ -40,6 +40,7 @@ import quarry.core.keepers.storage.SeatTokens;
 import quarry.core.keepers.storage.Undecided;
 import quarry.core.keepers.storage.ValuePins;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.RepeatBudget;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.work.KeeperRecords;
@@ -265,7 +266,7 @@ public final class Keepers implements KeeperRecords {
   }
 
   public void unreachable(PeerId peer) {
-    seatManager.tenures().forEach(tenure -> tenure.doubt(peer));
+    seatManager.fellows.doubt(peer);
     valueDelivery.unreachable(peer);
   }
 
@@ -317,6 +318,15 @@ public final class Keepers implements KeeperRecords {
   private void setLeaving(boolean leaving, boolean forGood) {
     admission.setLeaving(leaving, forGood);
     seatManager.tenures().forEach(tenure -> tenure.setLeaving(leaving, admission.challenge()));
+  }
+
+  public boolean hasSeats() {
+    return seatManager.hasSeats();
+  }
+
+  @Override
+  public int spareRepeats() {
+    return seatManager.hasSeats() ? seatManager.budget.left() : RepeatBudget.MOST;
   }
 
   /** The running jobs in whose committees this peer sits. */

@@ -11,13 +11,11 @@ import java.util.function.ToIntFunction;
  */
 public final class PacedTicks<T> {
   private final Monitor monitor;
-  private final int messagesPerBeat;
   private final Deque<T> waiting = new ArrayDeque<>(0);
   private int sent;
 
-  public PacedTicks(Monitor monitor, int messagesPerBeat) {
+  public PacedTicks(Monitor monitor) {
     this.monitor = monitor;
-    this.messagesPerBeat = messagesPerBeat;
   }
 
   /**
@@ -25,12 +23,12 @@ public final class PacedTicks<T> {
    *
    * @param tick says how many messages it has caused. It may get a job that has gone meanwhile.
    */
-  public void beat(Collection<T> jobs, ToIntFunction<T> tick) {
+  public void beat(Collection<T> jobs, int messages, ToIntFunction<T> tick) {
     if (waiting.isEmpty()) {
       waiting.addAll(jobs);
     }
     sent = 0;
-    while (sent < messagesPerBeat && !waiting.isEmpty()) {
+    while (sent < messages && !waiting.isEmpty()) {
       monitor.guard(() -> sent += tick.applyAsInt(waiting.remove()));
     }
   }

@@ -38,7 +38,8 @@ final class CoreRequests {
   /** A circle takes in peers with no worker for the job, once that has had so many starts' time. */
   private static final int CIRCLE_STARTS = 8;
 
-  private static final int MAX_JOBS = 32;
+  /** Well over the roots on offer. A job that is forgotten is called for again at once. */
+  private static final int MAX_JOBS = 256;
 
   /** Larger jobs are not sent ahead, to peers that may never get a task of theirs. */
   private static final int MAX_SUBMISSION_BYTES = 32 << 10;
@@ -154,11 +155,11 @@ final class CoreRequests {
   /** These tasks are left when all pledges are used. */
   void changed(List<Surplus> surplus) {
     for (Surplus spare : surplus) {
-      if (spare.unheld() > 0 && isBetterOffElsewhere(spare.demand())) {
-        causeOf(spare.demand().job());
+      Cause cause = causes.get(spare.demand().job().id());
+      if (cause == null && spare.unheld() > 0 && isBetterOffElsewhere(spare.demand())) {
+        cause = causeOf(spare.demand().job());
       }
-      Cause cause = spare.tasks() == 0 ? null : causes.get(spare.demand().job().id());
-      if (cause != null && cause.gapMs < LONGEST_GAP_MS) {
+      if (cause != null && spare.tasks() > 0 && cause.gapMs < LONGEST_GAP_MS) {
         if (cause.calledMs + cause.gapMs <= env.clock().nowMs()) {
           cause.gapMs *= 2;
           callAgain(spare, cause);
@@ -200,8 +201,8 @@ final class CoreRequests {
   /** Whether it is a new root, which its keeper has left to the peers that have a worker for it. */
   private boolean isBetterOffElsewhere(Demand demand) {
     return demand.attainedMicros() == 0
-        && warmPeers.hasAny(demand.researcher())
-        && !warmPeers.has(env.self().peer(), demand.researcher());
+        && !warmPeers.has(env.self().peer(), demand.researcher())
+        && warmPeers.hasAny(demand.researcher());
   }
 
   private static Comparator<PeerId> nearestTo(Job job) {

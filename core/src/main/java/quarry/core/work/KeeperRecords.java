@@ -4,12 +4,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.RepeatBudget;
 import quarry.model.Hash;
 import quarry.wire.JobRecord;
 import quarry.wire.Motion;
 
 /** What the work core needs to know of jobs' keepers and their decisions. */
 public interface KeeperRecords {
+  /** What the seats have left of this peer's {@link RepeatBudget}. */
+  default int spareRepeats() {
+    return RepeatBudget.MOST;
+  }
+
   /** Asks the job's keepers, and gives the action its end later, if they show that it has ended. */
   void ifEnded(Hash jobId, Consumer<Motion> action);
 

@@ -88,6 +88,7 @@ final class KeptRoot implements LendableTask, Offering {
   private final Hash rootId;
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
+  private Runnable changed = () -> {};
   private State state = new Lending();
   private List<LoanMessage.Ticket> lost = List.of();
   private List<Payload> unserved = List.of();
@@ -146,7 +147,9 @@ final class KeptRoot implements LendableTask, Offering {
     tellKeeper();
   }
 
-  void start(boolean resumed) {
+  /** {@code changed} runs when {@link #isVacant} or {@link #isOverdue} may be about to change. */
+  void start(boolean resumed, Runnable changed) {
+    this.changed = changed;
     isResumed = resumed;
     lending.setHasHistory(resumed || !job().body().getResumes().isEmpty());
     if (resumed) {
@@ -168,6 +171,26 @@ final class KeptRoot implements LendableTask, Offering {
     if (before instanceof Returned returned) {
       returned.payloads().release();
     }
+  }
+
+  /** Whether it has neither a holder nor an outcome. */
+  boolean isVacant() {
+    return state instanceof Lending && lending.loans().isEmpty();
+  }
+
+  /** Whether it is to be lent, although it has a holder. */
+  boolean isOverdue() {
+    return onOffer || due != BackupDeadline.Due.NOTHING;
+  }
+
+  /** Whether it has a holder, and none has said that it has a core. */
+  boolean isStarved() {
+    return !lending.loans().isEmpty()
+        && lending.loans().stream().allMatch(loan -> loan.progress().getRunning() == 0);
+  }
+
+  boolean isFirst() {
+    return rank() == 0;
   }
 
   Progress progress() {
@@ -348,6 +371,7 @@ final class KeptRoot implements LendableTask, Offering {
         || !turn.claim(rank())) {
       return false;
     }
+    changed.run();
     turn.end();
     onOffer = false;
     vacantTicks = 0;
@@ -413,6 +437,7 @@ final class KeptRoot implements LendableTask, Offering {
             && lending.isFull()
             && lending.loans().stream().anyMatch(it -> it.hasSpawned() || it.isChecking());
     due = holders.review() || leavesIt ? BackupDeadline.Due.NOTHING : now;
+    changed.run();
     if (hasHolderOnTime()) {
       turn.end();
     }
@@ -446,6 +471,7 @@ final class KeptRoot implements LendableTask, Offering {
     long nowMs = env.clock().nowMs();
     last = loan.progress().getTasksDone() > 0 ? loan.progress() : last;
     due = BackupDeadline.Due.NOTHING;
+    changed.run();
     hasBeenHeld = true;
     holdersLost += back == null && loan.isConfirmed() ? 1 : 0;
     lending.setHasHistory(true);
@@ -484,6 +510,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private void end(Certified fact, PeerId holder) {
+    changed.run();
     due = BackupDeadline.Due.NOTHING;
     onOffer = false;
     lending.close(false);
@@ -582,6 +609,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private void adopt(PeerId holder) {
+    changed.run();
     onOffer = false;
     lost = List.of();
     lending.adopt(

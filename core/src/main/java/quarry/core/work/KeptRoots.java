@@ -20,10 +20,9 @@ import quarry.wire.SpecimenMessage;
 
 /** The roots of the jobs of which this peer is a keeper. */
 final class KeptRoots implements Roots {
-  private static final int MESSAGES_PER_TICK = 256;
-
   private final PacedTicks<KeptRoot> rounds;
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
+  private final RootTurns turns;
   private final Function<Job, KeptRoot> newRoot;
   private final Provenance provenance;
   private final DisputeStore disputes;
@@ -40,7 +39,8 @@ final class KeptRoots implements Roots {
     this.provenance = provenance;
     this.newRoot = newRoot;
     this.wake = wake;
-    rounds = new PacedTicks<>(monitor, MESSAGES_PER_TICK);
+    rounds = new PacedTicks<>(monitor);
+    turns = new RootTurns();
   }
 
   Collection<KeptRoot> all() {
@@ -51,8 +51,30 @@ final class KeptRoots implements Roots {
     return roots.get(jobId);
   }
 
-  void tick() {
-    rounds.beat(roots.values(), KeptRoot::tick);
+  /** Those that may have something to lend. They are few, however many wait. */
+  Collection<KeptRoot> offering() {
+    return turns.offering();
+  }
+
+  /** Whether the job may begin only on a core that would otherwise be idle. */
+  boolean isHeldBack(Job job) {
+    KeptRoot root = roots.get(job.id());
+    return root != null && turns.isHeldBack(root);
+  }
+
+  void tick(int messages) {
+    rounds.beat(turns.tick(), messages, this::tick);
+  }
+
+  private int tick(KeptRoot root) {
+    changed(root);
+    return turns.isTicking(root) ? root.tick() : 0;
+  }
+
+  private void changed(KeptRoot root) {
+    if (root.equals(roots.get(root.job().id()))) {
+      turns.changed(root);
+    }
   }
 
   @Override
@@ -60,8 +82,9 @@ final class KeptRoots implements Roots {
     boolean isNew = !roots.containsKey(job.id());
     KeptRoot root = roots.computeIfAbsent(job.id(), _ -> newRoot.apply(job));
     root.setKeepers(committee, certified);
+    changed(root);
     if (isNew) {
-      root.start(resumed);
+      root.start(resumed, () -> changed(root));
       wake.run();
     }
   }
@@ -70,6 +93,7 @@ final class KeptRoots implements Roots {
   public void drop(Hash jobId) {
     KeptRoot root = roots.remove(jobId);
     if (root != null) {
+      turns.remove(root);
       root.close();
       wake.run();
     }

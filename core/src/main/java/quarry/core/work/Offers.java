@@ -52,9 +52,13 @@ final class Offers implements Workload {
     for (JobShare jobShare : holdings.shares()) {
       add(surplus, jobShare.placement.offering(), roots.of(jobShare.job.id()));
     }
-    for (KeptRoot root : roots.all()) {
+    for (KeptRoot root : roots.offering()) {
       if (root.tasks() + root.backups() > 0 && holdings.shareOf(root.job()) == null) {
-        add(surplus, root, null);
+        if (roots.isHeldBack(root.job())) {
+          surplus.add(new Surplus(demandOf(root.jobQueue()), 0, 1, 1, 0));
+        } else {
+          add(surplus, root, null);
+        }
       }
     }
     return surplus;
@@ -139,6 +143,7 @@ final class Offers implements Workload {
     KeptRoot root = roots.of(job.id());
     JobShare jobShare = holdings.shareOf(job);
     boolean barred = jobShare != null && jobShare.jobContext.suspects().bars(thief.peer());
+    barred |= jobShare == null && roots.isHeldBack(job) && !isForIdleCore(backups);
     boolean lent =
         !barred
             && ((jobShare != null && lend(jobShare.placement.offering(), thief, backups))
@@ -147,6 +152,10 @@ final class Offers implements Workload {
       wake.run();
     }
     return lent;
+  }
+
+  private static boolean isForIdleCore(Backups backups) {
+    return backups == Backups.ON_IDLE_CORE || backups == Backups.ON_FURTHER_CORE;
   }
 
   private static boolean lend(Offering offering, Identity thief, Backups backups) {

@@ -59,7 +59,10 @@ import quarry.wire.WorkMessage;
  * message, a timer or a step's report, changes state and then ends in {@link #settle}.
  */
 public final class Work {
-  private static final int ENDS_ASKED_AT_ONCE = 32;
+  /** One question about an end goes to each of the job's keepers. */
+  private static final int REPEATS_PER_END = 8;
+
+  private static final int LEAST_REPEATS = 32;
 
   private final Env env;
   private final CpuMeter meter;
@@ -375,10 +378,15 @@ public final class Work {
 
   /** A few at a time: a starved peer also seems to have slept, and must not get busier for it. */
   private void askAfterEnds() {
-    for (Job job : maybeEnded.values().stream().limit(ENDS_ASKED_AT_ONCE).toList()) {
+    for (Job job : maybeEnded.values().stream().limit(repeats() / REPEATS_PER_END).toList()) {
       maybeEnded.remove(job.id());
       stopIfEnded(job);
     }
+  }
+
+  /** The seats' questions go first, since hand-overs and ends wait for them. */
+  private int repeats() {
+    return Math.max(LEAST_REPEATS, keepers().spareRepeats());
   }
 
   /** For changes made from inside another protocol, which must not be called back at once. */
@@ -428,7 +436,7 @@ public final class Work {
     }
     FactStore.trim(holdings.shares().stream().map(share -> share.jobContext.store()).toList());
     lender.tick();
-    roots.tick();
+    roots.tick(repeats());
   }
 
   private void tick(JobShare share) {
@@ -446,6 +454,7 @@ public final class Work {
 
   private boolean wouldHost(JobQueue root) {
     return holdings.isAccepting()
+        && (offers.idleSlots() > 0 || !roots.isHeldBack(root.job()))
         && (scheduler.isWarm(root.job().owner()) || !hasWaitingLoan())
         && finder().isWorthHosting(new Demand(root.job(), root.attainedMicros()));
   }

@@ -32,9 +32,10 @@ class RepeaterTest {
   @Test
   void aJobThatThrowsCostsTheOthersNoTick() {
     List<Integer> ticked = new ArrayList<>();
-    new PacedTicks<Integer>(metrics, 100)
+    new PacedTicks<Integer>(metrics)
         .beat(
             List.of(1, 0, 2),
+            100,
             job -> {
               ticked.add(2 / job);
               return 1;

@@ -51,6 +51,9 @@ public final class CommitteeSeat {
   /** The others may well end the job without a keeper that has no room for its value. */
   private static final int CRAMPED_TICKS = 20;
 
+  /** A committee that has said nothing new for so long is stuck, and asking often is no use. */
+  private static final int PATIENT_BEATS = 80;
+
   /** What a tenure tells the keeper that holds it. */
   public interface Holder {
     /** A quorum holds the job, so it may run. */
@@ -61,6 +64,9 @@ public final class CommitteeSeat {
 
     void caughtUp(Chain chain);
 
+    /** It needs ticks again, if it was resting. */
+    void stirred(CommitteeSeat seat);
+
     void decided(Chain chain, Decision decision);
   }
 
@@ -69,6 +75,7 @@ public final class CommitteeSeat {
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final Undecided undecided;
+  private final Fellows fellows;
   private final Holder holder;
   private final Chain chain;
   private final Entry entry;
@@ -114,6 +121,8 @@ public final class CommitteeSeat {
   private boolean sentAccount;
   private long leaveChallenge;
   private long ticks;
+  private long tickedBeat;
+  private long stirredBeat;
   private long crampedTicks;
   private long retryWriteAtTick;
 
@@ -126,6 +135,8 @@ public final class CommitteeSeat {
       RecordStore recordStore,
       ValuePins valuePins,
       Undecided undecided,
+      Fellows fellows,
+      HandOverQueue handOvers,
       Holder holder,
       Chain chain,
       @Nullable Votes stored,
@@ -133,16 +144,28 @@ public final class CommitteeSeat {
     this.keeperContext = keeperContext;
     this.recordStore = recordStore;
     this.undecided = undecided;
+    this.fellows = fellows;
     this.holder = holder;
+    tickedBeat = fellows.beats();
+    stirredBeat = tickedBeat;
     this.chain = chain;
     entry = Objects.requireNonNull(recordStore.find(chain.id()));
     entry.wasSaved |= stored != null && stored.getSaveSeen();
     question =
         new ConsensusInstance(Statements.question(chain.id(), chain.epoch()), chain.committee());
     self = chain.committee().seatOf(keeperContext.self());
-    keeperFailureDetector = new KeeperFailureDetector(keeperContext, chain.committee(), self);
+    keeperFailureDetector =
+        new KeeperFailureDetector(keeperContext, fellows, chain.committee(), self, this::stir);
     reconfiguration =
-        new Reconfiguration(keeperContext, chain, self, keeperFailureDetector, this::hasTurnedAway);
+        new Reconfiguration(
+            keeperContext,
+            chain,
+            self,
+            keeperFailureDetector,
+            handOvers,
+            this::hasTurnedAway,
+            this::hasMotion,
+            this::stir);
     motions =
         new Motions(
             chain,
@@ -191,6 +214,46 @@ public final class CommitteeSeat {
   public void stop() {
     stopped = true;
     pendingOutcomes.close();
+    keeperFailureDetector.close();
+    reconfiguration.close();
+  }
+
+  /** Whether it can do with few ticks until it is {@linkplain Holder#stirred stirred}. */
+  public boolean mayRest() {
+    if (fellows.beats() - stirredBeat > PATIENT_BEATS) {
+      return true;
+    }
+    return started
+        && !isHurried()
+        && !isCramped()
+        && !parked
+        && !mute
+        && (reconfiguration.isQueued() || keeperFailureDetector.isCalm());
+  }
+
+  /** Whether a vote or a hand-over is under way. */
+  public boolean isDeciding() {
+    return started && (isHurried() || reconfiguration.isInviting());
+  }
+
+  /** Whether it has lost a keeper, and has yet to find an heir. */
+  public boolean isShortHanded() {
+    return !reconfiguration.isQueued() && !keeperFailureDetector.lost().isEmpty();
+  }
+
+  private void stir() {
+    stirredBeat = fellows.beats();
+    holder.stirred(this);
+  }
+
+  private boolean isHurried() {
+    return consensusReplica.isPending()
+        || !deferred.isEmpty()
+        || pendingOutcomes.waitingBytes() > 0;
+  }
+
+  private boolean hasMotion() {
+    return motions.favourite() != null;
   }
 
   public Chain chain() {
@@ -233,15 +296,9 @@ public final class CommitteeSeat {
   public void setLeaving(boolean leaving, long challenge) {
     this.leaving = leaving;
     leaveChallenge = challenge;
+    stir();
     keeperFailureDetector.heard(self, leaving, unstoredBytes());
     advance();
-  }
-
-  public void doubt(PeerId peer) {
-    int seat = chain.committee().seatOf(peer);
-    if (seat >= 0) {
-      keeperFailureDetector.doubt(seat);
-    }
   }
 
   /** Counts each of the others as voting only once it says so again. */
@@ -377,7 +434,7 @@ public final class CommitteeSeat {
 
   public void receive(Identity from, KeepersMessage.Acceptance acceptance) {
     Proposal proposal = reconfiguration.accept(from, acceptance);
-    if (proposal != null && motions.favourite() == null) {
+    if (proposal != null && !hasMotion()) {
       propose(proposal);
     }
   }
@@ -397,7 +454,7 @@ public final class CommitteeSeat {
     keeperFailureDetector.heard(seat, stand.getLeaving(), stand.getUnstoredBytes());
     keeperFailureDetector.noteForGood(seat, stand.getForGood());
     keeperFailureDetector.noteUnwritable(seat, stand.getUnwritable());
-    if (stand.getLeaving() && !warned && started && motions.favourite() == null) {
+    if (stand.getLeaving() && !warned && started && !hasMotion()) {
       // After the stands that are on their way, since keepers often go together.
       warned = true;
       keeperContext.env().clock().after(HURRY_MS, this::hurry);
@@ -432,26 +489,24 @@ public final class CommitteeSeat {
     if (!said.equals(verified[seat])) {
       question.verify(seat, stand);
       verified[seat] = said;
+      stir();
     }
   }
 
-  /** Returns how many live keepers it asks. The dead send no answers to wait for. */
-  public int tick() {
+  public void tick() {
     if (stopped) {
-      return 0;
+      return;
     }
+    int beats = Math.clamp(fellows.beats() - tickedBeat, 1, PATIENT_BEATS);
+    tickedBeat = fellows.beats();
     ticks++;
     crampedTicks = isCramped() ? crampedTicks + 1 : 0;
     keeperFailureDetector.heard(self, leaving, unstoredBytes());
     tellOfDisk();
     boolean pending = consensusReplica.isPending();
     // Until it has started there is nothing to hurry, once the first few asks have failed.
-    boolean hurried =
-        started
-            ? pending || !deferred.isEmpty() || pendingOutcomes.waitingBytes() > 0
-            : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
-    BitSet due = keeperFailureDetector.tick(hurried);
-    asking.or(due);
+    boolean hurried = started ? isHurried() : ticks < EAGER_TICKS || ticks % EAGER_TICKS == 0;
+    asking.or(keeperFailureDetector.tick(hurried, beats));
     if (started) {
       // Not at the start itself, where the write would delay a short job.
       consensusReplica.noteQuorum();
@@ -470,7 +525,7 @@ public final class CommitteeSeat {
       if (viewTimer.tick(consensusReplica.view(), pending, carryingTicks)) {
         consensusReplica.close();
       }
-      Proposal proposal = reconfiguration.tick(motions.favourite() != null);
+      Proposal proposal = reconfiguration.tick(beats);
       if (proposal != null) {
         propose(proposal);
       }
@@ -483,7 +538,6 @@ public final class CommitteeSeat {
       }
     }
     advance();
-    return (int) due.stream().filter(keeperFailureDetector::isListed).count();
   }
 
   /** In a stand that says nothing else, as the votes may not be on disk. */
@@ -566,6 +620,7 @@ public final class CommitteeSeat {
     boolean isVoid = Revocation.voids(proposal.getMotion(), keeperContext.env().trust());
     if (motions.add(sender, proposal, stored && !isVoid)) {
       Motion motion = proposal.getMotion();
+      stir();
       undecided.note(chain.job(), motion);
       if (motion.hasCancellation() || (sender == self && !motion.hasSuccessor())) {
         // An end is waited for by a person, whatever hand-overs have been failing.
@@ -576,6 +631,7 @@ public final class CommitteeSeat {
           .removeIf(entry -> consensusReplica.hear(entry.getKey(), entry.getValue()));
       advance();
     } else if (!pendingOutcomes.held().equals(told.getHeld())) {
+      stir();
       advance();
     }
   }
@@ -654,6 +710,10 @@ public final class CommitteeSeat {
     Decision decision = consensusReplica.decision();
     Votes unsaved = consensusReplica.unsaved();
     if (decision != null) {
+      if (unsaved == null) {
+        // The others may lack just this keeper's vote.
+        speak();
+      }
       holder.decided(chain, motions.withLatestAccount(decision));
     } else if (unsaved != null) {
       write(unsaved);
@@ -678,6 +738,7 @@ public final class CommitteeSeat {
             consensusReplica.markSaved(votes);
           } else {
             retryWriteAtTick = ticks + 2;
+            stir();
           }
           advance();
         });
@@ -723,7 +784,8 @@ public final class CommitteeSeat {
   }
 
   private void send(int seat, KeepersMessage.Builder message) {
-    if (!chain.committee().isVacant(seat)) {
+    if (!chain.committee().isVacant(seat)
+        && (!keeperFailureDetector.isAbsent(seat) || message.getStand().getPleaseReply())) {
       keeperContext.send(peerAt(seat), message);
     }
   }

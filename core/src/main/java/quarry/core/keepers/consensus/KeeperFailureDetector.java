@@ -1,6 +1,10 @@
 package quarry.core.keepers.consensus;
 
+import static quarry.core.keepers.consensus.Fellows.ABSENT_AFTER_ASKS;
+import static quarry.core.keepers.consensus.Fellows.SILENT_AFTER_ASKS;
+
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.keepers.record.Committee;
 import quarry.core.keepers.storage.KeeperContext;
@@ -13,14 +17,34 @@ import quarry.core.members.Member;
  * liar gains nothing.
  */
 final class KeeperFailureDetector {
-  private static final int ABSENT_AFTER_ASKS = 2;
-  private static final int SILENT_AFTER_ASKS = 8;
   private static final int ROLL_CALL_TICKS = 60;
   private static final int LOST_ROLL_CALL_TICKS = 10;
 
+  /** This seat's watch on another. */
+  private final class Watch implements Fellows.Watcher {
+    final int seat;
+    final Fellows.Fellow fellow;
+    long askedBeat = -1;
+
+    Watch(int seat) {
+      this.seat = seat;
+      fellow = fellows.watch(keeper(seat), this);
+    }
+
+    @Override
+    public void changed(boolean isInDoubt) {
+      if (isInDoubt) {
+        doubted.set(seat);
+      }
+      stir.run();
+    }
+  }
+
   private final KeeperContext keeperContext;
+  private final Fellows fellows;
+  private final Runnable stir;
+  private final @Nullable Watch[] watches;
   private final Committee committee;
-  private final int self;
   private final int[] unanswered;
   private final int[] quietTicks;
   private final int[] awayTicks;
@@ -30,19 +54,51 @@ final class KeeperFailureDetector {
   private final BitSet forGood = new BitSet();
   private final BitSet doubted = new BitSet();
 
-  KeeperFailureDetector(KeeperContext keeperContext, Committee committee, int self) {
+  /** {@code stir} runs when it needs ticks. */
+  KeeperFailureDetector(
+      KeeperContext keeperContext, Fellows fellows, Committee committee, int self, Runnable stir) {
+    this.fellows = fellows;
+    this.stir = stir;
     this.keeperContext = keeperContext;
     this.committee = committee;
-    this.self = self;
     unanswered = new int[committee.shape().fullSize()];
     quietTicks = new int[unanswered.length];
     awayTicks = new int[unanswered.length];
     unstoredBytes = new long[unanswered.length];
     doubted.set(0, unanswered.length);
+    watches = new Watch[unanswered.length];
+    for (int seat = 0; seat < watches.length; seat++) {
+      watches[seat] = seat == self || committee.isVacant(seat) ? null : new Watch(seat);
+    }
+  }
+
+  void close() {
+    for (Watch watch : watches) {
+      if (watch != null) {
+        watch.fellow.unwatch(watch);
+      }
+    }
+  }
+
+  /** Whether no keeper is lost, or owes an answer. */
+  boolean isCalm() {
+    for (Watch watch : watches) {
+      if (watch != null && (doubted.get(watch.seat) || unanswered[watch.seat] > 0)) {
+        return false;
+      }
+    }
+    return lost().isEmpty();
   }
 
   /** A keeper gives its seat up by a warning, or by having no room for the job's value. */
   void heard(int seat, boolean isLeaving, long unstored) {
+    Watch watch = watches[seat];
+    if (watch != null) {
+      watch.fellow.heard(unanswered[seat] > 0 && watch.askedBeat == fellows.beats());
+      if (unanswered[seat] >= ABSENT_AFTER_ASKS) {
+        stir.run();
+      }
+    }
     unanswered[seat] = 0;
     quietTicks[seat] = 0;
     doubted.clear(seat);
@@ -64,15 +120,18 @@ final class KeeperFailureDetector {
   /** Has the keeper asked at the next tick. */
   void doubt(int seat) {
     doubted.set(seat);
+    stir.run();
   }
 
-  /** The seats to ask for a stand in this tick. */
-  BitSet tick(boolean askEveryone) {
+  /** The seats to ask for a stand in this tick, which comes so many beats after the last. */
+  BitSet tick(boolean askEveryone, int beats) {
     BitSet due = new BitSet();
     for (int seat = 0; seat < unanswered.length; seat++) {
       quietTicks[seat]++;
-      awayTicks[seat] = isAway(seat) ? awayTicks[seat] + 1 : 0;
-      if (seat != self && !committee.isVacant(seat) && isDue(seat, askEveryone)) {
+      awayTicks[seat] = isAway(seat) ? awayTicks[seat] + (awayTicks[seat] == 0 ? 1 : beats) : 0;
+      Watch watch = watches[seat];
+      if (watch != null && isDue(seat, askEveryone) && watch.fellow.ask()) {
+        watch.askedBeat = fellows.beats();
         due.set(seat);
         unanswered[seat] = Math.min(unanswered[seat] + 1, SILENT_AFTER_ASKS);
       }
@@ -107,7 +166,14 @@ final class KeeperFailureDetector {
   /** One that cannot store a vote falls silent when it is due to cast one. */
   boolean isSilent(int seat) {
     return committee.isVacant(seat)
+        || isAbsent(seat)
         || unanswered[seat] >= (isListed(seat) ? SILENT_AFTER_ASKS : ABSENT_AFTER_ASKS);
+  }
+
+  /** Whether nothing but a roll call is worth sending to it. */
+  boolean isAbsent(int seat) {
+    Watch watch = watches[seat];
+    return watch != null && watch.fellow.isAbsent();
   }
 
   int awayTicks(int seat) {
@@ -171,7 +237,7 @@ final class KeeperFailureDetector {
         || !isListed(seat);
   }
 
-  boolean isListed(int seat) {
+  private boolean isListed(int seat) {
     return keeperContext.members().isAlive(keeper(seat).peer());
   }
 

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,9 @@ final class Reconfiguration {
   private final int self;
   private final KeeperFailureDetector keeperFailureDetector;
   private final IntPredicate turnedAway;
+  private final HandOverQueue queue;
+  private final BooleanSupplier hasMotion;
+  private final Runnable stir;
   private final long ticksPerSkip;
   private final Map<PeerId, KeepersMessage.Acceptance> accepted = new HashMap<>();
   private final List<PeerId> invited = new ArrayList<>();
@@ -69,13 +73,23 @@ final class Reconfiguration {
   private int lossTicks;
   private int proposingTicks;
 
-  /** {@code turnedAway} says whether a seat's keeper is there, and has never held the job. */
+  /**
+   * @param turnedAway says whether a seat's keeper is there, and has never held the job
+   * @param hasMotion says whether this keeper has something to vote for already
+   * @param stir runs when it needs ticks
+   */
   Reconfiguration(
       KeeperContext keeperContext,
       Chain chain,
       int self,
       KeeperFailureDetector keeperFailureDetector,
-      IntPredicate turnedAway) {
+      HandOverQueue queue,
+      IntPredicate turnedAway,
+      BooleanSupplier hasMotion,
+      Runnable stir) {
+    this.queue = queue;
+    this.hasMotion = hasMotion;
+    this.stir = stir;
     this.turnedAway = turnedAway;
     this.keeperContext = keeperContext;
     this.chain = chain;
@@ -87,18 +101,23 @@ final class Reconfiguration {
     ticksPerSkip = LEAST_TICKS_PER_SKIP + bytes / COPIED_BYTES_PER_TICK;
   }
 
-  /** Invites keepers if it is this one's turn. Returns a proposal if it has one. */
-  @Nullable Proposal tick(boolean hasMotion) {
-    awayTicks = away.equals(keeperFailureDetector.away()) ? awayTicks + 1 : 0;
+  /**
+   * Invites keepers if it is this one's turn. Returns a proposal if it has one. The queue keeps
+   * hand-overs few, so their waits count all the beats since the last tick.
+   */
+  @Nullable Proposal tick(int beats) {
+    awayTicks = away.equals(keeperFailureDetector.away()) ? awayTicks + beats : 0;
     away = keeperFailureDetector.away();
     BitSet lost = keeperFailureDetector.lost();
     if (lost.isEmpty()) {
       invited.clear();
       lossTicks = 0;
       proposingTicks = 0;
+      close();
       return null;
     }
-    if (lossTicks++ < turn(lost) * TICKS_PER_TURN || hasMotion) {
+    lossTicks += lossTicks == 0 ? 1 : beats;
+    if (lossTicks <= turn(lost) * TICKS_PER_TURN || hasMotion.getAsBoolean()) {
       return null;
     }
     Proposal proposal = propose(lost, false);
@@ -116,6 +135,27 @@ final class Reconfiguration {
     if (turn(lost) == 0 && invited.isEmpty()) {
       invite(lost);
     }
+  }
+
+  /** Its place in the queue has come. */
+  void resume() {
+    BitSet lost = keeperFailureDetector.lost();
+    stir.run();
+    if (!lost.isEmpty() && turn(lost) != NEVER && !hasMotion.getAsBoolean()) {
+      invite(lost);
+    }
+  }
+
+  boolean isInviting() {
+    return proposingTicks > 0;
+  }
+
+  boolean isQueued() {
+    return queue.isWaiting(this);
+  }
+
+  void close() {
+    queue.end(this);
   }
 
   /** Those that stay come first, and then those that have warned, since all may be going. */
@@ -145,7 +185,7 @@ final class Reconfiguration {
       return null;
     }
     accepted.put(from.peer(), acceptance);
-    return propose(keeperFailureDetector.lost(), true);
+    return propose(keeperFailureDetector.lost(), !accepted.keySet().containsAll(invited));
   }
 
   /** Whether the successor differs only by the next peers in order, in the seats of lost ones. */
@@ -261,6 +301,9 @@ final class Reconfiguration {
   }
 
   private void invite(BitSet lost) {
+    if (mayVote() < committee.shape().quorum() || (isQueued() && !mayBegin(lost))) {
+      return;
+    }
     List<PeerId> guests = new ArrayList<>(KeeperContext.peers(candidates(lost, reach(lost))));
     List<PeerId> reserves =
         guests.stream()
@@ -277,8 +320,7 @@ final class Reconfiguration {
     boolean full =
         (!guests.isEmpty() || lost.stream().anyMatch(this::wouldVacateSpare))
             && present.size() + guests.size() >= committee.shape().withoutSpare().receipts();
-    if (!(full || doesWithoutTheAbsent(!guests.isEmpty()))
-        || mayVote() < committee.shape().quorum()) {
+    if (!(full || doesWithoutTheAbsent(!guests.isEmpty())) || !mayBegin(lost)) {
       return;
     }
     guests.addAll(present);
@@ -314,11 +356,18 @@ final class Reconfiguration {
     accepted.keySet().retainAll(guests);
   }
 
+  private boolean mayBegin(BitSet lost) {
+    return isInviting() || queue.claim(this, lost.cardinality(), turn(lost));
+  }
+
   /** With {@code whole}, only a successor in which every keeper has given its receipt. */
   private @Nullable Proposal propose(BitSet lost, boolean whole) {
     accepted
         .entrySet()
         .removeIf(it -> committee.seatOf(it.getKey()) < 0 && lacksShares(it.getValue(), lost));
+    if (accepted.size() < committee.shape().withoutSpare().quorum()) {
+      return null;
+    }
     List<Member> heirs = new ArrayList<>(candidates(lost, reach(lost)));
     boolean awaited = heirs.removeIf(heir -> !accepted.containsKey(heir.peer()));
     boolean lean = !whole && doesWithoutTheAbsent(!heirs.isEmpty());
@@ -452,6 +501,9 @@ final class Reconfiguration {
 
   /** How much further down the line to look because of those. */
   private int unfit(BitSet lost) {
+    if (declined.isEmpty() && slow.isEmpty()) {
+      return 0;
+    }
     int wanted = lost.cardinality();
     int full = 0;
     boolean isLate = false;

@@ -34,6 +34,7 @@ public final class ReplicaRepair {
   private static final long SWEEP_MS = 2_000;
   private static final int VISITS_PER_SWEEP = 50;
   private static final int VISITS_PER_BATCH = 256;
+  private static final int VISITS_BESIDE_HAND_OVERS = 4;
   private static final long BATCH_MS = 20;
   private static final long BUSY_BATCH_MS = 250;
   private static final int MAX_RETRY_DOUBLINGS = 8;
@@ -190,8 +191,9 @@ public final class ReplicaRepair {
 
   private void visitSome() {
     batch = null;
+    int visits = seatManager.isCrowded() ? VISITS_BESIDE_HAND_OVERS : VISITS_PER_BATCH;
     Map<PeerId, List<Item>> offers = new LinkedHashMap<>();
-    for (Hash id : due.stream().limit(VISITS_PER_BATCH).toList()) {
+    for (Hash id : due.stream().limit(visits).toList()) {
       due.remove(id);
       unsettled.remove(id);
       Entry entry = recordStore.find(id);

@@ -19,6 +19,8 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.consensus.CommitteeSeat;
+import quarry.core.keepers.consensus.Fellows;
+import quarry.core.keepers.consensus.HandOverQueue;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.Retirement;
 import quarry.core.keepers.storage.Admission;
@@ -30,7 +32,7 @@ import quarry.core.keepers.storage.Scrubber;
 import quarry.core.keepers.storage.SeatTokens;
 import quarry.core.keepers.storage.Undecided;
 import quarry.core.keepers.storage.ValuePins;
-import quarry.core.kernel.PacedTicks;
+import quarry.core.kernel.RepeatBudget;
 import quarry.core.kernel.Repeater;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -51,7 +53,6 @@ public final class SeatManager implements CommitteeSeat.Holder {
   private static final int MAX_ABANDONED = 16_384;
   private static final int MAX_GREETED_JOBS = 256;
   private static final int MAX_GREETINGS = 64;
-  private static final int ASKS_PER_TICK = 256;
 
   /** What a keeper knows of its own past in a committee. */
   private enum Past {
@@ -73,6 +74,8 @@ public final class SeatManager implements CommitteeSeat.Holder {
   }
 
   public final StrandedOutcomes strandedOutcomes;
+  public final RepeatBudget budget = new RepeatBudget();
+  public final Fellows fellows;
 
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
@@ -98,7 +101,11 @@ public final class SeatManager implements CommitteeSeat.Holder {
   /** The first keepers that have saved a job which this peer has yet to. */
   private final Lru<Hash, Lru<PeerId, Boolean>> greetings = new Lru<>(MAX_GREETED_JOBS);
 
-  private final PacedTicks<CommitteeSeat> rounds;
+  /** The seats whose values lack room, or hold some in vain. */
+  private final Set<CommitteeSeat> contending = new LinkedHashSet<>();
+
+  private final HandOverQueue handOvers;
+  private final SeatTurns turns;
   private final Repeater ticks;
 
   /** Tells {@code changed} of each job about which there is something new to say. */
@@ -119,7 +126,10 @@ public final class SeatManager implements CommitteeSeat.Holder {
     this.admission = admission;
     this.changed = changed;
     this.undecided = undecided;
-    rounds = new PacedTicks<>(keeperContext.env().monitor(), ASKS_PER_TICK);
+    fellows = new Fellows(keeperContext, budget);
+    handOvers = new HandOverQueue(keeperContext.env().clock());
+    turns = new SeatTurns(keeperContext, budget, handOvers, this::tick);
+    admission.yieldWhile(turns::isFarBehind);
     ticks =
         Repeater.onBeat(
             keeperContext.env().clock(),
@@ -162,6 +172,14 @@ public final class SeatManager implements CommitteeSeat.Holder {
     return List.copyOf(tenures.values());
   }
 
+  boolean isCrowded() {
+    return handOvers.isCrowded();
+  }
+
+  public boolean hasSeats() {
+    return !tenures.isEmpty();
+  }
+
   /** The jobs in which this peer has a seat, or is about to take one. */
   List<Hash> seatedJobs() {
     return Stream.concat(tenures.keySet().stream(), unseated.keySet().stream().sorted()).toList();
@@ -196,6 +214,10 @@ public final class SeatManager implements CommitteeSeat.Holder {
 
   /** A client asks for the job's result. */
   void askedFor(Entry entry) {
+    CommitteeSeat tenure = tenures.get(entry.id);
+    if (tenure != null && !entry.isAskedFor) {
+      turns.stir(tenure);
+    }
     entry.isAskedFor = true;
     if (entry.chain != null && !entry.hasEnded() && !isSeated(entry.id)) {
       standIn.consider(entry, entry.chain);
@@ -449,6 +471,11 @@ public final class SeatManager implements CommitteeSeat.Holder {
   }
 
   @Override
+  public void stirred(CommitteeSeat seat) {
+    turns.stir(seat);
+  }
+
+  @Override
   public void decided(Chain chain, Decision decision) {
     boolean handover = decision.getMotion().hasSuccessor();
     keeperContext.env().monitor().count(handover ? "keepers_handovers" : "keepers_ends", 1);
@@ -560,19 +587,39 @@ public final class SeatManager implements CommitteeSeat.Holder {
   private void seat(Chain chain, @Nullable Votes stored, boolean fresh) {
     CommitteeSeat tenure =
         new CommitteeSeat(
-            keeperContext, recordStore, valuePins, undecided, this, chain, stored, fresh);
+            keeperContext,
+            recordStore,
+            valuePins,
+            undecided,
+            fellows,
+            handOvers,
+            this,
+            chain,
+            stored,
+            fresh);
     tenures.put(chain.id(), tenure);
     watchDisk();
     keeperContext.env().monitor().gauge("keepers_seats", tenures.size());
     ticks.keepGoing();
+    if (fresh && chain.epoch() > 0 && handOvers.isCrowded() && !admission.isLeaving()) {
+      // Its keepers have all signed for it, so they can meet when the other jobs are as safe.
+      turns.postpone(tenure);
+    } else {
+      begin(tenure, fresh);
+    }
+    for (Undecided.Waiting waiting : undecided.overdue(chain.id()).toList()) {
+      unlessUnfit(chain.id(), () -> tenure.moveAgain(waiting.motion()));
+    }
+  }
+
+  private void begin(CommitteeSeat tenure, boolean fresh) {
+    Chain chain = tenure.chain();
+    turns.add(tenure);
     if (admission.isLeaving()) {
       tenure.setLeaving(true, admission.challenge());
     }
     Map<PeerId, Boolean> early = greetings.remove(chain.id());
     tenure.begin(early != null && fresh && chain.epoch() == 0 ? early.keySet() : List.of());
-    for (Undecided.Waiting waiting : undecided.overdue(chain.id()).toList()) {
-      unlessUnfit(chain.id(), () -> tenure.moveAgain(waiting.motion()));
-    }
   }
 
   private void watchDisk() {
@@ -580,11 +627,14 @@ public final class SeatManager implements CommitteeSeat.Holder {
   }
 
   private void tick() {
-    rounds.beat(tenures.values(), this::tick);
-    RightOfWay.enforce(tenures(), valuePins);
+    budget.beat();
+    fellows.beat();
+    handOvers.beat();
+    turns.beat();
+    RightOfWay.enforce(List.copyOf(contending), valuePins);
   }
 
-  private int tick(CommitteeSeat tenure) {
+  private void tick(CommitteeSeat tenure) {
     Hash id = tenure.chain().id();
     Entry entry = tenure.equals(tenures.get(id)) ? recordStore.find(id) : null;
     if (entry != null && tenure.isSuperseded() && recordStore.leftMs(entry) < 0) {
@@ -604,7 +654,12 @@ public final class SeatManager implements CommitteeSeat.Holder {
       recordStore.setIdle(
           entry, tenure.isStranded() && (!runningJobs.has(id) || undecided.outcome(id) != null));
     }
-    return tenure.tick();
+    tenure.tick();
+    if (tenure.equals(tenures.get(id)) && tenure.unstoredBytes() + tenure.stuckBytes() > 0) {
+      contending.add(tenure);
+    } else {
+      contending.remove(tenure);
+    }
   }
 
   /** Had the cancellation been decided, its record would have expired by now. */
@@ -625,6 +680,8 @@ public final class SeatManager implements CommitteeSeat.Holder {
     unseated.remove(id);
     CommitteeSeat tenure = tenures.remove(id);
     if (tenure != null) {
+      turns.remove(tenure);
+      contending.remove(tenure);
       tenure.stop();
       keeperContext.env().monitor().gauge("keepers_seats", tenures.size());
     }

@@ -3,6 +3,7 @@ package quarry.core.keepers.storage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
@@ -38,6 +39,7 @@ public final class Admission {
   private final KeeperLimits keeperLimits;
   private final List<Consumer<Boolean>> waitingForDisk = new ArrayList<>(0);
 
+  private BooleanSupplier isBehind = () -> false;
   private boolean leaving;
   private long challenge;
 
@@ -64,6 +66,11 @@ public final class Admission {
         .setReason(reason)
         .setRetryAfterMs(retryAfterMs)
         .build();
+  }
+
+  /** Turns new jobs away while the saved ones wait for their hand-overs. */
+  public void yieldWhile(BooleanSupplier isBehind) {
+    this.isBehind = isBehind;
   }
 
   public boolean isLeaving() {
@@ -103,6 +110,9 @@ public final class Admission {
         KeepersMessage.Willing.newBuilder().setCall(probe.getCall());
     long bytes = probe.getBlobBytes() + probe.getInputShareBytes();
     Busy overload = overload(researcher, 1, !UploadLoad.counts(bytes));
+    if (overload == null && isBehind.getAsBoolean()) {
+      overload = busy(Busy.Cause.OVERLOAD, "lost keepers are being replaced in many jobs");
+    }
     if (overload == null && !mayOffer(probe.getPlace(), researcher, gateway.owner())) {
       overload = busy(Busy.Cause.OVERLOAD, "too many jobs are being submitted at once");
     }

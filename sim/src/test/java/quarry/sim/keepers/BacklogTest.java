@@ -1,0 +1,87 @@
+package quarry.sim.keepers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quarry.core.client.Submitted;
+import quarry.core.keepers.record.Chain;
+import quarry.core.keepers.storage.KeeperLimits;
+import quarry.sim.world.Costs;
+import quarry.sim.world.SimDisk;
+
+/** Keepers with many jobs that wait. */
+class BacklogTest {
+  private static final KeeperLimits.Load FULL = KeeperLimits.DEFAULT.perKeeper();
+
+  /** Twice what a real peer spends while its messages come in bulk: see journal/backlogs.md. */
+  private static final Costs HALF_A_CORE = new Costs(180, 120, 220, 0, 0, 0);
+
+  private final Bench bench = new Bench(1, 10, new KeeperLimits(FULL, FULL)).start();
+
+  @Test
+  void twoThousandJobsOutliveTwoPairsOfLossesOnHalfACore() {
+    List<Chain> jobs = save(2_000);
+    bench.world.setCosts(HALF_A_CORE);
+    for (int first = 8; first >= 6; first -= 2) {
+      bench.stations.subList(first, first + 2).forEach(station -> station.machine.powerOff());
+      bench.world.runFor(20_000);
+    }
+    for (Chain job : jobs) {
+      bench.finish(job.id());
+      bench.world.runFor(20);
+    }
+    bench.world.runFor(20_000);
+    assertThat(bench.up()).allMatch(station -> station.keepers.seats().isEmpty());
+  }
+
+  @Test
+  void seatsThatWaitCauseAlmostNoTraffic() {
+    save(600);
+    AtomicInteger sent = new AtomicInteger();
+    bench
+        .world
+        .network()
+        .filter((_, _, message) -> {
+          sent.addAndGet(message.hasKeepers() ? 1 : 0);
+          return true;
+        });
+    bench.world.runFor(120_000);
+    assertThat(sent.get() / 120 / bench.stations.size()).as("a peer's in a second").isLessThan(10);
+  }
+
+  @Test
+  void aKeeperThatLostItsDiskIsGivenItsRestingSeatsBack() {
+    save(300);
+    Station emptied = bench.stations.getLast();
+    int seats = emptied.keepers.seats().size();
+    emptied.machine.crash();
+    emptied.machine.disk().restore(SimDisk.Snapshot.EMPTY);
+    emptied.boot();
+    bench.world.runFor(20_000);
+    assertThat(emptied.keepers.seats()).hasSizeGreaterThanOrEqualTo(seats);
+  }
+
+  @Test
+  void keepersAreBusyUntilTheyHaveCaughtUpWithTheirHandOvers() {
+    save(600);
+    bench.world.setCosts(Costs.MEASURED);
+    bench.stations.subList(8, 10).forEach(station -> station.machine.powerOff());
+    assertThat(bench.world.runUntil(() -> bench.count("keepers_handovers") > 800, 20_000)).isTrue();
+    assertThat(bench.submit(bench.client(), bench.draft()).reply)
+        .isInstanceOfSatisfying(
+            Submitted.Busy.class, busy -> assertThat(busy.reason()).contains("being replaced"));
+
+    bench.world.runFor(30_000);
+    assertThat(bench.submit(bench.client(), bench.draft()).reply)
+        .isInstanceOf(Submitted.Saved.class);
+  }
+
+  private List<Chain> save(int count) {
+    List<Chain> jobs = Stream.generate(bench::save).limit(count).toList();
+    bench.world.runFor(15_000);
+    return jobs;
+  }
+}
