@@ -66,8 +66,11 @@ final class Cache implements PayloadDisk.Listener {
   /** The whole sizes of what is held, and is here or on its way. */
   private long claimedBytes;
 
-  /** The part of those that is jobs' code and inputs. */
+  /** The part of those that is jobs' code and inputs, and no result too. */
   private long claimedFileBytes;
+
+  /** The part that is both, as a later job reads a result. */
+  private long resultFileBytes;
 
   private long startedMs;
   private final Repeater sweeps;
@@ -157,11 +160,23 @@ final class Cache implements PayloadDisk.Listener {
     }
   }
 
-  /** Files outrank cached values, and may take all that held ones leave of the owner's limit. */
+  /**
+   * Files outrank cached values, and may take all that held ones leave of the owner's limit. A
+   * saved result fits after them if it would have fitted before them.
+   */
   boolean hasRoomFor(Entry entry) {
-    return entry.isFile
-        ? claimedBytes + entry.payload.getSize() <= env.disk().freeBytes()
-        : claimedBytes + entry.payload.getSize() <= disk.roomBytes();
+    long bytes = claimedBytes + entry.payload.getSize();
+    if (entry.isFile()) {
+      return bytes <= env.disk().freeBytes();
+    }
+    return bytes <= disk.roomBytes()
+        || (entry.resultHolds > 0
+            && bytes <= env.disk().freeBytes()
+            && bytes - claimedFileBytes <= disk.roomBytes());
+  }
+
+  long resultFileBytes() {
+    return resultFileBytes;
   }
 
   long claimedFileBytes() {
@@ -225,7 +240,7 @@ final class Cache implements PayloadDisk.Listener {
   }
 
   void evictSpareFiles() {
-    spare.stream().filter(entry -> entry.isFile).toList().forEach(this::discard);
+    spare.stream().filter(entry -> entry.wasFile).toList().forEach(this::discard);
   }
 
   void trim() {
@@ -273,7 +288,11 @@ final class Cache implements PayloadDisk.Listener {
   private void claim(Entry entry, int times) {
     if (entry.holds > 0 && (entry.here || entry.arrival != null)) {
       claimedBytes += times * entry.payload.getSize();
-      claimedFileBytes += entry.isFile ? times * entry.payload.getSize() : 0;
+      if (entry.isFile() && entry.resultHolds > 0) {
+        resultFileBytes += times * entry.payload.getSize();
+      } else if (entry.isFile()) {
+        claimedFileBytes += times * entry.payload.getSize();
+      }
     }
   }
 

@@ -12,6 +12,13 @@ import quarry.wire.Payload;
 final class Entry {
   private static final int MAX_HOLDERS = 8;
 
+  /** What a hold is for. */
+  enum Purpose {
+    WORK,
+    FILE,
+    RESULT
+  }
+
   /** A fetch of it that is under way. */
   static final class Arrival {
     /** By a part's number plus one, since the index is -1. */
@@ -35,11 +42,17 @@ final class Entry {
 
   @Nullable Arrival arrival;
 
-  /** It is of some job's code or inputs, and so cannot be made again. */
-  boolean isFile;
+  /** It is of some job's code or inputs, or has been. */
+  boolean wasFile;
 
   boolean here;
   int holds;
+
+  /** Those of the holds that are for a job's code or inputs, which cannot be made again. */
+  int fileHolds;
+
+  /** Those that are for a job's result. */
+  int resultHolds;
 
   /** How many peers say that a task waits for it, this one included. */
   int needs;
@@ -54,6 +67,17 @@ final class Entry {
 
   Entry(Payload payload) {
     this.payload = payload;
+  }
+
+  boolean isFile() {
+    return fileHolds > 0;
+  }
+
+  void hold(Purpose purpose, int times) {
+    holds += times;
+    fileHolds += purpose == Purpose.FILE ? times : 0;
+    resultHolds += purpose == Purpose.RESULT ? times : 0;
+    wasFile |= isFile();
   }
 
   /** Whom to ask for it. */

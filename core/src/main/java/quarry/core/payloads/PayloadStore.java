@@ -21,6 +21,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Parts;
 import quarry.core.kernel.PayloadDisk.Written;
 import quarry.core.members.Members;
+import quarry.core.payloads.Entry.Purpose;
 import quarry.core.transfer.Fetch;
 import quarry.core.transfer.Transfers;
 import quarry.model.Hash;
@@ -78,7 +79,8 @@ public final class PayloadStore implements Payloads {
 
   /** The same for values. */
   public Pins valuePins(String table) {
-    pins.addFirst(new Pins(env, table, this::hold, this::isHere));
+    pins.addFirst(
+        new Pins(env, table, (job, value) -> new Claim(job, value, Purpose.RESULT), this::isHere));
     return pins.getFirst();
   }
 
@@ -92,7 +94,12 @@ public final class PayloadStore implements Payloads {
     cache.evictSpareFiles();
   }
 
-  /** Of the files that are held, and are here or on their way. */
+  /** Of the files that are held as results too. */
+  public long resultFileBytes() {
+    return cache.resultFileBytes();
+  }
+
+  /** Of the other files that are held, and are here or on their way. */
   public long heldFileBytes() {
     return cache.claimedFileBytes();
   }
@@ -145,13 +152,19 @@ public final class PayloadStore implements Payloads {
   /** For a caller that knows who should have them, the likeliest first. */
   public Hold fetch(
       Hash job, List<Payload> payloads, List<PeerId> sources, Consumer<Fetched> done) {
-    return fetch(new Claim(job, payloads, false), payloads, sources, done);
+    return fetch(new Claim(job, payloads, Purpose.WORK), payloads, sources, done);
+  }
+
+  /** The same for the value of a job that has ended, which files do not keep out. */
+  public Hold fetchResult(
+      Hash job, List<Payload> value, List<PeerId> sources, Consumer<Fetched> done) {
+    return fetch(new Claim(job, value, Purpose.RESULT), value, sources, done);
   }
 
   @Override
   public Hold fetchFiles(
       Hash job, List<Payload> files, List<PeerId> sources, Consumer<Fetched> done) {
-    return fetch(new Claim(job, files, true), files, sources, done);
+    return fetch(new Claim(job, files, Purpose.FILE), files, sources, done);
   }
 
   private Hold fetch(
@@ -186,17 +199,17 @@ public final class PayloadStore implements Payloads {
   }
 
   public Hold hold(Hash job, List<Payload> payloads) {
-    return new Claim(job, payloads, false);
+    return new Claim(job, payloads, Purpose.WORK);
   }
 
   @Override
   public Hold holdFiles(Hash job, List<Payload> files) {
-    return new Claim(job, files, true);
+    return new Claim(job, files, Purpose.FILE);
   }
 
   @Override
   public void put(Hash job, Payload file, ByteString bytes, Consumer<Written> done) {
-    Claim claim = new Claim(job, List.of(file), true);
+    Claim claim = new Claim(job, List.of(file), Purpose.FILE);
     Consumer<Written> end =
         written -> {
           done.accept(written);
@@ -363,7 +376,7 @@ public final class PayloadStore implements Payloads {
         };
     List<Part> all = Parts.of(entry.payload);
     arrival.fetch =
-        entry.isFile
+        entry.isFile()
             ? transfers.fetchFile(job, all, isSpare.test(job), done)
             : transfers.fetchValue(entry.payload, all, isSpare.test(job), done);
     return arrival;
@@ -392,13 +405,15 @@ public final class PayloadStore implements Payloads {
   private final class Claim implements Hold, Runnable {
     private final List<Entry> entries = new ArrayList<>();
     private final Hash job;
+    private final Purpose purpose;
     private final @Nullable Interest interest;
     private Runnable report = () -> {};
     private int awaited;
     private boolean released;
 
-    Claim(Hash job, List<Payload> payloads, boolean areFiles) {
+    Claim(Hash job, List<Payload> payloads, Purpose purpose) {
       this.job = job;
+      this.purpose = purpose;
       interest = payloads.isEmpty() ? null : cache.interestOf(job);
       if (interest != null) {
         interest.holds++;
@@ -406,12 +421,7 @@ public final class PayloadStore implements Payloads {
             job,
             payloads,
             entry -> {
-              cache.change(
-                  entry,
-                  () -> {
-                    entry.holds++;
-                    entry.isFile |= areFiles;
-                  });
+              cache.change(entry, () -> entry.hold(purpose, 1));
               entries.add(entry);
             });
       }
@@ -433,7 +443,7 @@ public final class PayloadStore implements Payloads {
       awaited = wanted.size() + 1;
       // Others are told who holds a value. A job's files are all in the same few places.
       entries.stream()
-          .filter(entry -> !entry.isFile)
+          .filter(entry -> !entry.isFile())
           .forEach(entry -> sources.reversed().forEach(entry::heldBy));
       wanted.forEach(entry -> await(job, entry, sources, this));
       for (Entry entry : wanted.size() <= MAX_HURRIED ? wanted.reversed() : List.<Entry>of()) {
@@ -466,7 +476,7 @@ public final class PayloadStore implements Payloads {
         if (arrival != null && arrival.waiters.remove(this) && arrival.waiters.isEmpty()) {
           stopFetching(entry);
         }
-        cache.change(entry, () -> entry.holds--);
+        cache.change(entry, () -> entry.hold(purpose, -1));
       }
       cache.trim();
     }

@@ -29,6 +29,20 @@ class ListHoldersTest {
   }
 
   @Test
+  void holdersWhoseDisksHangListTheLineThatTheyCouldNotWrite() {
+    save(bench.stations.getFirst());
+    bench.world.runFor(10_000);
+    List<Machine> holders = holders();
+    holders.forEach(it -> it.disk().setHung(true));
+    Station gateway = besides(holders);
+    Chain newest = save(gateway);
+    bench.world.runFor(2_000);
+
+    assertThat(bench.status(newest.id(), gateway).chain().id()).isEqualTo(newest.id());
+    assertThat(meant(gateway)).isEqualTo(newest.id());
+  }
+
+  @Test
   void aLyingGatewayCannotListARunningJobAsFailed() {
     Station liar = bench.stations.getFirst();
     save(liar);
@@ -65,11 +79,7 @@ class ListHoldersTest {
     save(bench.stations.getFirst());
     List<Machine> holders = holders();
     assertThat(holders).hasSize(4);
-    Station gateway =
-        bench.stations.stream()
-            .filter(it -> !holders.contains(it.machine))
-            .findFirst()
-            .orElseThrow();
+    Station gateway = besides(holders);
     List<Machine> early = holders.subList(0, 2);
     // The repair of their lists is slower than the question.
     bench
@@ -86,6 +96,13 @@ class ListHoldersTest {
     holders.subList(2, 4).forEach(it -> it.pause(Machine.SleepClock.LEAPS));
 
     assertThat(meant(gateway)).isEqualTo(newest.id());
+  }
+
+  private Station besides(List<Machine> holders) {
+    return bench.stations.stream()
+        .filter(it -> !holders.contains(it.machine))
+        .findFirst()
+        .orElseThrow();
   }
 
   private List<Machine> holders() {

@@ -188,7 +188,7 @@ public final class InputShares {
 
   private @Nullable Busy hindrance(long shareBytes, long allBytes, long ownBytes) {
     // A fifth stays for running jobs' data.
-    long roomBytes = (keeperContext.env().payloadDisk().roomBytes() - valuePins.bytes()) / 5 * 4;
+    long roomBytes = roomBesideResults() / 5 * 4;
     if (shareBytes > roomBytes - allBytes) {
       return Admission.busy(
           Busy.Cause.DISK_FULL,
@@ -576,8 +576,13 @@ public final class InputShares {
   private boolean affordsAll() {
     long bytes =
         SPARE_PER_COPIED * jobs.values().stream().mapToLong(it -> it.share.job.inputBytes()).sum();
-    return bytes <= keeperContext.env().payloadDisk().roomBytes() - valuePins.bytes()
-        && affordsTraffic(bytes);
+    return bytes <= roomBesideResults() && affordsTraffic(bytes);
+  }
+
+  /** A result that is an input too is counted with the inputs. */
+  private long roomBesideResults() {
+    return keeperContext.env().payloadDisk().roomBytes()
+        - Math.max(0, valuePins.bytes() - keeperContext.payloads().resultFileBytes());
   }
 
   /** Its share first, and then the rest, so that any one keeper can still give the job's value. */

@@ -2,14 +2,18 @@ package quarry.core.keepers.storage;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.Additions;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Signatures;
@@ -37,6 +41,7 @@ public final class JobListIndex {
   public static final int MAX_LISTING_BYTES = 4 << 10;
   private static final long SWEEP_EVERY_MS = 3_600_000;
   private static final int MAX_WAITING_PER_WRITE = 16;
+  private static final int MAX_UNWRITTEN = 4_096;
   private static final int GROUPS = 32;
 
   private record Write(int rank, List<Runnable> waiting) {}
@@ -53,6 +58,10 @@ public final class JobListIndex {
   private final long[] latestMs = new long[GROUPS];
 
   private final Map<Hash, Write> writing = new HashMap<>();
+
+  /** A disk may hang or fail, and a list that lacked these would give no sign of it. */
+  private final Lru<ByteString, JobListing> unwritten = new Lru<>(MAX_UNWRITTEN);
+
   private int rows;
   private long nextSweepMs = Long.MIN_VALUE;
 
@@ -120,6 +129,7 @@ public final class JobListIndex {
     }
     Write write = new Write(rankOf(listing), new ArrayList<>(List.of(stored)));
     writing.put(id, write);
+    unwritten.put(key(owner, id), listing);
     noteDate(owner, listing);
     StoredListing row =
         StoredListing.newBuilder().setListing(listing).setStoredMs(ages.dateMs()).build();
@@ -128,6 +138,7 @@ public final class JobListIndex {
         written -> {
           writing.remove(id, write);
           if (written) {
+            unwritten.remove(key(owner, id), listing);
             write.waiting().forEach(Runnable::run);
           }
         });
@@ -141,7 +152,10 @@ public final class JobListIndex {
         return KeepersMessage.ListTell.newBuilder();
       }
     }
-    List<ByteString> keys = keysOf(owner);
+    List<ByteString> keys =
+        Stream.concat(keysOf(owner).stream(), ofOwner(owner, unwritten.keySet()))
+            .distinct()
+            .toList();
     var tell =
         KeepersMessage.ListTell.newBuilder().setSplits(ListParts.splitsFor(part, keys.size()));
     if (ListParts.needsMore(part, tell.getSplits())) {
@@ -153,8 +167,9 @@ public final class JobListIndex {
             .limit(part.hasSinceMs() ? keys.size() : ListParts.mostLines(part))
             .toList();
     List<JobListing> lines = new ArrayList<>();
+    wanted.stream().map(unwritten::get).filter(Objects::nonNull).forEach(lines::add);
     readEach(
-        wanted,
+        wanted.stream().filter(key -> !unwritten.containsKey(key)).toList(),
         (_, row) -> {
           if (row != null && ageMs(row) <= retentionMs()) {
             lines.add(row.getListing());
@@ -217,8 +232,12 @@ public final class JobListIndex {
   }
 
   private List<ByteString> keysOf(OwnerId owner) {
+    return ofOwner(owner, disk.keys(TABLE)).toList();
+  }
+
+  private static Stream<ByteString> ofOwner(OwnerId owner, Collection<ByteString> keys) {
     ByteString prefix = owner.bytes();
-    return disk.keys(TABLE).stream().filter(it -> it.startsWith(prefix)).toList();
+    return keys.stream().filter(it -> it.startsWith(prefix));
   }
 
   private void noteDate(OwnerId owner, JobListing listing) {

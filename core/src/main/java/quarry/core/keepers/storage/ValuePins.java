@@ -25,16 +25,10 @@ import quarry.wire.Payload;
 public final class ValuePins {
   private static final String TABLE = "keeper_values_1";
 
-  /** What a value comes for, and how much of the room its researcher's others may fill by then. */
+  /** What a value comes for. */
   public enum Purpose {
-    ENDING(4),
-    COPY(6);
-
-    private final int eighths;
-
-    Purpose(int eighths) {
-      this.eighths = eighths;
-    }
+    ENDING,
+    COPY
   }
 
   private record Kept(OwnerId owner, long bytes) {}
@@ -74,7 +68,7 @@ public final class ValuePins {
 
   /** Values share their room with running jobs' data: one researcher gets half, and all 3/4. */
   boolean isCrowded(int times) {
-    long shareBytes = eighths(Purpose.ENDING.eighths);
+    long shareBytes = shareBytes(Purpose.ENDING);
     return bytesByOwner.values().stream().mapToLong(held -> Math.min(held, shareBytes)).sum()
         > eighths(5 + times);
   }
@@ -90,7 +84,7 @@ public final class ValuePins {
   }
 
   boolean exceedsShare(OwnerId researcher, int times) {
-    return bytesFor(researcher) > eighths(Purpose.ENDING.eighths * times);
+    return bytesFor(researcher) > shareBytes(Purpose.ENDING) * times;
   }
 
   /** Whether the job could end here with a value of that size. */
@@ -143,7 +137,7 @@ public final class ValuePins {
     if (has(job.id(), payloads)) {
       done.accept(true);
     } else if (keeps(job.id()) || isWithinShare(job, purpose, 0)) {
-      deposits.add(new Deposit(job, payloads, sources, done));
+      deposits.add(new Deposit(job, payloads, purpose, sources, done));
     } else {
       keeperContext.env().monitor().count("keepers_values_not_stored", 1);
       done.accept(false);
@@ -176,7 +170,18 @@ public final class ValuePins {
   /** The last value may pass the share, so that any value that fits the room can be kept. */
   private boolean isWithinShare(Job job, Purpose purpose, long freedBytes) {
     return bytesFor(job.owner()) - keptBytes(job.id()) + incomingBytes(job, job.owner()::equals)
-        <= eighths(purpose.eighths) + freedBytes;
+        <= shareBytes(purpose) + freedBytes;
+  }
+
+  /**
+   * How much a researcher's other values may fill when one comes. A copy's job has passed that test
+   * already, and the files that have come since must not make it fail now.
+   */
+  private long shareBytes(Purpose purpose) {
+    return switch (purpose) {
+      case ENDING -> eighths(4);
+      case COPY -> keeperContext.env().payloadDisk().roomBytes() / 8 * 6;
+    };
   }
 
   /** Of the values on their way in for other jobs. */
@@ -235,11 +240,19 @@ public final class ValuePins {
     private final Consumer<Boolean> done;
     private final Payloads.Hold hold;
 
-    Deposit(Job job, List<Payload> payloads, List<PeerId> sources, Consumer<Boolean> done) {
+    Deposit(
+        Job job,
+        List<Payload> payloads,
+        Purpose purpose,
+        List<PeerId> sources,
+        Consumer<Boolean> done) {
       this.job = job;
       this.payloads = payloads;
       this.done = done;
-      hold = keeperContext.payloads().fetch(job.id(), payloads, sources, this::fetched);
+      hold =
+          purpose == Purpose.COPY
+              ? keeperContext.payloads().fetchResult(job.id(), payloads, sources, this::fetched)
+              : keeperContext.payloads().fetch(job.id(), payloads, sources, this::fetched);
     }
 
     private void fetched(Payloads.Fetched fetched) {
