@@ -58,13 +58,16 @@ record Witnesses(
     return new Witnesses(listed, known, poll.chartersAt(asked), cooperative);
   }
 
-  /** How many must have a change on disk. The profile may know peers that are long gone. */
+  /**
+   * How many must have a change on disk. A silent contact may be long gone, and a volunteer may
+   * never have joined, so those count only as far as the charter promises to outlast crashes.
+   */
   int needed() {
     if (areAlwaysOn()) {
       return ENOUGH;
     }
     int ofCharter = cooperative.charter().getBody().getCrashedKeepers() + 1;
-    int sure = Math.max(signed().size(), keysOf(machines()).size());
+    int sure = keysOf(machines()).size();
     return Math.clamp(Math.max(sure, Math.min(heard() + silent().size(), ofCharter)), 1, ENOUGH);
   }
 
