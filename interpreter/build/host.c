@@ -19,11 +19,12 @@ IMPORT(answer) void host_answer(char *to);
 // The module quarry._guest, once the interpreter has started.
 static PyObject *guest;
 
-static void call_guest(const char *function) {
+// It may end the run. It takes two arguments, or two nulls.
+static void call_guest(const char *function, PyObject *first, PyObject *second) {
   PyGILState_STATE lock = PyGILState_Ensure();
   PyObject *type, *value, *trace;
   PyErr_Fetch(&type, &value, &trace);
-  PyObject *result = PyObject_CallMethod(guest, function, NULL);
+  PyObject *result = PyObject_CallMethod(guest, function, first ? "OO" : NULL, first, second);
   if (!result) {
     PyErr_Print();
     __builtin_trap();
@@ -34,17 +35,52 @@ static void call_guest(const char *function) {
 }
 
 // What a job may not have. The guest ends the task, with the line of Python that asked for it.
-void fail_unseeded(void) { call_guest("on_entropy"); }
+void fail_unseeded(void) { call_guest("on_entropy", NULL, NULL); }
 
 int32_t __imported_wasi_snapshot_preview1_random_get(int32_t to, int32_t size) {
-  if (guest) call_guest("on_entropy");
+  if (guest) call_guest("on_entropy", NULL, NULL);
   memset((void *)(long)to, 0, size);
   return 0;
 }
 
 int32_t __imported_wasi_snapshot_preview1_clock_time_get(int32_t clock, int64_t step, int32_t to) {
-  if (guest) call_guest("on_clock");
+  if (guest) call_guest("on_clock", NULL, NULL);
   return *(int64_t *)(long)to = 0;
+}
+
+void note_local_time(void) {
+  if (guest) call_guest("on_local_time", NULL, NULL);
+}
+
+// The last pages of the 1 GiB are kept for saying where a task ran out.
+enum { PAGE_BYTES = 1 << 16, ALL_PAGES = 1 << 14, KEPT_PAGES = 32, KEPT_CALLS = 100 };
+static long max_pages = ALL_PAGES - KEPT_PAGES;
+static int has_run_out;
+
+void *sbrk(intptr_t bytes) {
+  long pages = __builtin_wasm_memory_size(0);
+  if (bytes < 0 || bytes / PAGE_BYTES > max_pages - pages) {
+    has_run_out = 1, errno = ENOMEM;
+    return (void *)-1;
+  }
+  if (bytes) __builtin_wasm_memory_grow(0, bytes / PAGE_BYTES);
+  return (void *)(pages * PAGE_BYTES);
+}
+
+// Shows the guest each exception that may come from the grid, before the job can catch it.
+void note_error(PyObject *kind, PyObject *value) {
+  static int is_noting;
+  if (!guest || is_noting || !kind) return;
+  if (has_run_out && PyErr_GivenExceptionMatches(kind, PyExc_MemoryError)) {
+    max_pages = ALL_PAGES, kind = PyExc_MemoryError;
+  } else if (kind != PyExc_OSError && kind != PyExc_RuntimeError && kind != PyExc_RecursionError &&
+             kind != PyExc_NameError && kind != PyExc_TypeError) {
+    return;
+  }
+  PyThreadState *thread = PyThreadState_Get();
+  is_noting = 1, thread->recursion_remaining += KEPT_CALLS;
+  call_guest("on_error", kind, value ? value : Py_None);
+  is_noting = 0, thread->recursion_remaining -= KEPT_CALLS;
 }
 
 static PyObject *ask(PyObject *module, PyObject *request) {
@@ -70,15 +106,6 @@ static int mix_part(PyObject *part, void *hash) {
   return 0;
 }
 
-// The interpreter and the libraries add such entries to modules and classes as they go.
-static int is_bookkeeping(PyObject *key, PyObject *value) {
-  if (PyModule_Check(value)) return 1;
-  if (!PyUnicode_CheckExact(key) || !PyUnicode_IS_ASCII(key)) return 0;
-  const char *text = PyUnicode_DATA(key);
-  Py_ssize_t size = PyUnicode_GET_LENGTH(key);
-  return size > 4 && !strncmp(text, "__", 2) && !strncmp(text + size - 2, "__", 2);
-}
-
 // A hash of which objects it holds, or of its bytes.
 static uint64_t shallow_hash(PyObject *object) {
   uint64_t hash = 1;
@@ -86,7 +113,7 @@ static uint64_t shallow_hash(PyObject *object) {
   if (PyDict_Check(object)) {
     PyObject *key, *value;
     for (Py_ssize_t at = 0; PyDict_Next(object, &at, &key, &value);)
-      if (!is_bookkeeping(key, value)) hash = mix(mix(hash, (uint64_t)key), (uint64_t)value);
+      hash = mix(mix(hash, (uint64_t)key), (uint64_t)value);
   } else if (PyAnySet_Check(object)) {
     PyObject *key;
     Py_hash_t unused;
@@ -145,4 +172,4 @@ EXPORT(start) void start(void) {
   }
 }
 
-EXPORT(serve) void serve(void) { call_guest("serve"); }
+EXPORT(serve) void serve(void) { call_guest("serve", NULL, NULL); }

@@ -38,6 +38,13 @@ class JobCase(unittest.TestCase):
             path.write_text(textwrap.dedent(text).lstrip("\n"))
         return Path(scratch.name)
 
+    def profile(self):
+        """Of a new grid."""
+        grid = self.folder({}) / "grid"
+        self.addCleanup(quarry, "grid", "down", "--dir", grid)
+        quarry("grid", "up", "--peers", 3, "--dir", grid, check=True)
+        return str(grid / "researcher")
+
     def job(self, source, **others):
         files = {f"{name}.py": text for name, text in others.items()}
         return self.folder({"job.py": IMPORTS + textwrap.dedent(source), **files}) / "job.py"

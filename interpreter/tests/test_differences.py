@@ -94,6 +94,32 @@ class DifferencesTest(JobCase):
             in_child("class C:\n    __slots__ = 'a'\nX = C()", "X.a = 1  # here"),
             in_child("class C: pass\nX = C()", "X.a = 1  # here"),
             in_child("def X(memo={}):\n    memo[1] = 1  # here", "X()"),
+            in_child("import os, sys\nX = os", "global X", "X = sys  # here"),
+            in_child("X = task(len)", "X.scale = 2  # here"),
+            in_child("def X(a=1): pass", "X.__defaults__ = (2,)  # here"),
+            in_child("import numpy as np\nX = np.poly1d([1, 2])", "X[0] = 5  # here"),
+            in_child("import enum\nX = enum.Enum('X', 'A')", "X.A.rate = 7  # here"),
+            in_child("X = {'__n__': 0}", "X['__n__'] += 1  # here"),
+            in_child("def f():\n    yield 1\n    yield 2\nX = f()\nnext(X)", "next(X)  # here"),
+            in_child("class X: pass", "X.__len__ = int  # here"),
+            in_child(
+                "import collections\nX = collections.OrderedDict(a=1, b=2)",
+                "X.move_to_end('a')  # here",
+            ),
+            in_child("import contextvars\nX = contextvars.ContextVar('x')", "X.set(1)  # here"),
+            in_child(
+                "import functools\n@functools.cache\ndef X(): return []\nX()",
+                "X().append(1)  # here",
+            ),
+            in_child(
+                "import numpy as np\nclass C(np.ndarray): pass\nX = np.zeros(2).view(C)",
+                "X[0] = 1  # here",
+            ),
+            in_child(
+                "import numpy as np\n@np.vectorize\ndef X(x, it=iter(range(9))):\n"
+                "    return next(it)  # here",
+                "X(1)",
+            ),
             "X = 1\n@task\ndef child(): return X\n"
             "async def main():\n    global X\n    X = 2  # here\n    return await child()",
         ]
@@ -106,6 +132,12 @@ class DifferencesTest(JobCase):
                     "changes found, which child has",
                     "async def main():\n    found = []\n    @task\n    def child():\n"
                     "        found.append(1)  # here\n    await child()\n    return found",
+                ),
+                ("job.__n", in_child("__n = 1", "global __n", "__n = 2  # here")),
+                (
+                    "the context of decimal",
+                    "import decimal\nasync def main():\n    decimal.getcontext().Emin = -9\n"
+                    "    await task(len)('')  # here",
                 ),
                 (
                     "the context of decimal",
@@ -139,6 +171,70 @@ class DifferencesTest(JobCase):
         source = "async def main():\n    import config\n    config.N = 2\n    await task(len)('')"
         with self.assertRaisesRegex(AssertionError, "changes the global config.N"):
             self.value(self.job(source, config="N = 1"))
+
+    def test_an_import_in_a_task_may_set_up_only_its_own_package(self):
+        source = "async def main():\n    import large\n    return await task(len)('')"
+        with self.assertRaisesRegex(AssertionError, "changes the global config.N"):
+            self.value(self.job(source, config="N = 1", large="import config\nconfig.N = 2"))
+        package = {"large/__init__": "from . import part\npart.N = 2", "large/part": "N = 1"}
+        self.assertEqual(self.value(self.job(source, **package)), 0)
+
+    def test_what_only_the_grid_forbids_cannot_be_caught(self):
+        def caught(statement):
+            return in_child("import os", "try:", f"    {statement}  # here", "except: pass")
+
+        self.assert_fail_at_their_lines(
+            [
+                ("writes no files", caught("open('out.csv', 'w')")),
+                ("1 GiB", caught("bytearray(1 << 30)")),
+                ("no threads", caught("os.system('true')")),
+                ("lacks the module ssl", caught("import ssl")),
+            ]
+        )
+
+    def test_a_task_starts_at_its_parents_limit_of_recursion(self):
+        self.assert_as_native("""
+            import sys
+
+            def depth(n):
+                return n and 1 + depth(n - 1)
+
+            @task
+            async def main():
+                first = depth(950)
+                sys.setrecursionlimit(5000)
+                return [first, await task(depth)(4000)]
+        """)
+
+    def test_arguments_and_exceptions_arrive_as_they_are(self):
+        source = """
+            import numpy as np
+
+            class Kelvin(float):
+                def __new__(cls, celsius):
+                    return super().__new__(cls, celsius + 273)
+
+            class Quantity(np.ndarray):
+                scale = 1
+
+            @task
+            def child(heat, length, values):
+                try:
+                    1 / 0
+                except ZeroDivisionError as error:
+                    raise RuntimeError(heat + 0, length.scale, values.count(np.nan)) from error
+
+            @task
+            async def main():
+                length = np.zeros(1).view(Quantity)
+                length.scale = 1000
+                try:
+                    await child(Kelvin(20), length, [np.nan, 1.0, np.nan])
+                except RuntimeError as error:
+                    return [*error.args, type(error.__cause__).__name__]
+        """
+        job, expected = self.job(source), [293.0, 1000, 2, "ZeroDivisionError"]
+        self.assertEqual((self.value(job), self.native(job)), (expected, expected))
 
     def test_caches_and_changes_that_no_task_could_miss_are_allowed(self):
         self.assert_as_native("""

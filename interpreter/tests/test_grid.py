@@ -223,13 +223,16 @@ class GridTest(JobCase):
         java.write_text(
             "import quarry.api.*; import java.util.*; public record J() implements Task<Object> {"
             " public Step<Object> run() { return Step.done(Arrays.asList(new double[] {1e-9, -0.0},"
-            ' new java.math.BigDecimal("1.50"), Map.of(), "a,", null)); } }'
+            ' new java.math.BigDecimal("1.50"), Map.of(), "a,", null, 0.1f)); } }'
         )
         inputs = {"first": self.client.submit(first), "java": self.client.submit(java)}
         for _ in "early", "late":
             ours, theirs = self.result(second, inputs=inputs)
             self.assertEqual(repr(ours), repr(first()))
-            self.assertEqual(repr(theirs), repr([[1e-9, -0.0], Decimal("1.50"), {}, "a,", None]))
+            self.assertEqual(
+                repr(theirs),
+                repr([[1e-9, -0.0], Decimal("1.50"), {}, "a,", None, float(np.float32(0.1))]),
+            )
 
     def test_a_job_reads_a_sweep_with_its_types(self):
         def row(n):

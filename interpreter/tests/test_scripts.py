@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from jobs import PATIENCE_S, JobCase, quarry, side_by_side
+from jobs import PATIENCE_S, JobCase, side_by_side
 
 COMPARISONS = f"""
 from quarry import Client, JobFailed, Refused
@@ -32,10 +32,7 @@ def parts(mark, text):
 
 class ScriptsTest(JobCase):
     def test_each_script(self):
-        grid = self.folder({}) / "grid"
-        self.addCleanup(quarry, "grid", "down", "--dir", grid)
-        quarry("grid", "up", "--peers", 3, "--dir", grid, check=True)
-        environment = {**os.environ, "QUARRY_PROFILE": str(grid / "researcher")}
+        environment = {**os.environ, "QUARRY_PROFILE": self.profile()}
 
         def run(text):
             script, modules = parts("---", text)

@@ -12,7 +12,7 @@ import unittest
 from concurrent.futures import Future
 from decimal import Decimal
 
-from quarry import Refused, _inputs, _peer, _upload, sweep
+from quarry import Refused, _inputs, _upload, _values, sweep
 
 
 def sent(*args):
@@ -57,11 +57,11 @@ class ArgumentsTest(unittest.TestCase):
 
     def test_a_long_integer_is_read_exactly_in_the_time_of_a_few_products(self):
         for number in 7**3000, -(7**3000), 10**2000, 10**2000 + 1:
-            self.assertEqual(_peer._integer(str(Decimal(number))), number)
+            self.assertEqual(_values.integer(str(Decimal(number))), number)
         began = time.process_time()
         sevens = 10**600_000 // 9 * 7
         between = time.process_time()
-        self.assertTrue(_peer._integer("7" * 600_000) == sevens)
+        self.assertTrue(_values.integer("7" * 600_000) == sevens)
         self.assertLess(time.process_time() - between, 25 * (between - began))
 
     def test_a_rows_fields_keep_their_names(self):

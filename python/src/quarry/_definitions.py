@@ -1,11 +1,12 @@
-"""Finds the source of a function, and the globals that it uses."""
+"""Finds a text that compiles to exactly a function's code."""
 
 import __future__
 
 import ast
-import dis
 import functools
+import inspect
 import linecache
+import sys
 from collections.abc import Iterator
 from types import CodeType, FunctionType
 from typing import Any
@@ -13,91 +14,111 @@ from typing import Any
 from ._shipped import Source
 from .errors import Refused
 
-# Whether a compiler emits these depends on what else the file has.
-_VARYING = {"PUSH_NULL", "EXTENDED_ARG", "NOP"}
-_LOADS = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
+_FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
+_PARTS = """co_name co_code co_exceptiontable co_names co_varnames co_freevars co_cellvars
+co_argcount co_posonlyargcount co_kwonlyargcount""".split()
+# These say only where it was defined.
+_IDLE_FLAGS = inspect.CO_NESTED | getattr(inspect, "CO_METHOD", 0)
+
+# A function's node, the class around it, and its statement at the top of the file.
+_Place = tuple[Any, str, ast.stmt]
 
 
-@functools.lru_cache(16)
-def _definitions_in(text: str) -> list[ast.AST]:
-    """The outer ones come first."""
-    kinds = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda | ast.ClassDef
+@functools.lru_cache(64)
+def _parsed(text: str) -> tuple[ast.Module, dict[str, list[_Place]]]:
     try:
-        return [it for it in ast.walk(ast.parse(text)) if isinstance(it, kinds)]
+        tree = ast.parse(text)
     except (SyntaxError, ValueError):
-        return []
+        tree = ast.parse("")
+    places: dict[str, list[_Place]] = {}
+    left: list[_Place] = [(it, "_", it) for it in tree.body]
+    while left:
+        node, owner, top = place = left.pop()
+        if isinstance(node, _FUNCTIONS):
+            places.setdefault(getattr(node, "name", "<lambda>"), []).append(place)
+        owner = node.name if isinstance(node, ast.ClassDef) else owner
+        left += ((it, owner, top) for it in ast.iter_child_nodes(node))
+    return tree, places
+
+
+@functools.lru_cache(64)
+def _imported(top: ast.AST) -> tuple[str, ...]:
+    """The globals that it imports. A call of their attributes compiles to other instructions."""
+    names, left = [], [top]
+    while left:
+        node = left.pop()
+        if isinstance(node, ast.alias):
+            names.append(node.asname or node.name.partition(".")[0])
+        elif not isinstance(node, (*_FUNCTIONS, ast.ClassDef)):
+            left += ast.iter_child_nodes(node)
+    return tuple(name for name in names if name != "*")
 
 
 def _first_line(node: Any) -> int:
-    return min(it.lineno for it in (node, *getattr(node, "decorator_list", ())))  # type: ignore[no-any-return]
+    return int(min(it.lineno for it in (node, *getattr(node, "decorator_list", ()))))
 
 
-def _source(file: str, node: Any, lines: list[str], flags: int, owner: str) -> Source:
+def _text_of(node: Any, text: str) -> str:
     # Columns count bytes.
-    part = [line.encode() for line in lines[node.lineno - 1 : node.end_lineno]]
+    part = [line.encode() for line in text.split("\n")[node.lineno - 1 : node.end_lineno]]
     part[-1] = part[-1][: node.end_col_offset]
-    text = b"".join(part)[node.col_offset :].decode()
-    return Source(file, node.lineno, node.col_offset, text, flags, owner)
+    return b"\n".join(part)[node.col_offset :].decode()
 
 
-def _spelled(constant: object) -> object:
-    """1, 1.0 and True are equal, and so are 0.0 and -0.0."""
-    return set(map(repr, constant)) if isinstance(constant, frozenset) else repr(constant)
+def _whole(it: Any) -> object:
+    """All that decides what code does. 1, 1.0 and True are equal, and so are 0.0 and -0.0."""
+    if isinstance(it, CodeType):
+        parts = [getattr(it, name, None) for name in _PARTS]
+        return parts, it.co_flags & ~_IDLE_FLAGS, _whole(it.co_consts)
+    if isinstance(it, tuple | frozenset):
+        parts = list(map(_whole, it))
+        return type(it), parts if isinstance(it, tuple) else sorted(parts, key=repr)
+    if isinstance(it, str) and sys.version_info < (3, 11):
+        # There the names of inner functions are constants, and code lacks its own.
+        return ascii(it.rpartition(".<locals>.")[2])
+    return hex(it) if type(it) is int else ascii(it)
 
 
-def _instructions(code: CodeType) -> list[object]:
-    def argument(it: dis.Instruction) -> object:
-        if isinstance(it.argval, CodeType):
-            return _instructions(it.argval)
-        is_place = it.opcode in dis.hasjrel or it.opcode in dis.hasjabs
-        return None if is_place or "<locals>" in str(it.argval) else _spelled(it.argval)
-
-    return [
-        (it.opname.replace("LOAD_METHOD", "LOAD_ATTR"), argument(it))
-        for it in dis.get_instructions(code)
-        if it.opname not in _VARYING
-    ]
+def _texts(function: FunctionType) -> Iterator[str]:
+    """What may hold it: its file as it was and is, and what a notebook gives a magic as %%time."""
+    file = function.__code__.co_filename
+    yield "".join(linecache.getlines(file, function.__globals__))
+    if linecache.cache.get(file, (0, None))[1:2] != (None,):
+        del linecache.cache[file]
+        yield "".join(linecache.getlines(file, function.__globals__))
+    shell = "IPython" in sys.modules and file[:1] == "<" and sys.modules["IPython"].get_ipython()
+    cells = [it[2] for it in linecache.cache.values() if it[1:2] == (None,)] if shell else []  # type: ignore[misc]
+    for cell in ("".join(lines) for lines in reversed(cells)):
+        for node in ast.walk(_parsed(cell)[0]) if "get_ipython()" in cell else ():
+            if isinstance(node, ast.Constant) and isinstance(node.value, str):
+                yield shell.transform_cell(node.value)  # type: ignore[union-attr]
 
 
 def of_function(function: FunctionType) -> Source:
-    """Without its decorators. It compiles to the function's code, so it is not stale."""
+    """Without its decorators."""
     code = function.__code__
-    flags = code.co_flags & __future__.annotations.compiler_flag
-    lines = linecache.getlines(code.co_filename, function.__globals__)
-    owner = "_"
-    for node in _definitions_in("".join(lines)):
-        if isinstance(node, ast.ClassDef):
-            is_around = node.lineno <= code.co_firstlineno <= (node.end_lineno or 0)
-            owner = node.name if is_around else owner
-        elif _first_line(node) == code.co_firstlineno:
-            source = _source(code.co_filename, node, lines, flags, owner)
-            if _instructions(source.compile(code.co_freevars)) == _instructions(code):
-                return source
+    whole = _whole(code)
+    for text in _texts(function):
+        tree, places = _parsed(text)
+        named = places.get(code.co_name, [])
+        named.sort(key=lambda it: (abs(_first_line(it[0]) - code.co_firstlineno), it[0].col_offset))
+        for node, owner, top in named:
+            source = Source(
+                file=code.co_filename,
+                first_line=_first_line(node),
+                line=node.lineno,
+                column=node.col_offset,
+                text=_text_of(node, text),
+                name=getattr(code, "co_qualname", function.__qualname__),
+                owner=owner,
+                flags=code.co_flags & __future__.annotations.compiler_flag,
+                optimize=sys.flags.optimize,
+            )
+            # A notebook compiles each statement by itself.
+            for imported in dict.fromkeys([_imported(tree), _imported(top)]):
+                if _whole(source.compile(code.co_freevars, imported)) == whole:
+                    return source
     raise Refused(
         f"{function.__qualname__} goes to the grid as its source, which is missing or has changed"
-        " since it was defined: define it in a file or a notebook's cell, and run that again"
+        " since it was defined: define it in a file or a notebook's cell, and run or reload that"
     )
-
-
-def all_code(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for each in code.co_consts:
-        if isinstance(each, CodeType):
-            yield from all_code(each)
-
-
-def globals_used(code: CodeType, names: dict[str, Any]) -> dict[str, Any]:
-    return {
-        it.argval: names[it.argval]
-        for each in all_code(code)
-        for it in dis.get_instructions(each)
-        if it.opname in _LOADS and it.argval in names and not it.argval.startswith("__")
-    }
-
-
-def imports(code: CodeType) -> Iterator[str]:
-    """The packages that it imports as it runs."""
-    for each in all_code(code):
-        for it in dis.get_instructions(each):
-            if it.opname == "IMPORT_NAME" and it.argval:
-                yield it.argval.partition(".")[0]

@@ -1,14 +1,44 @@
 """Runs tasks one after another, for quarry.tasks outside the grid, which has an engine of its own."""
 
-from copy import deepcopy
+import enum
+import io
+import pickle
+from types import FunctionType, ModuleType
 from typing import Any
+
+from . import _copies, _origins
 
 # What tasks may change, if it is sent to the grid with a function.
 scratch: list[object] = []
 
 
+def _copied(value: Any) -> Any:
+    """As the grid copies it between tasks."""
+    kept: list[Any] = []
+
+    class Pickler(pickle.Pickler):
+        def persistent_id(self, it: Any) -> int | None:
+            is_code = issubclass(type(it), FunctionType | type | ModuleType | enum.Enum)
+            if is_code or _copies.is_nan(it) or (callable(it) and hasattr(it, "__wrapped__")):
+                kept.append(it)
+                return len(kept) - 1
+            return None
+
+        def reducer_override(self, it: Any) -> Any:
+            copier = _origins.is_users(type(it)) and _copies.Copier(type(it), _origins.is_users)
+            return copier.reduced(it) if copier and not copier.hooks else NotImplemented
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, number: int) -> Any:
+            return kept[number]
+
+    out = io.BytesIO()
+    Pickler(out, 5).dump(value)
+    return Unpickler(io.BytesIO(out.getvalue())).load()
+
+
 def pack(task: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-    return task, deepcopy((args, kwargs))
+    return task, _copied((args, kwargs))
 
 
 def join(kind: str, calls: list[Any], returns_exceptions: bool) -> Any:
@@ -45,8 +75,8 @@ def _run(call: Any) -> Any:
 
     while True:
         task, arguments = call
-        args, kwargs = deepcopy(arguments)
+        args, kwargs = _copied(arguments)
         value = task.run(*args, **kwargs)
         if not isinstance(value, Call):
-            return deepcopy(value)
+            return _copied(value)
         call = value.packed

@@ -6,9 +6,8 @@ import functools
 import gc
 import io
 import logging
-import os
 import pathlib
-import re
+import random
 import struct
 import sys
 import threading
@@ -16,14 +15,16 @@ import types
 import typing
 import warnings
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Any
 
 from . import _shipped
+from ._copies import Step
 from .errors import Refused
 
 CACHED = type(functools.cache(len))
 
+_OF_A_CACHE = ("cache_parameters", "__annotations__", "__annotate__", "__type_params__")
 _PRINTING = "precision threshold edgeitems linewidth suppress nanstr infstr sign floatmode".split()
 
 
@@ -69,7 +70,7 @@ def _remembered(it: Any) -> list[tuple[tuple[Any, ...], dict[str, Any], Any]]:
 
 def _cache(it: Any) -> tuple[Any, ...]:
     parts = it.__wrapped__, it.cache_parameters(), not it.cache_info().currsize
-    own = {name: each for name, each in vars(it).items() if name != "cache_parameters"}
+    own = {name: each for name, each in vars(it).items() if name not in _OF_A_CACHE}
     return _shipped.cached, parts, (_remembered(it), own), None, None, _shipped.fill_cache
 
 
@@ -78,6 +79,10 @@ def _variable(it: Any) -> tuple[Any, ...]:
         return functools.partial(_shipped.call, default=it.get()), (*_VARIABLE, it.name)
     except LookupError:
         return _call(*_VARIABLE, it.name)
+
+
+def _dispatching_method(it: Any) -> tuple[Any, ...]:
+    return type(it), (it.func,), {"dispatcher": it.dispatcher}
 
 
 _VARIABLE = "contextvars", "ContextVar"
@@ -100,6 +105,7 @@ _REDUCERS: dict[type, Callable[[Any], tuple[Any, ...]]] = {
     weakref.WeakValueDictionary: lambda it: (type(it), (), None, None, iter(list(it.items()))),
     logging.Logger: lambda it: (_shipped.logger, (it.name, it.getEffectiveLevel())),
     logging.RootLogger: lambda it: (_shipped.logger, (None, it.level)),
+    functools.singledispatchmethod: _dispatching_method,
     typing.TypeVar: lambda it: _call("typing", "TypeVar", it.__name__),
     typing.ParamSpec: lambda it: _call("typing", "ParamSpec", it.__name__),
     typing.NewType: lambda it: _call("typing", "NewType", it.__name__, it.__supertype__),
@@ -140,8 +146,10 @@ def _of_numpy(it: Any) -> Any:
         raise Refused(f"the grid lacks the ufunc {it.__name__}: use NumPy's own, or a function")
     if type(it) is numpy.vectorize:
         return type(it), (it.pyfunc, it.otypes, None, it.excluded, it.cache, it.signature)
-    if isinstance(it, numpy.random.Generator):
-        return _shipped.generator, (it.bit_generator.state,)
+    if type(it) is numpy.random.Generator:
+        return _call("numpy.random", "Generator", it.bit_generator)
+    if isinstance(it, numpy.random.BitGenerator):
+        return _shipped.bits, (it.state, getattr(it._seed_seq, "state", None))
     if isinstance(it, numpy.random.SeedSequence):
         return _shipped.seeds, (it.state,)
     if type(it) is numpy.random.RandomState:
@@ -149,20 +157,29 @@ def _of_numpy(it: Any) -> Any:
     return NotImplemented
 
 
-def settings(job: bytes, modules: set[str]) -> Iterator[tuple[Any, ...]]:
-    """Calls that give the grid's library the script's settings. `job` has the user's code."""
-    if b"environ" in job or b"getenv" in job:
-        quoted = set(re.findall(rb"""["'](\w+)(?=["'])""", job))
-        yield _shipped.hide_variables, sorted(it for it in os.environ if os.fsencode(it) in quoted)
-    if "mpmath" in modules:
-        yield _shipped.set_attribute, "mpmath", "mp", "prec", sys.modules["mpmath"].mp.prec
-    yield decimal.setcontext, decimal.getcontext()
+def is_generator(it: object) -> bool:
+    """Whether using it changes which numbers it gives next."""
+    numpys: Any = sys.modules.get("numpy.random")
+    kinds = (numpys.BitGenerator, numpys.RandomState, numpys.SeedSequence) if numpys else ()
+    return issubclass(type(it), (random.Random, *kinds))
+
+
+def settings(modules: Container[str]) -> Iterator[Step]:
+    """They give the grid's library the script's settings, if the job needs those modules."""
+    yield Step(decimal.setcontext, decimal.getcontext())
+    if hasattr(sys, "get_int_max_str_digits"):
+        yield Step(sys.set_int_max_str_digits, sys.get_int_max_str_digits())
     if any(action == "error" for action, *_ in warnings.filters):
-        yield (
-            _shipped.set_filters,
-            [it for it in warnings.filters if it[2].__module__ == "builtins"],
-        )
-    if (b"numpy" in job or b"NUMPY" in job) and (numpy := sys.modules.get("numpy")):
+        filters = [it for it in warnings.filters if it[2].__module__ == "builtins"]
+        yield Step(_shipped.set_filters, filters)
+    if "mpmath" in modules:
+        yield Step(_shipped.set_attribute, "mpmath", "mp.prec", sys.modules["mpmath"].mp.prec)
+    if "calendar" in modules:
+        day = int(sys.modules["calendar"].firstweekday())
+        yield Step(_shipped.call, "calendar", "setfirstweekday", day)
+    if "csv" in modules or "_csv" in modules:
+        yield Step(_shipped.call, "csv", "field_size_limit", sys.modules["_csv"].field_size_limit())
+    if "numpy" in modules and (numpy := sys.modules.get("numpy")):
         if {"raise", "call"} & {*numpy.geterr().values()}:
             raise Refused(
                 "NumPy cannot notice floating-point errors on the grid, as numpy.seterr has asked:"
@@ -170,4 +187,4 @@ def settings(job: bytes, modules: set[str]) -> Iterator[tuple[Any, ...]]:
             )
         options = numpy.get_printoptions()
         chosen = {name: options[name] for name in (*_PRINTING, "formatter")}
-        yield functools.partial(_shipped.call, **chosen), "numpy", "set_printoptions"
+        yield Step(functools.partial(_shipped.call, **chosen), "numpy", "set_printoptions")

@@ -8,21 +8,17 @@ import dis
 import importlib.util
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
+
+from ._shipped import names_of
 
 Namespace = dict[str, Any]
 
 _OF_A_GLOBAL = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
 _OF_AN_ATTRIBUTE = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
 _KEEP_THE_TOP = {"EXTENDED_ARG", "NOP", "COPY", "DUP_TOP"}
-
-
-def names_of(module: ModuleType) -> Namespace:
-    """It runs none of a lazy module's code."""
-    names: Namespace = object.__getattribute__(module, "__dict__")
-    return names
 
 
 def _modules(values: Iterable[object]) -> list[ModuleType]:
@@ -32,8 +28,15 @@ def _modules(values: Iterable[object]) -> list[ModuleType]:
 class Loads:
     """Of some code and the code within it, which have those globals."""
 
-    def __init__(self, code: CodeType, names: Namespace, given: Namespace) -> None:
+    def __init__(
+        self,
+        code: CodeType,
+        names: Namespace,
+        given: Namespace,
+        may_run: Callable[[CodeType], bool] = bool,
+    ) -> None:
         """`given` has what some of its parameters and free variables hold."""
+        self._may_run = may_run
         self.globals: list[str] = []
         self.variables: list[tuple[ModuleType, str]] = []
         # Of any object.
@@ -76,6 +79,7 @@ class Loads:
             elif op == "IMPORT_NAME":
                 top = source = self._import(name, *constants[-2:])
             elif op == "IMPORT_FROM":
+                self.attributes.add(name)
                 top = self._attribute(source, name)
                 # With no `from`, it is `import a.b.c as d`.
                 source = source if constants[-1] else top
@@ -92,7 +96,7 @@ class Loads:
                 constants += [name] if op in ("LOAD_CONST", "LOAD_SMALL_INT") else []
                 top = []
         for each in code.co_consts:
-            if isinstance(each, CodeType):
+            if isinstance(each, CodeType) and self._may_run(each):
                 self._read(each, {name: local[name] for name in each.co_freevars})
             words = each if isinstance(each, tuple | frozenset) else [each]
             self.strings.update(word for word in words if isinstance(word, str))

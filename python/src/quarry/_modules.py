@@ -1,28 +1,10 @@
 """Collects the pure Python that a job needs beside its own file."""
 
 import ast
-import importlib.util
-import os
-import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from .errors import Refused
-
-_LIBRARY = os.path.dirname(os.__file__)
-_COMPILED = (".so", ".pyd", ".dylib")
-
-
-def is_on_the_grid(module: str) -> bool:
-    top = module.partition(".")[0]
-    return top in sys.stdlib_module_names or top in ("numpy", "quarry")
-
-
-def require_no_namesake(top: str) -> None:
-    """The grid would take the standard library's module for the user's of that name."""
-    file = getattr(sys.modules.get(top), "__file__", None) if top in sys.stdlib_module_names else ""
-    if file and file.endswith(".py") and not file.startswith(_LIBRARY) and "-packages" not in file:
-        raise Refused(f"{file} has the name of a module of the standard library: rename it")
+from . import _origins
 
 
 def visible(folder: Path, in_package: bool = False) -> Iterator[Path]:
@@ -58,19 +40,13 @@ def beside(job: Path) -> Callable[[str], Path | None]:
 
 
 def installed(name: str) -> Path | None:
-    """None for what the grid has, what is compiled, and installed packages that are not in use."""
-    require_no_namesake(name)
-    if is_on_the_grid(name) or name == "__main__":
-        return None
-    spec = importlib.util.find_spec(name)
-    place = spec and next(iter(spec.submodule_search_locations or ()), spec.origin)
-    if not place or not os.path.exists(place):
+    """An installed package that is in use, if it is pure Python and the grid lacks it."""
+    place = _origins.place_of(name)
+    if _origins.is_on_the_grid(name) or place is None or not _origins.is_installed(place):
         return None
     path = Path(place)
-    if name not in sys.modules and {"site-packages", "dist-packages"} & {*path.parts}:
-        return None
     files = visible(path, in_package=True) if path.is_dir() else [path]
-    return None if any(it.suffix in _COMPILED for it in files) else path
+    return None if any(it.suffix in _origins.COMPILED for it in files) else path
 
 
 def collect(names: Iterable[str], find: Callable[[str], Path | None]) -> dict[str, bytes]:

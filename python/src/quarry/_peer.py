@@ -19,7 +19,6 @@ from .errors import Busy, NoAnswer, NotFound, QuarryError, Refused
 # The peer hangs up on much longer ones, without a word.
 _MAX_HEAD_CHARS = 16_000
 _RETRY_PAUSE_S = 0.25
-_MAX_PLAIN_DIGITS = 600
 # The peer fetches a whole value before it sends a byte, and a new request starts that again.
 FETCHING_S = math.inf
 
@@ -29,18 +28,7 @@ def default_profile() -> Path:
     return Path(os.environ.get("QUARRY_PROFILE") or Path(config) / "quarry")
 
 
-def _integer(digits: str) -> int:
-    # int() refuses a long BigInteger, and Decimal holds up all threads for a quadratic time.
-    if len(digits) <= _MAX_PLAIN_DIGITS:
-        return int(digits)
-    if digits[0] == "-":
-        return -_integer(digits[1:])
-    low = len(digits) // 2
-    fives: int = 5**low
-    return (_integer(digits[:-low]) * fives << low) + _integer(digits[-low:])
-
-
-DECODER = json.JSONDecoder(parse_int=_integer, parse_float=_values.real)
+DECODER = json.JSONDecoder(parse_int=_values.integer, parse_float=_values.real)
 
 
 def _whole(response: http.client.HTTPResponse) -> dict[str, Any]:

@@ -10,52 +10,73 @@ import functools
 import importlib
 import io
 import linecache
-import os
 import sys
 import warnings
 from abc import ABCMeta
-from collections.abc import Iterator
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, ClassVar, NamedTuple, NoReturn
 
-# The user's own modules, as their imports have left them.
-_imported: dict[str, dict[str, Any]] = {}
-
-# The IDs of what `defined` has given.
-_taken: set[int] = set()
+# By the IDs of their dictionaries.
+modules: dict[int, "Module"] = {}
 
 # Those that `new_class` has made.
 classes: dict[int, type] = {}
 
+functions: list[FunctionType] = []
+
 # What each cache calls.
 _relays: dict[Any, Any] = {}
+
+# The import system asks any module for these.
+_OF_IMPORT = ("__spec__", "__path__", "__loader__")
+
+
+def fail(message: str) -> NoReturn:
+    """Ends the task, so that the job cannot catch it."""
+    importlib.import_module("quarry._failures").fail_here(message)
+    raise AssertionError(message)
 
 
 class Source(NamedTuple):
     """A function, which starts at that line and column of its file, in the class `owner`."""
 
     file: str
+    first_line: int
     line: int
     column: int
     text: str
-    flags: int
+    name: str
     owner: str
+    flags: int
+    optimize: int
 
-    def compile(self, free: tuple[str, ...]) -> CodeType:
-        """Its code, with these free variables."""
+    def compile(self, free: tuple[str, ...], imported: tuple[str, ...] = ()) -> CodeType:
+        """Its code, with these free variables, in a file that imports these globals."""
         # The text starts on the second line of each.
-        if self.text.startswith("lambda"):
+        if not self.text.startswith(("def", "async")):
             tree: Any = ast.parse(f"(\n{self.text})")
         elif self.column:
             tree = ast.parse(f"if 1:\n{' ' * self.column}{self.text}").body[0]
         else:
             tree = ast.parse(f"\n{self.text}")
         body = ast.increment_lineno(tree.body[0], self.line - 2)
-        name = getattr(body, "name", None)
-        declared = "pass" if name is None or name in free else f"global {name}"
-        around: Any = ast.parse(f"class {self.owner}:\n def _({', '.join(free)}): {declared}")
-        around.body[0].body[0].body.append(body)
-        return _last_in(_last_in(_last_in(compile(around, self.file, "exec", self.flags, True))))
+        node = getattr(body, "value", body)
+        node.args.defaults, node.args.kw_defaults = [], [None] * len(node.args.kwonlyargs)
+        around: Any = ast.parse(
+            f"import {', '.join(imported or ['_'])}\n"
+            f"class {self.owner}:\n def _({', '.join(free)}): global __it__"
+        )
+        scope = around.body[1].body[0].body
+        name = getattr(node, "name", "<lambda>")
+        if node is body:
+            # What it defines gets its qualified name from this.
+            node.name = scope[0].names[0] = self.name if "." in self.name else name
+            scope[0].names[0] = "__it__" if node.name in free else node.name
+            decorator = ast.increment_lineno(ast.parse("0"), self.first_line - 1).body[0].value  # type: ignore[attr-defined]
+            node.decorator_list = [decorator]
+        scope.append(body)
+        code = compile(around, self.file, "exec", self.flags, True, self.optimize)
+        return _last_in(_last_in(_last_in(code))).replace(co_name=name)
 
     def show_in_errors(self) -> None:
         entry: Any = linecache.cache.setdefault(self.file, (0, None, [], self.file))
@@ -68,30 +89,90 @@ def _last_in(code: CodeType) -> CodeType:
     return [it for it in code.co_consts if isinstance(it, CodeType)][-1]
 
 
-def _globals(module: str) -> dict[str, Any]:
-    """Not those of the real module, if that is shipped too."""
-    name = module if module == "__main__" else f"{module}_"
-    if not hasattr(sys.modules.get(name), "__file__"):
-        sys.modules[name] = ModuleType(name)
-        sys.modules[name].__file__ = "/job/"
-        vars(sys.modules[name])["__builtins__"] = vars(builtins)
-    return vars(sys.modules[name])
+class Module(ModuleType):
+    """Some of the globals of the script, or of one of its modules. No other reads as absent."""
+
+    __slots__ = ("__lacks", "__title")
+
+    def __init__(self, title: str) -> None:
+        self.__title = title
+        # Why a name is not here, or None if the script lacks it too.
+        self.__lacks: dict[str, str | None] = {}
+
+    def __getattr__(self, name: str) -> Any:
+        is_librarys = name[:2] == name[-2:] == "__" and _is_called_by_the_library()
+        if name not in _OF_IMPORT and not is_librarys:
+            Module.require_absent(self, name)
+        raise AttributeError(f"module '{self.__title}' has no attribute '{name}'")
+
+    @property
+    def __dict__(self) -> dict[str, Any]:  # type: ignore[override]
+        return names_of(self) if _is_called_by_the_library() else self.__dir__()
+
+    def __dir__(self) -> NoReturn:
+        fail(
+            f"only the variables of {self.__title} that code loads are sent to the grid, so"
+            " globals(), vars() and dir() cannot show them: keep the choices in a dictionary"
+        )
+
+    def require_absent(self, name: str) -> None:
+        unsent = (
+            f"{self.__title}.{name} was not sent to the grid, since no code that the function"
+            " reaches loads it: write its name there, for example in a dictionary of the choices"
+        )
+        if reason := self.__lacks.get(name, unsent):
+            fail(reason)
+
+    def set_variable(self, name: str, value: Any) -> None:
+        if not issubclass(type(value), Unsent) or hasattr(builtins, name):
+            names_of(self)[name] = value
+        else:
+            self.__lacks[name] = value.message
+
+    def set_absent(self, name: str) -> None:
+        self.__lacks[name] = None
 
 
-def function(module: str, name: str, source: Source, cells: dict[str, CellType]) -> FunctionType:
-    source.show_in_errors()
-    code = source.compile(tuple(cells))
-    names = vars(sys.modules[module]) if module in _imported else _globals(module)
-    it = FunctionType(code, names, None, None, tuple(map(cells.__getitem__, code.co_freevars)))
-    it.__qualname__ = name
+def _is_called_by_the_library() -> bool:
+    return sys._getframe(2).f_code.co_filename.startswith(("/lib/", "<frozen "))
+
+
+def names_of(it: ModuleType) -> dict[str, Any]:
+    """It runs none of the code of a module's class."""
+    names: dict[str, Any] = vars(ModuleType)["__dict__"].__get__(it)
+    return names
+
+
+def module(title: str, names: dict[str, Any], hidden: list[str], is_imported: bool) -> Module:
+    """`hidden` are the built-in names to which it gives another meaning."""
+    it = Module(title)
+    modules[id(names_of(it))] = it
+    names_of(it).update(names, __builtins__=vars(builtins))
+    for name in hidden:
+        names_of(it)[name] = Unsent(f"{title}.{name} was not sent, since no reached code loads it")
+    if is_imported:
+        sys.modules[title] = it
+    if is_imported and "__path__" in names:
+        folder = "/job/" + title.replace(".", "/")
+        spec = call("importlib.util", "spec_from_file_location", title, f"{folder}/__init__.py")
+        names_of(it).update(__path__=[folder], __spec__=spec)
     return it
 
 
+def function(home: ModuleType, source: Source, cells: dict[str, CellType]) -> Any:
+    source.show_in_errors()
+    try:
+        code = source.compile(tuple(cells))
+    except SyntaxError as error:
+        return Unsent(f"the grid's Python 3.11 cannot compile {source.name}: {error.msg}")
+    closure = tuple(map(cells.__getitem__, code.co_freevars))
+    functions.append(FunctionType(code, names_of(home), None, None, closure))
+    return functions[-1]
+
+
 def fill_function(it: FunctionType, state: tuple[Any, ...]) -> None:
-    used, _, attributes = state
-    for name, value in attributes.items():
+    for name, value in state[0].items():
         setattr(it, name, value)
-    it.__globals__.update(used)
 
 
 def cell() -> CellType:
@@ -102,16 +183,12 @@ def fill_cell(it: CellType, contents: tuple[Any]) -> None:
     (it.cell_contents,) = contents
 
 
-def set_global(it: FunctionType, name: str, value: Any) -> None:
-    it.__globals__[name] = value
-
-
-def new_class(number: int, module: str, name: str, make: Any, parts: tuple[Any, ...]) -> type:
+def new_class(number: int, names: dict[str, Any], make: Any, parts: tuple[Any, ...]) -> type:
     """Pickle asks twice for a class that its own base leads to."""
     if number not in classes:
         it = classes[number] = make(*parts)
-        set_variable(it, "__module__", _globals(module)["__name__"])
-        set_variable(it, "__qualname__", name)
+        for name, value in names.items():
+            set_variable(it, name, value)
     return classes[number]
 
 
@@ -182,119 +259,46 @@ def make_dataclass(
         set_cell(vars(twin)[name], "cls", it)
 
 
-def set_types(it: Any, _: str, both: tuple[dict[str, Any], dict[str, Any]]) -> None:
-    set_variable(it, "__annotations__", both[0])
-    for name, kind in both[1].items():
-        it.__dataclass_fields__[name].type = kind
+def set_types(it: Any, annotations: dict[str, Any]) -> None:
+    set_variable(it, "__annotations__", annotations)
 
 
-class Unavailable(BaseException):
-    """No `except Exception` of the job's may turn this into a value."""
+def set_type(it: Any, name: str, kind: Any) -> None:
+    it.__dataclass_fields__[name].type = kind
 
 
-class Lost:
-    """Stands for what could not be sent, and fails the task that uses it."""
+class Unsent:
+    """Stands for what was not sent, and fails the task that uses it."""
 
-    all: ClassVar[list["Lost"]] = []
     is_loading = True
 
     def __init__(self, message: str) -> None:
         object.__setattr__(self, "message", message)
-        Lost.all.append(self)
 
     def _fail(self, *args: Any, **kwargs: Any) -> Any:
-        raise Unavailable(object.__getattribute__(self, "message"))
+        fail(object.__getattribute__(self, "message"))
 
     def __getattribute__(self, name: str) -> Any:
-        return object.__getattribute__(self, name) if Lost.is_loading else Lost._fail(self)
+        return object.__getattribute__(self, name) if Unsent.is_loading else Unsent._fail(self)
 
     def _use(self, *args: Any, **kwargs: Any) -> Any:
-        return self if Lost.is_loading else Lost._fail(self)
+        return self if Unsent.is_loading else Unsent._fail(self)
 
     def __hash__(self) -> int:
-        return id(Lost._use(self))
+        return id(Unsent._use(self))
 
-    __setstate__ = __getitem__ = __setitem__ = __setattr__ = _use
-    __iter__ = __next__ = __bool__ = __len__ = __eq__ = __lt__ = __gt__ = __repr__ = _fail
-    __enter__ = __exit__ = __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = _fail
+    def __eq__(self, other: object) -> bool:
+        return Unsent._use(self) is other
 
-
-class LostCallable(Lost):
-    __call__ = Lost._use
-
-
-def withhold(module: ModuleType, _: str, are_callable: dict[str, bool]) -> None:
-    for name, is_callable in are_callable.items():
-        vars(module)[name] = (LostCallable if is_callable else Lost)(
-            f"{module.__name__}.{name} was not sent to the grid, since no code that the function"
-            " reaches loads it: name it there, for example in a dictionary of the choices"
-        )
-
-
-def import_own(modules: list[str]) -> None:
-    for each in list(map(importlib.import_module, modules)):
-        _imported[each.__name__] = dict(vars(each))
-
-
-def named(names: Any, qualified: str) -> Any:
-    first, *rest = qualified.split(".")
-    it = names.get(first)
-    for name in rest:
-        it = vars(it).get(name) if isinstance(it, type) else None
-    return it
-
-
-def layers(it: Any) -> Iterator[Any]:
-    """It, and what it wraps."""
-    yield it
-    inner: list[Any] = []
-    if isinstance(it, property):
-        inner = [it.fget, it.fset, it.fdel]
-    elif isinstance(it, staticmethod | classmethod):
-        inner = [it.__func__]
-    elif isinstance(it, functools.cached_property):
-        inner = [it.func]
-    elif isinstance(it, functools.singledispatchmethod):
-        inner = [it.dispatcher]
-    elif callable(it) and type(it).__dictoffset__ and not isinstance(it, type):
-        inner = [vars(it).get("__wrapped__")]
-    for each in inner:
-        if each is not None and each is not it:
-            yield from layers(each)
-
-
-def mark_of(it: Any, with_line: bool) -> tuple[Any, ...]:
-    """Tells a function or a class from another that has had its name."""
-    if isinstance(it, type):
-        fields = (vars(it).get(name, ()) for name in ("_member_map_", "__dataclass_fields__"))
-        return 0, it.__qualname__, [each.__name__ for each in it.__bases__], *map(list, fields)
-    code = it.__code__
-    return with_line and code.co_firstlineno, code.co_name, len(list(layers(it)))
-
-
-def defined(module: str, name: str, mark: tuple[Any, ...] | None) -> Any:
-    """What the import has left there."""
-    for it in layers(named(_imported.get(module, {}), name)):
-        is_it = mark and isinstance(it, FunctionType | type) and mark_of(it, mark[0]) == mark
-        if (is_it and id(it) not in _taken) or (mark is None and it is not None):
-            _taken.update([id(it)] if mark else [])
-            return it
-    return LostCallable(
-        f"the grid's import makes another {module}.{name} than your script has: pass the function"
-        " or class that you mean as an argument, or define it in the script"
-    )
+    # Any other use raises a TypeError with this class's name, which ends the task too.
+    __call__ = __get__ = __setstate__ = __getitem__ = __setitem__ = __setattr__ = _use
+    __iter__ = __bool__ = __len__ = __lt__ = __gt__ = __repr__ = __instancecheck__ = _fail
+    __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __mro_entries__ = _fail
 
 
 def set_variable(holder: Any, name: str, value: Any) -> None:
-    (type if isinstance(holder, type) else object).__setattr__(holder, name, value)
-
-
-def keep_only(holder: Any, _: str, names: list[str]) -> None:
-    for name in vars(holder).keys() - names:
-        is_member = name in getattr(holder, "_member_map_", ()) if isinstance(holder, type) else 0
-        is_private = name.startswith("_" if isinstance(holder, type) else "__")
-        if not (is_member or is_private or isinstance(vars(holder)[name], ModuleType)):
-            delattr(holder, name)
+    if not issubclass(type(holder), Unsent):
+        (type if isinstance(holder, type) else object).__setattr__(holder, name, value)
 
 
 def set_defaults(holder: type, name: str, both: tuple[Any, Any]) -> None:
@@ -306,33 +310,22 @@ def set_cell(holder: Any, name: str, value: Any) -> None:
     holder.__closure__[holder.__code__.co_freevars.index(name)].cell_contents = value
 
 
-def register(holder: Any, _: str, entries: list[tuple[Any, ...]]) -> None:
+def register(holder: Any, entries: list[tuple[Any, ...]]) -> None:
     for entry in entries:
         (ABCMeta if isinstance(holder, type) else holder).register(*entry)
 
 
 def reach(*_: object) -> None:
-    """Its arguments' own parts follow."""
+    """Its arguments have been made."""
+
+
+def first(it: Any, *_: object) -> Any:
+    return it
 
 
 def set_filters(filters: list[Any]) -> None:
     warnings.resetwarnings()
     warnings.filters.extend(filters)  # type: ignore[attr-defined]
-
-
-def hide_variables(names: list[str]) -> None:
-    """The script's environment may hold secrets, so its values are not sent."""
-
-    class Environment(type(os.environ)):  # type: ignore[misc]
-        def __getitem__(self, name: str) -> Any:
-            if name in names and self.encodekey(name) not in self._data:
-                raise Unavailable(
-                    f"the environment variable {name} is not sent to the grid: read it in your"
-                    " script, and pass its value as an argument"
-                )
-            return super().__getitem__(name)
-
-    os.environ.__class__ = Environment
 
 
 def logger(name: str | None, level: int) -> Any:
@@ -341,30 +334,19 @@ def logger(name: str | None, level: int) -> Any:
     return it
 
 
-def set_attribute(module: str, holder: str, name: str, value: Any) -> None:
-    setattr(attribute(module, holder), name, value)
+def set_attribute(module: str, name: str, value: Any) -> None:
+    holder, _, last = name.rpartition(".")
+    setattr(attribute(module, holder), last, value)
 
 
-def blank(kind: type, base: Any, first: dict[str, Any]) -> Any:
-    it = base.__new__(kind)
-    for name, value in first.items():
-        object.__getattribute__(it, "__dict__")[name] = value
-    return it
+def require(module: str, name: str) -> None:
+    """The script's library has it, and so on the grid its lack must not be caught."""
+    if issubclass(type(it := attribute(module, name)), Unsent):
+        set_attribute(module, name, it)
 
 
 def fill_object(it: Any, state: dict[str, Any]) -> None:
     vars(it).update(state)
-
-
-def fill_instance(it: Any, state: tuple[Any, ...]) -> None:
-    """Runs none of its class's code."""
-    names, slots, items = state
-    if names is not None:
-        object.__setattr__(it, "__dict__", names)
-    for (kind, name), value in slots:
-        vars(kind)[name].__set__(it, value)
-    if items:
-        dict.update(it, items) if isinstance(items, dict) else list.extend(it, items)
 
 
 def cached(wrapped: Any, settings: dict[str, Any], is_empty: bool) -> Any:
@@ -391,11 +373,11 @@ def attribute(module: str, name: str = "") -> Any:
         parts = filter(None, name.split("."))
         return functools.reduce(getattr, parts, importlib.import_module(module))
     except (ImportError, AttributeError) as error:
-        if not Lost.is_loading:
-            raise
-        return LostCallable(
-            f"the grid, with Python 3.11 and NumPy 1.24, lacks {module} {name}: {error}"
-        )
+        if name and "._" in module:
+            # A package's private modules differ between its versions.
+            return attribute(module.partition("._")[0], name)
+        lack = f"the grid, with Python 3.11 and NumPy 1.24, lacks {module} {name}: {error}"
+        return Unsent(lack) if Unsent.is_loading else fail(lack)
 
 
 def call(module: str, name: str, /, *args: Any, **kwargs: Any) -> Any:
@@ -407,10 +389,10 @@ def array(saved: bytes, is_scalar: bool) -> Any:
     return loaded[()] if is_scalar else loaded
 
 
-def generator(state: dict[str, Any]) -> Any:
-    bits = attribute("numpy.random", state["bit_generator"])(0)
-    bits.state = state
-    return attribute("numpy.random", "Generator")(bits)
+def bits(state: dict[str, Any], seed: dict[str, Any] | None) -> Any:
+    it = attribute("numpy.random", state["bit_generator"])(seeds(seed) if seed else 0)
+    it.state = state
+    return it
 
 
 def seeds(state: dict[str, Any]) -> Any:

@@ -1,7 +1,9 @@
 """Gives a Python function's result its types again. It is plain data, and never a pickle."""
 
 import base64
+import functools
 import importlib
+from collections import Counter, OrderedDict, defaultdict, deque, namedtuple
 from collections.abc import Callable
 from decimal import Decimal
 from fractions import Fraction
@@ -10,20 +12,42 @@ from typing import Any
 # An object with this key stands for a value that JSON lacks.
 _TYPE = "python.type"
 
+_MAX_PLAIN_DIGITS = 600
+
 
 def _array(parts: list[Any]) -> Any:
     numpy = importlib.import_module("numpy")
-    description, shape, data = parts
+    description, shape, data, *order = parts
     dtype = importlib.import_module("numpy.lib.format").descr_to_dtype(description)
     if dtype.hasobject:
         raise ValueError("a result holds an array of addresses")
-    return numpy.ndarray(shape, dtype, bytearray(base64.b64decode(data)))
+    return numpy.ndarray(
+        shape, dtype, bytearray(base64.b64decode(data)), order="".join(order) or "C"
+    )
 
+
+@functools.lru_cache(256)
+def _named_tuple(name: str, fields: tuple[str, ...]) -> Any:
+    return namedtuple(name, fields, rename=True)
+
+
+# Those that a defaultdict may have.
+FACTORIES: dict[str, Any] = {
+    "None": None,
+    **{it.__name__: it for it in (bool, int, float, str, tuple, list, set, dict, Counter, deque)},
+}
 
 _MAKERS: dict[str, Callable[[Any], Any]] = {
     "result": lambda it: it,
     "dict": dict,
     "tuple": tuple,
+    "named tuple": lambda it: _named_tuple(it[0], tuple(it[1]))(*it[2]),
+    "Counter": lambda it: Counter(dict(it)),
+    "OrderedDict": OrderedDict,
+    "defaultdict": lambda it: defaultdict(FACTORIES[it[0]], it[1]),
+    "deque": lambda it: deque(*it),
+    "range": lambda it: range(*it),
+    "bytearray": lambda it: bytearray(base64.b64decode(it)),
     "set": set,
     "frozenset": frozenset,
     "bytes": base64.b64decode,
@@ -38,6 +62,17 @@ _MAKERS: dict[str, Callable[[Any], Any]] = {
 def real(text: str) -> float | Decimal:
     """With numbers=typed, and in an input, only a BigDecimal is written with a small "e"."""
     return Decimal(text) if "e" in text else float(text)
+
+
+def integer(digits: str) -> int:
+    # int() refuses a long BigInteger, and Decimal holds up all threads for a quadratic time.
+    if len(digits) <= _MAX_PLAIN_DIGITS:
+        return int(digits)
+    if digits[0] == "-":
+        return -integer(digits[1:])
+    low = len(digits) // 2
+    fives: int = 5**low
+    return (integer(digits[:-low]) * fives << low) + integer(digits[-low:])
 
 
 def restored(value: Any) -> Any:

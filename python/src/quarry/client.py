@@ -8,9 +8,10 @@ from urllib.parse import quote, urlencode
 
 from . import _inputs, _upload
 from ._folders import StrPath
-from ._functions import FunctionJob
+from ._functions import FunctionJob, require_no_namesake
 from ._library import saved
 from ._peer import Peer, default_profile
+from .errors import Refused
 from .job import Job
 from .sweep import Sweep, calls, table, zipped
 
@@ -43,6 +44,12 @@ def _for_job(job: object, inputs: _inputs.Inputs) -> _inputs.Inputs:
     is_python = _upload.is_python(job)
 
     def given(it: object) -> object:
+        if isinstance(it, Sweep) and not it.id:
+            if not is_python:
+                raise Refused(
+                    "a sweep of no rows is no job, so only Python can read it as an input"
+                )
+            return b"[]"
         if isinstance(it, Job | Sweep):
             return _inputs.Result(it.id)
         # A job in Python reads an array with `numpy.load`.
@@ -93,10 +100,13 @@ class Client:
         With `final`, the handle waits for the job's end instead of raising `NotFinal`.
         With `accept_convicted`, it gives a value and a warning instead of raising `Convicted`.
         """
+        per_task = per_task if isinstance(per_task, str) else list(per_task)
         settings = _settings(per_task, still_clock, name, collusion, priority, memory, resume)
         inputs = _for_job(job, inputs)
         if callable(job):
-            body = _upload.body(FunctionJob(job, args), (), settings)
+            given = {**settings, "key": key, "final": final, "accept_convicted": accept_convicted}
+            require_no_namesake(job, len(args), {**given, "inputs": inputs})
+            body = _upload.body(FunctionJob(job, args, None, per_task), (), settings)
         else:
             body = _upload.body(job, args, settings)
         key = uuid.uuid4().hex if key is None else key
@@ -134,7 +144,9 @@ class Client:
         inputs = _for_job(job, inputs)
         code: StrPath | FunctionJob
         if callable(job):
-            code = FunctionJob(job, tuple(shared), calls(rows, args))
+            code = FunctionJob(job, tuple(shared), calls(rows, args), settings.get("per_task", ()))
+            given = {"key": key, "final": final, "inputs": inputs, "shared": shared, **settings}
+            require_no_namesake(job, 1 + len(args) + len(shared), given)
             rows, args, shared = code.rows, (), ()
         else:
             code, (rows, args) = job, zipped(rows, args)

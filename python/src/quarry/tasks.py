@@ -109,7 +109,8 @@ class Task(Generic[P, T]):
         raise TypeError("a task can await only other tasks")
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Task, (self.__wrapped__,)
+        own = {name: it for name, it in vars(self).items() if not name.startswith("__")}
+        return Task, (self.__wrapped__,), own
 
     def __deepcopy__(self, memo: object) -> "Task[P, T]":
         return self
@@ -155,4 +156,6 @@ def input_result(name: str) -> Any:
     from . import _values
 
     with open(name, "rb") as file:
-        return _values.restored(json.load(file, parse_float=_values.real))
+        return _values.restored(
+            json.load(file, parse_float=_values.real, parse_int=_values.integer)
+        )

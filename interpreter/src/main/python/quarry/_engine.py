@@ -50,7 +50,7 @@ def _shown(value: Any) -> str:
 
 def order(call: tuple[str, bytes], use: str, catches: bool) -> tuple[str, bytes]:
     """The call as the host takes it."""
-    return call[0], marshal.dumps((use, catches, call[1]), 2)
+    return call[0], marshal.dumps((use, catches, sys.getrecursionlimit(), call[1]), 2)
 
 
 def join(kind: str, calls: list[tuple[str, bytes]], returns_exceptions: bool) -> Any:

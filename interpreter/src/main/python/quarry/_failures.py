@@ -20,6 +20,16 @@ def is_jobs(code: CodeType) -> bool:
     return not code.co_filename.startswith(("/lib/", "<frozen ", "<__array_function__"))
 
 
+def is_librarys_own(frame: FrameType | None) -> bool:
+    """Whether the library imports one of its modules, or stamps a line of a log."""
+    while frame and not is_jobs(frame.f_code):
+        code = frame.f_code
+        if code.co_name == "<module>" or code.co_filename.startswith("/lib/logging/"):
+            return True
+        frame = frame.f_back
+    return False
+
+
 def fail(kind: str, message: str, lines: list[str]) -> NoReturn:
     """The lines are in the order of a traceback, with the innermost last."""
     if len(message) > _MAX_MESSAGE_CHARS:
@@ -39,8 +49,6 @@ def fail_with(error: BaseException) -> NoReturn:
         fail(type(error).__name__, error.msg, [line_of(error.filename, error.lineno, "<module>")])
     elif isinstance(error, FileNotFoundError):
         message += ". A job reads only the files that it was given with --input"
-    elif isinstance(error, OSError) and error.strerror == "Read-only file system":
-        message += ". A job writes no files: return the data"
     elif isinstance(error, ModuleNotFoundError):
         message += ". A job has the standard library, NumPy, and pure Python beside its file"
     elif isinstance(error, MemoryError):

@@ -2,61 +2,55 @@
 
 import base64
 import io
+import json
 import pickle
 import random
 from pathlib import Path
 from typing import Any
 
-from . import _numpy, _script_files, _watch
-from ._shipped import Lost, attribute, classes, import_own
+from . import _numpy, _script, _shipped, _watch
 from .tasks import Task
 
 
 class FunctionRoot(Task[..., Any]):
     """Its value keeps its types. Its rows are calls in one program, and so may change no global."""
 
-    function: Any
-
 
 class _Unpickler(pickle.Unpickler):
+    def __init__(self, packed: bytes, numbered: list[Any]) -> None:
+        super().__init__(io.BytesIO(packed))
+        self._numbered = numbered
+
     def find_class(self, module: str, name: str) -> Any:
-        return attribute(module, name)
+        return _shipped.attribute(module, name)
+
+    def persistent_load(self, it: Any) -> Any:
+        return self._numbered[it] if type(it) is int else it
 
 
-def _load() -> tuple[Any, bytes, list[Any]]:
-    """Variables are set last, since making the script's classes again may change them."""
-    import_own(Path("/job/_function/modules").read_text().split())
-    _script_files.redirect(Path("/job/_function/folders").read_text("utf-8").splitlines())
-    unpickler = _Unpickler(io.BytesIO(Path("/job/_function/pickle").read_bytes()))
-    function, *_ = unpickler.load()
-    calls = list(iter(unpickler.load, None))
-    shared, definitions, scratch = unpickler.load()
-    for setter, *args in calls:
-        if not args or not issubclass(type(args[0]), Lost):
-            setter(*args)
-    Lost.is_loading = False
-    for it in (*scratch, *Lost.all):
-        _watch.let_change(it)
-    # Tasks cannot pass them on by their names.
-    _watch.originals.update({id(it): it for it in classes.values()})
+def _load() -> tuple[Any, ...]:
+    """Each pickle but the last makes its calls as it is read."""
+    script = json.loads(Path("/job/_function/script.json").read_bytes())
+    unpickler = _Unpickler(Path("/job/_function/pickle").read_bytes(), [])
+    _script.begin(script)
+    while (last := unpickler.load()) is None:
+        pass
+    _shipped.Unsent.is_loading = False
     # All rows would go on from a seed that an import has set.
     random.seed()
     _numpy.unseed()
-    return function, shared, definitions
+    return tuple(last)
 
 
 def root() -> FunctionRoot:
-    function, shared, definitions = _load()
-
-    class Unpickler(_Unpickler):
-        def persistent_load(self, number: int) -> Any:
-            return definitions[number]
+    function, shared, only_row, numbered, scratch = _load()
+    for each in scratch:
+        _watch.let_change(each)
+    _watch.reached.update({"the function's own data": function, "a shared argument": shared})
+    _watch.reached["what a row shares with other rows"] = numbered
 
     def main(row: str = "") -> Any:
-        own = Unpickler(io.BytesIO(base64.b64decode(row))).load() if row else ()
-        task = function if isinstance(function, Task) else Task(function)
-        return task.run(*own, *Unpickler(io.BytesIO(shared)).load())
+        own = _Unpickler(base64.b64decode(row) or only_row, numbered).load()
+        return (function if isinstance(function, Task) else Task(function)).run(*own, *shared)
 
-    it = FunctionRoot(main)
-    it.function = function
-    return it
+    return FunctionRoot(main)

@@ -13,18 +13,21 @@ from typing import Any
 
 from _quarry import ask
 
-from . import _engine, _failures, _numpy, _pickling, _results, _watch
+from . import _engine, _failures, _forbidden, _numpy, _pickling, _results, _script, _watch
 from ._arguments import BadArgument, Parameters
 from ._function_job import FunctionRoot
 from .tasks import Call, Join, Task
 
 # They start with the interpreter, since importing one takes longer than copying it for each task.
 _COMMON = """array bisect copy csv datetime hashlib heapq itertools json math operator statistics
-string struct time quarry._shipped""".split()
+string struct time""".split()
 
 # The objects that looking for the line of a change may hash, in all.
 _SEARCH_BUDGET = 200_000_000
 _COST_OF_A_LINE = 1_000
+
+# Python's usual one, and the runtime's own calls below a task.
+_RECURSION_LIMIT = 1000 + _script.SPARE_CALLS
 
 _has_still_clock = False
 _root: Task[..., Any]
@@ -39,18 +42,8 @@ class _LinkedIn:
         return BuiltinImporter.find_spec(name)
 
 
-def _is_librarys_own(frame: FrameType | None) -> bool:
-    """Whether it imports one of its modules, or stamps a line of a log. Both then get zeros."""
-    while frame and not _failures.is_jobs(frame.f_code):
-        code = frame.f_code
-        if code.co_name == "<module>" or code.co_filename.startswith("/lib/logging/"):
-            return True
-        frame = frame.f_back
-    return False
-
-
 def on_entropy(*_: object) -> None:
-    if _is_librarys_own(sys._getframe()):
+    if _failures.is_librarys_own(sys._getframe()):
         return
     _failures.fail_here(
         "this needs a generator that the task has seeded, or every task would get the same numbers."
@@ -60,10 +53,21 @@ def on_entropy(*_: object) -> None:
 
 
 def on_clock() -> None:
-    if not _has_still_clock and not _is_librarys_own(sys._getframe()):
+    if not _has_still_clock and not _failures.is_librarys_own(sys._getframe()):
         _failures.fail_here(
             "a job cannot read a clock. With --still-clock it can, and the clock never moves"
         )
+
+
+def on_local_time() -> None:
+    if not _script.facts.get("is_in_utc", True) and not _failures.is_librarys_own(sys._getframe()):
+        _failures.fail_here(
+            "your computer's time zone is not sent to the grid: give one, such as timezone.utc"
+        )
+
+
+def on_error(kind: type, value: object) -> None:
+    _forbidden.on_error(kind, value, sys._getframe().f_back or sys._getframe())
 
 
 def serve() -> None:
@@ -81,7 +85,9 @@ def _prepare(with_numpy: bool) -> None:
     if with_numpy:
         importlib.import_module("numpy")
     else:
-        sys.meta_path.append(_LinkedIn)
+        sys.meta_path += _LinkedIn, _forbidden.LastFinder
+        sys.setrecursionlimit(_RECURSION_LIMIT)
+        _forbidden.adapt_library()
         os.chdir("/inputs")
         os.dup = lambda descriptor: ask(("dup", descriptor))
         for name in _COMMON:
@@ -95,21 +101,28 @@ def _hook_imports() -> None:
     loader = SourceFileLoader.__mro__[-2]  # It has exec_module, for compiled files too.
     execute = loader.exec_module  # type: ignore[attr-defined]
 
-    importing: list[ModuleType] = []
+    # The modules that are being imported, each with those of its parts that have been.
+    importing: dict[str, list[ModuleType]] = {}
 
     def exec_module(self: object, module: ModuleType) -> None:
-        is_outermost = not importing
-        importing.append(module)
+        name = module.__name__
+        importing[name] = [module]
         try:
             execute(self, module)
-            if module.__name__ == "numpy":
-                _numpy.adapt(module, on_entropy)
-            # One module may fill another's tables until the whole import is over.
-            if is_outermost and _engine.first_settings is not None:
-                _watch.add_modules(importing)
+        except ImportError:
+            if name in sys.stdlib_module_names:
+                _forbidden.on_missing_module(name)
+            raise
         finally:
-            if is_outermost:
-                importing.clear()
+            imported = importing.pop(name, [])
+        if name == "numpy":
+            _numpy.adapt(module, on_entropy)
+        # A package may set up its parts, since no task gets one of them without the other.
+        package = next((it for it in importing if name.startswith(f"{it}.")), None)
+        if package:
+            importing[package] += imported
+        elif _engine.first_settings is not None:
+            _watch.add_modules(imported)
 
     loader.exec_module = exec_module  # type: ignore[attr-defined]
 
@@ -136,7 +149,7 @@ def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
         raise BadArgument("it has no task `main`, which a job starts with")
     _root = main if isinstance(main, Task) else Task(main)
     _parameters = Parameters(_root.__wrapped__)
-    _watch.add_modules(list(sys.modules.values()), is_import=True)
+    _watch.add_job()
     _engine.first_settings = _watch.settings()
     gc.collect()
     gc.freeze()
@@ -153,7 +166,8 @@ def _run(state: bytes | list[str], sought: str | None) -> None:
         # Only the root goes on from what the import has seeded.
         random.seed()
         _numpy.unseed()
-        use, _engine.is_caught, packed = marshal.loads(state)
+        use, _engine.is_caught, recursion_limit, packed = marshal.loads(state)
+        sys.setrecursionlimit(recursion_limit)
         task, args, kwargs = _pickling.loads(packed)
         _watch.add_arrived()
     if sought:

@@ -4,12 +4,17 @@ import base64
 import dataclasses
 import enum
 import sys
-from collections.abc import Callable, Mapping
+from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
 from fractions import Fraction
+from types import FunctionType
 from typing import Any
 
+from . import _failures, _values
+
 _PLAIN = frozenset({int, float, bool, type(None)})
+_KEYS = _PLAIN | {str, bytes}
 
 # The client has the same. An object with this key stands for a value that JSON lacks.
 TYPE = "python.type"
@@ -24,6 +29,10 @@ def _common(value: Any, convert: Callable[[Any], Any]) -> Any:
     if type(value) in _PLAIN:
         return value
     if isinstance(value, enum.Enum):
+        if value.name is None:
+            raise TypeError(
+                f"an enum comes back as its name, and {value!r} has none: use its value"
+            )
         return value.name
     if isinstance(value, str):
         # This raises for half of a surrogate pair, which no other language's text can hold.
@@ -62,29 +71,105 @@ def plain(value: Any) -> Any:
 
 def typed(value: Any) -> Any:
     """The same, with marks from which the Python client makes the types again."""
-    if _is_numpys(value) and not value.dtype.hasobject and type(value).__module__ == "numpy":
-        numpy = sys.modules["numpy"]
-        kind = "ndarray" if isinstance(value, numpy.ndarray) else "scalar"
-        dtype = typed(numpy.lib.format.dtype_to_descr(value.dtype))
-        if value.dtype.char not in "gG":
-            return {TYPE: kind, "of": [dtype, list(value.shape), _text(value.tobytes())]}
-    if isinstance(value, Mapping):
-        if all(type(key) is str and key != TYPE for key in value):
-            return {typed(key): typed(each) for key, each in value.items()}
-        return {TYPE: "dict", "of": [[typed(key), typed(each)] for key, each in value.items()]}
-    for collection in (tuple, set, frozenset):
-        if isinstance(value, collection):
-            return {TYPE: collection.__name__, "of": _common(list(value), typed)}
-    if isinstance(value, bytes | bytearray):
-        return {TYPE: "bytes", "of": _text(value)}
-    if isinstance(value, complex):
-        return {TYPE: "complex", "of": [float(value.real), float(value.imag)]}
-    if isinstance(value, Fraction):
-        return {TYPE: "Fraction", "of": [value.numerator, value.denominator]}
-    if isinstance(value, Decimal):
-        return {TYPE: "Decimal", "of": str(value)}
-    return _common(value, typed)
+    kind = type(value)
+    if kind in _PLAIN or kind in (str, list) or isinstance(value, enum.Enum):
+        return _common(value, typed)
+    if kind is dict and all(type(key) is str and key != TYPE for key in value):
+        return {typed(key): typed(each) for key, each in value.items()}
+    if marked := _MARKS.get(kind):
+        return {TYPE: kind.__name__, "of": marked(value)}
+    if _is_numpys(value):
+        return _array(value)
+    if isinstance(value, tuple) and _is_only_named(kind):
+        fields = list(kind._fields)
+        return {TYPE: "named tuple", "of": [kind.__name__, fields, typed(list(value))]}
+    if dataclasses.is_dataclass(kind) or kind.__name__ in ("Call", "Join"):
+        return _common(value, typed)
+    base = next(
+        (it.__name__ for it in (*_MARKS, int, float, str, list) if issubclass(kind, it)), ""
+    )
+    advice = f"return {base}(it)" if base else "return plain data"
+    raise TypeError(f"a job's result cannot hold a {kind.__name__}: {advice}")
+
+
+def _is_only_named(kind: type) -> bool:
+    """A named tuple comes back without its methods, so none may replace a tuple's own."""
+    own = (it for each in kind.__mro__[:-2] for it in vars(each).items())
+    written = (
+        name for name, it in own if type(it) is FunctionType and _failures.is_jobs(it.__code__)
+    )
+    replaced = {*written} & {*dir(tuple), "__bool__"} - {
+        "__new__",
+        "__init__",
+        "__repr__",
+        "__str__",
+    }
+    return hasattr(kind, "_fields") and not replaced
+
+
+def _array(value: Any) -> Any:
+    numpy = sys.modules["numpy"]
+    is_scalar = type(value) is value.dtype.type
+    if (
+        not (is_scalar or type(value) is numpy.ndarray)
+        or value.dtype.hasobject
+        or value.dtype.char in "gG"
+    ):
+        raise TypeError(
+            f"a job's result cannot hold a {type(value).__name__} of {value.dtype}: return a plain"
+            " array of numbers, or a list"
+        )
+    order = "F" if numpy.isfortran(numpy.asarray(value)) else "C"
+    dtype = typed(numpy.lib.format.dtype_to_descr(value.dtype))
+    parts = [dtype, list(value.shape), _text(numpy.asarray(value).tobytes(order)), order]
+    return {TYPE: "scalar" if is_scalar else "ndarray", "of": parts}
+
+
+def _distinct(items: Iterable[Any]) -> list[Any]:
+    """Of a set, or of a dictionary's keys."""
+    listed = list(items)
+    sent = _common(listed, typed)
+    if not _KEYS.issuperset(map(type, listed)):
+        try:
+            is_whole = len(set(_values.restored({TYPE: "result", "of": sent}))) == len(listed)
+        except TypeError:
+            is_whole = False
+        if not is_whole:
+            raise TypeError(
+                "an enum comes back as its name and a dataclass as a dictionary, so these keys"
+                " would not stay distinct: use strings or tuples"
+            )
+    return sent  # type: ignore[no-any-return]
+
+
+def _pairs(value: dict[Any, Any]) -> list[Any]:
+    return [[key, typed(it)] for key, it in zip(_distinct(value), value.values(), strict=True)]
+
+
+def _with_factory(value: defaultdict[Any, Any]) -> list[Any]:
+    names = (name for name, it in _values.FACTORIES.items() if it is value.default_factory)
+    if name := next(names, None):
+        return [name, _pairs(value)]
+    raise TypeError("a job's result cannot hold a defaultdict with this factory: return dict(it)")
 
 
 def _text(data: bytes | bytearray) -> str:
     return base64.b64encode(data).decode()
+
+
+_MARKS: dict[type, Callable[[Any], Any]] = {
+    dict: _pairs,
+    Counter: _pairs,
+    OrderedDict: _pairs,
+    defaultdict: _with_factory,
+    tuple: lambda it: _common(it, typed),
+    deque: lambda it: [typed(list(it)), it.maxlen],
+    set: _distinct,
+    frozenset: _distinct,
+    range: lambda it: [it.start, it.stop, it.step],
+    bytes: _text,
+    bytearray: _text,
+    complex: lambda it: [it.real, it.imag],
+    Fraction: lambda it: [it.numerator, it.denominator],
+    Decimal: str,
+}

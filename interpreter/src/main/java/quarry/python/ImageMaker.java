@@ -73,7 +73,8 @@ public final class ImageMaker {
         files.put(own.relativize(file).toString().replace(File.separatorChar, '/'), source(file));
       }
     }
-    for (String shared : List.of("quarry/tasks.py", "quarry/_shipped.py", "quarry/_values.py")) {
+    for (String name : List.of("tasks", "_copies", "_shipped", "_values")) {
+      String shared = "quarry/" + name + ".py";
       files.put(shared, source(root.resolve("python/src").resolve(shared)));
     }
     files.forEach((path, bytes) -> parts.put(Image.LIBRARY + path, bytes));

@@ -40,6 +40,7 @@ final class ResultText {
     switch (value) {
       case null -> out.append("null");
       case String text -> quote(text);
+      case Float number -> out.append(number.doubleValue());
       case BigDecimal number ->
           out.append(number.unscaledValue()).append('e').append(-(long) number.scale());
       case List<?> list -> {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -175,7 +176,7 @@ public final class JobInputs implements Inputs.Source {
   public ByteBuffer bytes(String name) {
     InputFile file = findFile(name);
     chargeForWhole(file);
-    return view(file, whole(file));
+    return view(orderOf(file), whole(file));
   }
 
   @Override
@@ -183,21 +184,21 @@ public final class JobInputs implements Inputs.Source {
     InputFile file = findFile(name);
     requireRange(file, offset, offset + length);
     charge(length / BYTES_PER_FUEL);
-    return view(file, read(file, offset, lengthOf(file, length)));
+    return view(orderOf(file), read(file, offset, lengthOf(file, length)));
   }
 
-  private ByteBuffer view(InputFile file, byte[] bytes) {
-    ByteBuffer view = ByteBuffer.wrap(bytes).asReadOnlyBuffer();
-    // Looking into every file for a header would cost each range a second trip.
-    if (!file.getDtype().isEmpty() || file.getName().endsWith(".npy")) {
-      try {
-        StoredArray array = arrayIn(file);
-        return array == null ? view : view.order(array.type().order());
-      } catch (Malformed notOfNumbers) {
-        // The job knows this format better.
-      }
+  private static ByteBuffer view(ByteOrder order, byte[] bytes) {
+    return ByteBuffer.wrap(bytes).asReadOnlyBuffer().order(order);
+  }
+
+  private ByteOrder orderOf(InputFile file) {
+    try {
+      StoredArray array = arrayIn(file);
+      return array == null ? ByteOrder.BIG_ENDIAN : array.type().order();
+    } catch (Malformed notOfNumbers) {
+      // The job knows this format better.
+      return ByteOrder.BIG_ENDIAN;
     }
-    return view;
   }
 
   @Override

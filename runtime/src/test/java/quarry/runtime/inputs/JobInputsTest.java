@@ -1,5 +1,6 @@
 package quarry.runtime.inputs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.model.PayloadHash.CHUNK_BYTES;
@@ -7,6 +8,8 @@ import static quarry.model.PayloadHash.CHUNK_BYTES;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -162,6 +165,18 @@ class JobInputsTest {
                 .forEach(i -> inputs.bytes("data", 7_000_000 + 100_000L * i, 100_000)));
     assertThat(InputIndex.sum(asked)).isBetween(20_000_000L, 24_000_000L);
     assertThat(InputIndex.sum(prefetched)).isGreaterThan(17_000_000L);
+  }
+
+  @Test
+  void anNpyFileHasItsByteOrderUnderAnyName() throws Exception {
+    String header = "{'descr': '<f8', 'fortran_order': False, 'shape': (1,), }";
+    ByteBuffer file = ByteBuffer.allocate(10 + header.length() + 8).order(ByteOrder.LITTLE_ENDIAN);
+    file.put("\223NUMPY\1\0".getBytes(ISO_8859_1)).putShort((short) header.length());
+    int start = file.put(header.getBytes(ISO_8859_1)).position();
+    file.putDouble(2.5);
+    JobInputs inputs = JobInputs.unmetered(pack(new InputPacker().add("x", ByteString.copyFrom(file.array()))));
+    assertThat(inputs.bytes("x", start, 8).getDouble()).isEqualTo(2.5);
+    assertThat(inputs.bytes("x").getDouble(start)).isEqualTo(2.5);
   }
 
   @Test

@@ -16,6 +16,9 @@ public abstract class Instance {
   /** Up to this size, the array is exactly as long as the memory. */
   private static final int EXACT_PAGES = 16;
 
+  /** A larger array gets the full size, so that the old and the new one fit in a worker's heap. */
+  private static final int LARGEST_COPIED_PAGES = (384 << 20) / PAGE_BYTES;
+
   /** All that code can change. */
   @SuppressWarnings("ArrayRecordComponent") // Shared instead of copied, and never compared.
   public record State(byte[] memory, int pages, int maxPages, long[] globals) {
@@ -127,6 +130,7 @@ public abstract class Instance {
     if (after > room) {
       int wanted =
           after <= EXACT_PAGES ? after : Math.clamp(room * 3L / 2, after, instance.maxPages);
+      wanted = wanted > LARGEST_COPIED_PAGES ? instance.maxPages : wanted;
       instance.charge(instance.memory.length);
       instance.memory = instance.enlarged(wanted * PAGE_BYTES);
     }
