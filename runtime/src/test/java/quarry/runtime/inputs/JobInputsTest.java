@@ -174,7 +174,8 @@ class JobInputsTest {
     file.put("\223NUMPY\1\0".getBytes(ISO_8859_1)).putShort((short) header.length());
     int start = file.put(header.getBytes(ISO_8859_1)).position();
     file.putDouble(2.5);
-    JobInputs inputs = JobInputs.unmetered(pack(new InputPacker().add("x", ByteString.copyFrom(file.array()))));
+    JobInputs inputs =
+        JobInputs.unmetered(pack(new InputPacker().add("x", ByteString.copyFrom(file.array()))));
     assertThat(inputs.bytes("x", start, 8).getDouble()).isEqualTo(2.5);
     assertThat(inputs.bytes("x").getDouble(start)).isEqualTo(2.5);
   }
