@@ -6,6 +6,7 @@ None of these gives a wrong value. The remedies below were reasoned about, and n
 Joins, ledgers and hand-overs all read the graph, so each would change. `LargeGraphsTest.aJobWhoseGraphsFitNowhereEnds` is expected to fail.
 
 **Over 47 MiB of small waiting values.** The job fails clearly. A value would need joins to put lists into payloads, which changes the IDs of tasks.
+Giving `quarry run` the same limit was looked at, and left. One thread goes from the left, so it holds all rows of a graph before it runs the tasks that use them up, where a grid folds those first. A count of what waits would so fail jobs that a grid finishes, such as an `allOf` of 16,000 rows of 3.9 KB. `WaitingValuesTest` shows the difference.
 Nor can the runtime make it a limit that `run` and every grid meet alike. The most that waits at once depends on the order in which tasks end, and on where steps are cut. The sum of all values that ever wait does not, but for needless branches of an `any`, which only a grid runs.
 That sum would have to be carried through every shortcut and tile, and would refuse lattices that use their values up as they go. So the manual states it beside the limit on memory, where `run` and a grid differ too.
 

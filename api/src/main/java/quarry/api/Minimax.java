@@ -14,7 +14,7 @@ import java.util.List;
  * @param <P> the type of a position
  */
 public interface Minimax<P> {
-  /** Scores are kept between this and its negative. */
+  /** A search fails if the game's score is above this, or below its negative. */
   int MAX_SCORE = 1_000_000_000;
 
   /** The positions that the player can move to, the most promising first. None ends the game. */
@@ -23,12 +23,12 @@ public interface Minimax<P> {
   /** The score of a position that has no moves. */
   int score(P position);
 
-  /** The player is sure of this much. A lower score counts as this. */
+  /** The player is sure of this much. A lower score counts as this. The default is no bound. */
   default int atLeast(P position) {
     return -MAX_SCORE;
   }
 
-  /** The player can get no more than this. A higher score counts as this. */
+  /** The player can get no more than this. A higher score counts as this. The default is no bound. */
   default int atMost(P position) {
     return MAX_SCORE;
   }

@@ -470,7 +470,7 @@ final class Place implements QueuedStep.Errand {
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
     int stretch = node.isWanted() ? jobContext.jobQueue().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
-    order.setHost(jobContext.env().self().peer().bytes());
+    order.setHost(jobContext.env().self().peer().bytes()).setWary(retries.any() || inheritedMs > 0);
     order.setServed(served()).setPredecessor(node.root().predecessor());
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();

@@ -119,7 +119,7 @@ final class Merging {
     int from = bounds.getInt();
     int to = bounds.getInt();
     Rope named = rope.from(BOUNDS_BYTES);
-    if (order.getCut().equals(CUT)) {
+    if (order.getCut().equals(CUT) || order.getWary()) {
       return givenUp();
     }
     List<Object> tasks = levelNamedIn(named).tasks;

@@ -21,6 +21,7 @@ import quarry.wire.Payload;
 import quarry.wire.Round;
 import quarry.wire.Round.Known;
 import quarry.wire.RoundOrBuilder;
+import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
 import quarry.wire.Task;
 import quarry.wire.Vertex;
@@ -34,7 +35,7 @@ import quarry.wire.Vertex;
  * all, where they cannot tell that outcome or cost more than the calls that they make.
  */
 final class Rounds implements Tabling.Caller {
-  /** The cut of a step that leaves its whole task to rounds. It is no path. */
+  /** The cut of a step that leaves its whole task to rounds, or gives a call up. It is no path. */
   static final ByteString CUT = ByteString.copyFrom(new byte[] {0});
 
   /** A few tenths of a millisecond. A call that takes more is worth a step of its own. */
@@ -102,15 +103,24 @@ final class Rounds implements Tabling.Caller {
     return report.setGraph(graph).setCut(CUT);
   }
 
-  StepReport.Builder run(Body body) {
+  StepReport.Builder run(Body body, StepOrder order) {
     Round round = parse(body.parcel().rope());
-    if (round.getCallsCount() == 1) {
+    boolean givesUp = !round.getLeads() && (order.getWary() || order.getCut().equals(CUT));
+    if (round.getCallsCount() == 1 && givesUp) {
+      // With no result, it has the next round hand the goal back.
+      Known.Builder named = Known.newBuilder().setName(Tabling.nameOf(round.getCalls(0)));
+      return report.setOutcome(listOf(named)).setCut(CUT);
+    } else if (round.getCallsCount() == 1) {
       return report.setOutcome(resultOf(round));
     } else if (round.getCallsCount() > 1) {
       spawn(round);
       return report.setGraph(graph);
     }
     Task goal = round.getGoal();
+    if (round.getSpentFuel() > 0 && running.getInput().isEmpty()) {
+      // One of its calls has run out of memory, and the goal may not need that one.
+      return handBack(goal);
+    }
     Round.Builder state = withResults(round);
     Tabling walk;
     try {
@@ -136,7 +146,8 @@ final class Rounds implements Tabling.Caller {
     }
     Round.Builder calls = Round.newBuilder().addAllCalls(walk.wanted).setLeads(true);
     calls.setFuelEach(fuelEach(state));
-    add(Vertex.Kind.THEN, List.of(spawn(calls.build())), task(next));
+    int then = add(Vertex.Kind.THEN, List.of(spawn(calls.build())), task(next));
+    graph.getVerticesBuilder(then).setTakesEndless(true).setTakesFailures(true);
     return report.setGraph(graph);
   }
 
@@ -219,13 +230,16 @@ final class Rounds implements Tabling.Caller {
     return table.names(Body.parse(wire.unload(task.getBody())), Body.RUN);
   }
 
-  /** A list of one result, so that a round's results are joined as ranges are. */
   private Outcome resultOf(Round round) {
     Task call = round.getCalls(0);
     long maxFuel = round.getLeads() ? Long.MAX_VALUE : Math.max(0, round.getFuelEach());
     Known.Builder known = callWithin(maxFuel, call);
     report.setWorkDone(known == null ? 0 : caller.workDone);
-    known = known == null ? Known.newBuilder() : known.setName(Tabling.nameOf(call));
+    return listOf(known == null ? Known.newBuilder() : known.setName(Tabling.nameOf(call)));
+  }
+
+  /** A list of one result, so that a round's results are joined as ranges are. */
+  private Outcome listOf(Known.Builder known) {
     Round result = Round.newBuilder().addKnown(known.setFuel(fuel())).build();
     Rope list = Values.listOf(List.of(Packing.of(Rope.of(result.toByteString()))));
     Outcome stored = wire.outcome(Parcel.of(list));

@@ -149,14 +149,15 @@ final class Searches implements Engine {
   @Override
   public Outcome failure(Throwable thrown, @Nullable Object node, SearchTask shows) {
     caller.thrown = thrown;
-    Rope input =
-        shows.hasProbe() || shows.hasTrace() || shows.hasExplore()
-            ? Rope.EMPTY
-            : wire.unload(running.getInput());
+    boolean waits =
+        shows.hasNarrow()
+            ? shows.getNarrow().getProbed()
+            : !shows.hasProbe() && !shows.hasTrace() && !shows.hasExplore();
+    Rope input = waits ? wire.unload(running.getInput()) : Rope.EMPTY;
     // Whether a team has tried the search, or a probe was given up, is no part of its failure.
     SearchTask.Builder plain = shows.toBuilder().clearAlone().clearOrigin();
     if (plain.hasNarrow()) {
-      plain.getNarrowBuilder().clearBias();
+      plain.getNarrowBuilder().clearBias().clearLight();
     }
     Rope task = body(plain.build(), problem).rope();
     return wire.outcome(Failures.carrying(Failures.of(thrown, node), task, 0, input));

@@ -96,6 +96,7 @@ public final class StepRunner {
   private long maxFuel;
   private long maxStake;
   private boolean isCheck;
+  private boolean isWary;
 
   /** The step was begun by the one before it, and its own order is still to come. */
   private boolean lacksOrder;
@@ -224,6 +225,7 @@ public final class StepRunner {
     maxCalls = Math.min(orderedCalls, limits.stepCalls());
     isOpenEnded = maxCalls == Long.MAX_VALUE && (line == null || !line.isGiven());
     isCheck = order.hasMaxFuel();
+    isWary = order.getWary();
     maxStake = Cuts.maxStake(order);
     maxFuel =
         !isCheck
@@ -246,7 +248,7 @@ public final class StepRunner {
           .run(body, order);
     } else if (body.kind() == Body.ROUND && sharing != null) {
       rounds = new Rounds(caller, wire, sharing.table, task);
-      return rounds.run(body);
+      return rounds.run(body, order);
     } else if (order.getCut().equals(Rounds.CUT) && fitsRounds()) {
       return beginRounds();
     }
@@ -482,6 +484,7 @@ public final class StepRunner {
   private boolean paysToMerge() {
     return sharing != null
         && mayTurnToRounds()
+        && !isWary
         && pace.ageNanos() > 0
         && !isCrowded()
         && sharing.hits > sharing.misses / MISSES_PER_HIT

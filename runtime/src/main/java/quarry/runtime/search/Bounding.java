@@ -1,12 +1,12 @@
 package quarry.runtime.search;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.api.BranchAndBound;
@@ -16,6 +16,7 @@ import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.runtime.search.Incumbent.Best;
 import quarry.wire.ExploreCut;
+import quarry.wire.Found;
 import quarry.wire.Lead;
 import quarry.wire.Leaf;
 import quarry.wire.SearchTask;
@@ -30,6 +31,9 @@ import quarry.wire.Vertex;
  *
  * <p>A step names its leaf in its cut. A checker may prune with any better leaf that it has
  * verified, and gives no result if the stretch proves the cut wrong.
+ *
+ * <p>Only the leftmost unfinished part is sure to visit no more than one thread would. Any other is
+ * <i>ahead</i>. At a heavy visit it puts the rest of its stretch off until all parts have ended.
  */
 final class Bounding {
   private static final int MAX_PARTS = 4;
@@ -39,6 +43,11 @@ final class Bounding {
 
   /** A step that has news ends this soon, so that the news spreads. */
   private static final long NEWS_MS = 20;
+
+  /** A visit ahead of need may use this many times the fuel of the heaviest needed one. */
+  private static final int SLACK = 4;
+
+  private static final int MAX_EFFORT = 50;
 
   private final SearchStep step;
   private final Engine engine;
@@ -61,7 +70,15 @@ final class Bounding {
     search =
         step.named()
             .add(task.getStart())
-            .add(goal.toBuilder().clearFrom().clearTo().clearPart().clearBest().build())
+            .add(
+                goal.toBuilder()
+                    .clearFrom()
+                    .clearTo()
+                    .clearPart()
+                    .clearBest()
+                    .clearAhead()
+                    .clearEffort()
+                    .build())
             .hash();
     name = search.a();
     incumbent = step.engine.incumbents().of(search);
@@ -70,39 +87,43 @@ final class Bounding {
     to = Paths.of(goal.getToList());
   }
 
-  /** Gives the least of the leaves that the parts gave. */
+  /** Puts together what the parts gave. */
   static StepReport.Builder least(Engine engine) {
     if (!(engine.input() instanceof List<?> parts)) {
       throw new Malformed("the parts of a search gave no list");
     }
-    Best least = null;
-    for (Object part : parts) {
-      Best leaf = leafIn(part);
-      least = leaf != null && leaf.beats(least) ? leaf : least;
-    }
-    return StepReport.newBuilder().setOutcome(engine.outcome(valueOf(least)));
+    return StepReport.newBuilder().setOutcome(engine.outcome(Finds.of(parts).toByteArray()));
   }
 
   StepReport.Builder finish() {
-    return answer(leafIn(engine.input())).setFuel(calls.fuel);
+    Found found = Finds.in(engine.input());
+    StepReport.Builder report =
+        found.getDeferredCount() == 0
+            ? answer(Finds.bestOf(found))
+            : graphOf(found.toBuilder().clearDeferred().build(), found.getDeferredList());
+    return report.setFuel(calls.fuel);
   }
 
   StepReport.Builder explore(StepOrder order) {
-    if (goal.hasBest()) {
+    if (order.getWary() && isAhead()) {
+      ExploreCut cut = ExploreCut.newBuilder().addRest(Paths.wire(from)).setDefers(true).build();
+      return resultOf(cut).setCut(cut.toByteString());
+    } else if (goal.hasBest()) {
       weigh(Best.claimed(goal.getBest()));
     }
     Best before = incumbent.get();
-    hear(order.getLeadsList());
+    hear(order.getWary() ? List.of() : order.getLeadsList());
     boolean follows = order.hasMaxFuel() || !order.getCut().isEmpty();
     Scout scout = engine.incumbents().scoutOf(search);
-    if (scout != null && !follows) {
-      scout.takeTurn(descent, engine::nanos);
+    if (scout != null && !follows && !order.getWary()) {
+      giveTurnTo(scout);
     }
     // Leads and the scout are no part of the step, whose check has only the host's fuel.
     calls.fuel = 0;
+    descent.heaviest = 0;
     Timer timer = new Timer(step, order);
-    ExploreCut cut = follows ? confirmed(order.getCut(), timer) : null;
-    cut = cut == null && !order.hasMaxFuel() ? search(timer, before) : cut;
+    ExploreCut cut = follows ? confirmed(order, timer) : null;
+    cut = cut == null && !order.hasMaxFuel() ? search(timer, before, order.getWary()) : cut;
     if (!follows && !goal.getPart() && cut != null && cut.getRestCount() > 0) {
       scout = new Scout(search);
       engine.incumbents().keep(scout);
@@ -129,18 +150,48 @@ final class Bounding {
     return report.setFuel(calls.fuel + spareFuel).setTasks(calls.visits);
   }
 
+  private boolean isAhead() {
+    return goal.getPart() && goal.getAhead();
+  }
+
+  /** Does what one thread might not. It throws {@link Calls.Heavy} at a visit that needs more. */
+  private <T> T ahead(int effort, Supplier<T> work) {
+    long raised = 1L << Math.clamp(effort, 0, MAX_EFFORT);
+    return calls.allowing(Math.max(Calls.LIGHT_FUEL, raised), work);
+  }
+
+  /** The task's, or what this step's needed visits raise it to. */
+  private int effort() {
+    long fuel = isAhead() ? 0 : SLACK * descent.heaviest;
+    return Math.max(goal.getEffort(), fuel > Calls.LIGHT_FUEL ? Table.effortOf(fuel) : 0);
+  }
+
+  private void giveTurnTo(Scout scout) {
+    try {
+      ahead(goal.getEffort(), () -> scout.takeTurn(descent, engine::nanos));
+    } catch (Calls.Heavy heavy) {
+      engine.incumbents().dismissScout();
+    }
+  }
+
   private void hear(List<Lead> leads) {
     leads.stream()
         .filter(lead -> lead.getSearch() == name)
         .flatMap(Bounding::claimIn)
         .sorted(Comparator.comparingDouble(Best::cost))
-        .forEach(this::weigh);
+        .forEach(this::weighIfLight);
   }
 
-  private void weigh(Best claim) {
-    if (claim.beats(incumbent.get())) {
-      isReal(claim);
+  private void weighIfLight(Best lead) {
+    try {
+      ahead(goal.getEffort(), () -> weigh(lead));
+    } catch (Calls.Heavy heavy) {
+      // A lead only saves work, and a liar's may go anywhere.
     }
+  }
+
+  private boolean weigh(Best claim) {
+    return claim.beats(incumbent.get()) && isReal(claim);
   }
 
   private static Stream<Best> claimIn(Lead lead) {
@@ -160,28 +211,42 @@ final class Bounding {
     return leaf != null && leaf.leaf().equals(claim.leaf());
   }
 
+  /** Says whether it came to the end of the stretch. */
   @SuppressWarnings("ReferenceEquality") // A better leaf is a new object.
-  private ExploreCut search(Timer timer, @Nullable Best before) {
+  private boolean walkUntilDue(Timer timer, @Nullable Best before) {
+    long enteredFuel = calls.fuel;
+    return descent.walk(
+        to,
+        () -> {
+          // Each part has to find its way down again, so a step does more than that.
+          if (!timer.ticks() || calls.fuel <= 2 * enteredFuel) {
+            return false;
+          }
+          long dueMs =
+              timer.isEager() ? EAGER_MS : incumbent.get() == before ? Cuts.STEP_MS : NEWS_MS;
+          return timer.ageNanos >= dueMs * Timer.MS;
+        });
+  }
+
+  private ExploreCut search(Timer timer, @Nullable Best before, boolean isWary) {
     timer.restart();
     descent.enter(from);
-    long enteredFuel = calls.fuel;
-    boolean done =
-        descent.walk(
-            to,
-            () -> {
-              // Each part has to find its way down again, so a step does more than that.
-              if (!timer.ticks() || calls.fuel <= 2 * enteredFuel) {
-                return false;
-              }
-              long dueMs =
-                  timer.isEager() ? EAGER_MS : incumbent.get() == before ? Cuts.STEP_MS : NEWS_MS;
-              return timer.ageNanos >= dueMs * Timer.MS;
-            });
     ExploreCut.Builder cut = ExploreCut.newBuilder();
+    boolean done = false;
+    try {
+      Supplier<Boolean> walk = () -> walkUntilDue(timer, before);
+      done = isAhead() ? ahead(goal.getEffort(), walk) : walk.get();
+    } catch (Calls.Heavy heavy) {
+      cut.setDefers(true);
+    }
+    cut.setEffort(effort());
     if (!done) {
       int[] here = descent.here();
       cut.addRest(Paths.wire(here));
-      List<int[]> spare = descent.spare(here, to);
+      List<int[]> spare =
+          isWary || cut.getDefers()
+              ? List.of()
+              : ahead(cut.getEffort(), () -> descent.spare(here, to));
       int parts = Math.min(MAX_PARTS, spare.size());
       for (int i = 0; i < parts; i++) {
         // Promising branches come first and are the largest, so the first parts hold the fewest.
@@ -193,17 +258,25 @@ final class Bounding {
   }
 
   /** The cut, unless it is false or takes too long to confirm. */
-  private @Nullable ExploreCut confirmed(ByteString bytes, Timer timer) {
+  private @Nullable ExploreCut confirmed(StepOrder order, Timer timer) {
     ExploreCut cut;
     try {
-      cut = ExploreCut.parseFrom(bytes);
+      cut = ExploreCut.parseFrom(order.getCut());
     } catch (InvalidProtocolBufferException e) {
+      if (order.hasMaxFuel() && !isAhead() && Cuts.callsBefore(order.getCut()) == 1) {
+        // This is a last try, and a needed node that brought the host down must do so here too.
+        walkTo(to, timer);
+      }
       return null;
     }
+    if (cut.getDefers() && (!isAhead() || cut.getRestCount() != 1)) {
+      return null;
+    }
+    boolean defersAll = cut.getDefers() && cut.getRest(0).equals(Paths.wire(from));
     int[] previous = from;
     for (var rest : cut.getRestList()) {
       int[] next = Paths.of(rest.getChoicesList());
-      if (Arrays.compare(previous, next) >= 0
+      if ((Arrays.compare(previous, next) >= 0 && !defersAll)
           || (to.length > 0 && Arrays.compare(next, to) >= 0)
           || Arrays.stream(next).anyMatch(choice -> choice < 0)) {
         return null;
@@ -213,36 +286,60 @@ final class Bounding {
     Best claim = cut.hasBest() ? Best.claimed(cut.getBest()) : null;
     if (cut.getRestCount() > 1 + MAX_PARTS || (claim != null && !isReal(claim))) {
       return null;
+    } else if (defersAll) {
+      return cut;
     }
-    descent.enter(from);
     int[] end = cut.getRestCount() == 0 ? to : Paths.of(cut.getRest(0).getChoicesList());
-    boolean done = descent.walk(end, () -> timer.ticks() && timer.givesUp(false));
-    return done && (descent.found == null || !descent.found.beats(claim)) ? cut : null;
+    return walkTo(end, timer) && (descent.found == null || !descent.found.beats(claim))
+        ? cut
+        : null;
+  }
+
+  /** Says whether it got there in the time that following a cut may take. */
+  private boolean walkTo(int[] end, Timer timer) {
+    descent.enter(from);
+    return descent.walk(end, () -> timer.ticks() && timer.givesUp(false));
   }
 
   private StepReport.Builder resultOf(ExploreCut cut) {
-    Best best = cut.hasBest() ? Best.claimed(cut.getBest()) : null;
-    int parts = cut.getRestCount();
-    if (parts == 0) {
-      return goal.getPart()
-          ? StepReport.newBuilder().setOutcome(engine.outcome(valueOf(best)))
-          : answer(best);
+    Found.Builder found = Found.newBuilder().setEffort(cut.getEffort());
+    if (cut.hasBest()) {
+      found.setBest(cut.getBest());
     }
+    List<Found.Stretch> rest = new ArrayList<>();
+    for (int i = 0; i < cut.getRestCount(); i++) {
+      boolean isLast = i + 1 == cut.getRestCount();
+      rest.add(
+          Found.Stretch.newBuilder()
+              .addAllFrom(cut.getRest(i).getChoicesList())
+              .addAllTo(isLast ? goal.getToList() : cut.getRest(i + 1).getChoicesList())
+              .build());
+    }
+    if (!rest.isEmpty() && !cut.getDefers()) {
+      return graphOf(found.build(), rest);
+    }
+    return goal.getPart()
+        ? StepReport.newBuilder()
+            .setOutcome(engine.outcome(found.addAllDeferred(rest).build().toByteArray()))
+        : answer(Finds.bestOf(found.build()));
+  }
+
+  /** A task for each stretch, and those that wait for them. */
+  private StepReport.Builder graphOf(Found found, List<Found.Stretch> rest) {
     GraphWriter graph = new GraphWriter(engine);
-    List<Integer> leaves = new ArrayList<>(List.of(graph.done(engine.outcome(valueOf(best)))));
-    for (int i = 0; i < parts; i++) {
-      SearchTask.Explore.Builder part =
-          goal.toBuilder().setPart(true).clearFrom().addAllFrom(cut.getRest(i).getChoicesList());
-      if (cut.hasBest()) {
-        part.setBest(cut.getBest());
-      }
-      if (i + 1 < parts) {
-        part.clearTo().addAllTo(cut.getRest(i + 1).getChoicesList());
+    List<Integer> parts = new ArrayList<>(List.of(graph.done(engine.outcome(found.toByteArray()))));
+    for (int i = 0; i < rest.size(); i++) {
+      SearchTask.Explore.Builder part = goal.toBuilder().setPart(true).setEffort(found.getEffort());
+      part.clearFrom().addAllFrom(rest.get(i).getFromList());
+      part.clearTo().addAllTo(rest.get(i).getToList());
+      part.setAhead(goal.getAhead() || i > 0);
+      if (found.hasBest()) {
+        part.setBest(found.getBest());
       }
       // A host runs its deepest task next, and lends its shallowest.
-      leaves.add(graph.spawn(task.toBuilder().setExplore(part), i == 0 ? 2 : 1));
+      parts.add(graph.spawn(task.toBuilder().setExplore(part), i == 0 ? 2 : 1));
     }
-    int all = graph.gate(Vertex.Kind.ALL, leaves);
+    int all = graph.gate(Vertex.Kind.ALL, parts);
     int least = graph.waiting(Vertex.Kind.THEN, all, SearchTask.newBuilder().setLeast(true));
     if (!goal.getPart()) {
       graph.waiting(Vertex.Kind.THEN, least, task.toBuilder().setFinish(goal));
@@ -268,23 +365,5 @@ final class Bounding {
     }
     List<Object> path = step.path(nodes, claim.path(), descent::branchesOf);
     return report.setOutcome(step.answer(Optional.of(new Solution<>(descent.givenCost(), path))));
-  }
-
-  /** A leaf with an empty path and no cost has no bytes, so it is wrapped. */
-  private static byte[] valueOf(@Nullable Best leaf) {
-    return leaf == null
-        ? new byte[0]
-        : ExploreCut.newBuilder().setBest(leaf.leaf()).build().toByteArray();
-  }
-
-  private static @Nullable Best leafIn(@Nullable Object value) {
-    if (!(value instanceof byte[] bytes)) {
-      throw new Malformed("a part of a search gave no leaf");
-    }
-    try {
-      return bytes.length == 0 ? null : Best.claimed(ExploreCut.parseFrom(bytes).getBest());
-    } catch (InvalidProtocolBufferException e) {
-      throw new Malformed("a part of a search gave no leaf");
-    }
   }
 }

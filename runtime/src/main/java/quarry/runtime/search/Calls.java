@@ -2,6 +2,7 @@ package quarry.runtime.search;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.codec.Codec;
 import quarry.runtime.codec.Fingerprint;
@@ -11,18 +12,36 @@ import quarry.runtime.codec.SimpleNodes;
 import quarry.runtime.codec.Style;
 import quarry.runtime.codec.TaskCodec;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.codec.Traits;
 import quarry.runtime.sandbox.support.JobRecord;
 import quarry.runtime.sandbox.support.MachineErrors;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.sandbox.support.StepStopped;
 
 /**
- * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel,
- * static fields and copy of the node, but for the {@link Problem}'s objects, so it cannot tell
- * which nodes were visited before it. Between visits a node is held as itself if it cannot change,
- * and otherwise as a copy or an encoding.
+ * Runs the author's code on one node at a time. Each visit is like a task: it has its own fuel and
+ * static fields, and each call in it a copy of the node, but for the {@link Problem}'s objects. So
+ * it cannot tell which nodes were visited before it. Between visits a node is held as itself if it
+ * cannot change, and otherwise as a copy or an encoding.
  */
 final class Calls {
+  /**
+   * What a visit may use if one thread might never have made it: some 50 ms, in which it cannot
+   * allocate more than 512 MiB. One that needs more is <i>heavy</i>.
+   */
+  static final long LIGHT_FUEL = 1 << 28;
+
+  static final long ANY_FUEL = Long.MAX_VALUE / 2;
+
+  /** Ends the work that has come to a heavy visit. */
+  static final class Heavy extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Heavy() {
+      super(null, null, false, false);
+    }
+  }
+
   private static final long FIRST_ALLOWANCE = 250_000;
 
   /** The runtime's own work for a visit. */
@@ -38,6 +57,10 @@ final class Calls {
 
   long visits;
 
+  /** Whether the latest visit to fail did so for using more than it was allowed. */
+  boolean wasHeavy;
+
+  private long fuelEach = ANY_FUEL;
   private final Codec codec;
   private final JobRecord.Copier copier;
   private final Meter meter = Meter.current();
@@ -66,8 +89,22 @@ final class Calls {
     simple = new SimpleNodes(codec, unpacked);
   }
 
+  /** Does work in which a visit fails if it uses more than so much. */
+  <T extends @Nullable Object> T allowing(long fuelOfVisit, Supplier<T> work) {
+    long before = fuelEach;
+    fuelEach = fuelOfVisit;
+    try {
+      return work.get();
+    } finally {
+      fuelEach = before;
+      meter.stopAfter(before);
+    }
+  }
+
   void begin() {
     meter.begin(FIRST_ALLOWANCE);
+    // The margin is for an equals method that throws, which leaves less used than was seen.
+    meter.stopAfter(fuelEach + FIRST_ALLOWANCE);
     visits++;
   }
 
@@ -77,10 +114,13 @@ final class Calls {
     if (held instanceof JobRecord record) {
       return record.quarry$copy(copier);
     }
-    Object node = new TaskCodec(codec, problem).node((ByteString) held);
-    // Decoding may have run the job's hash codes and comparators.
-    meter.forgetPerTask();
-    return node;
+    // Decoding may run the job's hash codes and comparators.
+    return meter.apartFromTask(() -> new TaskCodec(codec, problem).node((ByteString) held));
+  }
+
+  /** A copy for the visit's next call. It is the last one's, if no call can have changed that. */
+  Object reopen(Object held, Object used) {
+    return print.isFlat(held) || Traits.hasNoIdentity(used) ? used : open(held);
   }
 
   Object[] holdAll(@Nullable List<?> nodes) {
@@ -139,6 +179,9 @@ final class Calls {
   /** Ends a visit, or throws why it fails. */
   void end() {
     meter.throwIfStopped();
+    if (meter.used() > fuelEach) {
+      throw new Heavy();
+    }
     fuel += VISIT_FUEL + meter.used();
   }
 
@@ -149,6 +192,7 @@ final class Calls {
         || (cause instanceof StepStopped stop && stop.reason() == StepStopped.Reason.CANCELLED)) {
       throw (Error) cause;
     }
+    wasHeavy = meter.used() > fuelEach;
     fuel += VISIT_FUEL + meter.used();
     meter.begin(FIRST_ALLOWANCE);
     return cause;

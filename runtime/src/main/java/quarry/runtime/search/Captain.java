@@ -9,7 +9,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Minimax;
 import quarry.wire.Note;
 import quarry.wire.SearchTask;
 import quarry.wire.StepOrder;
@@ -55,8 +54,8 @@ final class Captain {
   final ReentrantLock lock = new ReentrantLock();
 
   // What the claims say about the score.
-  int least = -Minimax.MAX_SCORE;
-  int most = Minimax.MAX_SCORE;
+  int least = -Visit.BEYOND;
+  int most = Visit.BEYOND;
 
   /** Whether a team cannot search this game, or has met too many lies. */
   boolean isStuck;

@@ -2,7 +2,6 @@ package quarry.runtime.search;
 
 import java.util.ArrayList;
 import java.util.List;
-import quarry.api.Minimax;
 import quarry.wire.TeamNote;
 
 /**
@@ -39,7 +38,7 @@ record Claim(long key, boolean isLower, int bound, int move, int effort, int fre
           new Claim(
               note.getKeys(i),
               (flags & 1) == 1,
-              Math.clamp(note.getClaims(NUMBERS * i), -Minimax.MAX_SCORE, Minimax.MAX_SCORE),
+              Math.clamp(note.getClaims(NUMBERS * i), -Visit.BEYOND, Visit.BEYOND),
               Math.clamp(note.getClaims(NUMBERS * i + 1), Ply.NONE, Calls.MAX_BRANCHES),
               flags >>> 1 & MAX_EFFORT,
               flags >>> (1 + EFFORT_BITS) & MAX_EFFORT));

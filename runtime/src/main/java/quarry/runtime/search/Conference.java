@@ -65,9 +65,9 @@ final class Conference {
   StepReport.Builder run() {
     SearchTask.Confer confer = step.task.getConfer();
     Malformed.unless(
-        -Minimax.MAX_SCORE <= round.getLeast()
+        -Visit.BEYOND <= round.getLeast()
             && round.getLeast() <= round.getMost()
-            && round.getMost() <= Minimax.MAX_SCORE,
+            && round.getMost() <= Visit.BEYOND,
         "a score is out of range");
     List<Integer> failed = new ArrayList<>();
     if (confer.hasProven() && !engine.hasInput()) {
@@ -87,7 +87,7 @@ final class Conference {
       report = step.unsigned(() -> follow(order.getCut()));
     }
     if (report == null && !order.hasMaxFuel()) {
-      report = step.unsigned(() -> choose(failed));
+      report = order.getWary() ? null : step.ahead(() -> choose(failed));
       report = report == null ? resultOf(ALONE) : report;
     }
     return report == null

@@ -14,7 +14,8 @@ import quarry.wire.SearchTask;
 /**
  * Walks a tree of partial solutions depth first, and passes over what the best leaf so far beats. A
  * node's bound is at least that of its parent. A node whose code fails is a leaf that costs its
- * bound: the search fails if that leaf is the best, since it may hide the answer.
+ * bound: the search fails if that leaf is the best, since it may hide the answer. A visit that uses
+ * more than it is allowed throws {@link Calls.Heavy}, and a walk is then just before that node.
  */
 final class Descent {
   private static final int MAX_DEPTH = 10_000;
@@ -35,6 +36,9 @@ final class Descent {
 
   /** The best leaf that the latest walk came to. */
   @Nullable Best found;
+
+  /** The most fuel of any visit that was not heavy. */
+  long heaviest;
 
   private final BranchAndBound<Object> problem;
   private final Object start;
@@ -88,9 +92,9 @@ final class Descent {
   }
 
   /** Makes the calls of a visit to a node that has branches. */
-  List<?> branchesOf(Object inner) {
-    problem.bound(inner);
-    problem.isSolution(inner);
+  List<?> branchesOf(Object held, Object inner) {
+    problem.bound(calls.open(held));
+    problem.isSolution(calls.open(held));
     return problem.branches(inner);
   }
 
@@ -178,7 +182,11 @@ final class Descent {
       if (!spare.isEmpty()) {
         break;
       }
-      revisit(Arrays.copyOf(here, level + 1));
+      try {
+        revisit(Arrays.copyOf(here, level + 1));
+      } catch (Calls.Heavy heavy) {
+        break;
+      }
     }
     return spare;
   }
@@ -186,9 +194,13 @@ final class Descent {
   /** Whether the walk below that node takes more than so much fuel. */
   private boolean outlasts(int[] node, long fuel) {
     long lastFuel = calls.fuel + fuel;
-    revisit(node);
-    return !walk(new int[0], () -> depth < node.length || calls.fuel > lastFuel)
-        && depth >= node.length;
+    try {
+      revisit(node);
+      return !walk(new int[0], () -> depth < node.length || calls.fuel > lastFuel)
+          && depth >= node.length;
+    } catch (Calls.Heavy heavy) {
+      return true;
+    }
   }
 
   /** Goes to a node whose parent's frame is still filled. */
@@ -235,18 +247,27 @@ final class Descent {
         given[depth] = asGiven;
       }
       if (!isBeaten(bound, best, depth)) {
+        copy = calls.reopen(held, copy);
         isLeaf = problem.isSolution(copy);
         if (!isLeaf && depth == MAX_DEPTH) {
           throw TaskFailure.limit("a search goes more than 10,000 branches deep");
         }
-        below = isLeaf ? NONE : calls.holdAll(problem.branches(copy));
+        if (!isLeaf) {
+          copy = calls.reopen(held, copy);
+          below = calls.holdAll(problem.branches(copy));
+        }
       }
       calls.end();
     } catch (Throwable e) {
       failure = calls.failed(e);
+      if (calls.wasHeavy) {
+        depth = Math.max(0, depth - 1);
+        throw new Calls.Heavy();
+      }
       below = NONE;
       isLeaf = !isBeaten(bound, best, depth);
     }
+    heaviest = Math.max(heaviest, calls.fuel - fuelBefore);
     bounds[depth] = bound;
     branches[depth] = below;
     pathFuel[depth] = (depth == 0 ? 0 : pathFuel[depth - 1]) + calls.fuel - fuelBefore;

@@ -307,7 +307,7 @@ final class Guessing {
   private int searchMoves(Object[] moves, int above, int ply, int advised) {
     movesAt[ply] = moves;
     advisedAt[ply] = advised;
-    int best = -Minimax.MAX_SCORE;
+    int best = -Visit.BEYOND;
     long heaviest = 0;
     int highest = 0;
     for (int turn = advised == Ply.NONE ? 0 : -1; turn < moves.length; turn++) {

@@ -1,7 +1,5 @@
 package quarry.runtime.search;
 
-import quarry.api.Minimax;
-
 /**
  * One thread's view of the claims that a team has made. It shares the room of {@link Scores}, under
  * other keys, so nothing that is signed ever sees it. An entry holds in its term, and later is
@@ -41,8 +39,8 @@ final class Hearsay {
   void put(Claim claim, int inTerm) {
     boolean isKnown = find(claim.key()) && term == inTerm;
     if (!isKnown || (claim.isLower() ? claim.bound() > most : claim.bound() < least)) {
-      least = -Minimax.MAX_SCORE;
-      most = Minimax.MAX_SCORE;
+      least = -Visit.BEYOND;
+      most = Visit.BEYOND;
       move = Ply.NONE;
     }
     move = claim.isLower() && claim.bound() > least ? claim.move() : move;

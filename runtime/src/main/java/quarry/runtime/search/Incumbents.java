@@ -26,6 +26,10 @@ public final class Incumbents {
     this.scout = scout;
   }
 
+  synchronized void dismissScout() {
+    scout = null;
+  }
+
   synchronized @Nullable Scout scoutOf(Hash search) {
     return scout != null && scout.search.equals(search) ? scout : null;
   }

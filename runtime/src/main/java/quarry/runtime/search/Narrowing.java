@@ -23,6 +23,8 @@ import quarry.wire.StepReport;
  *
  * <p>A probe that is {@link Probing#UNKNOWN} is asked again with positions that fail as wins for
  * the player who needs more than 0, and then as losses. If the answers differ, the search fails.
+ * That is tried first with <i>light</i> probes, in which a heavy visit fails too. So a position on
+ * which the answer does not depend is not run to its end.
  *
  * <p>A probe that gives no truth was too long for one core, and is left to a {@link Conference}.
  */
@@ -33,7 +35,7 @@ final class Narrowing {
   private final Minimax<Object> game;
   private final StepOrder order;
   private final SearchTask.Narrow.Builder round;
-  private Thresholds thresholds = new Thresholds(-Minimax.MAX_SCORE, Minimax.MAX_SCORE);
+  private Thresholds thresholds = new Thresholds(-Visit.BEYOND, Visit.BEYOND);
 
   Narrowing(SearchStep step, Minimax<Object> game, StepOrder order) {
     this.order = order;
@@ -57,17 +59,26 @@ final class Narrowing {
     } else {
       SearchTask.Probe asked = question();
       int bias = round.getBias();
-      round.clearBias();
+      boolean wasLight = round.getLight();
+      round.clearBias().clearLight();
       Object heard = engine.hasInput() ? engine.input() : null;
       if (heard instanceof Attempt<?> attempt) {
         if (attempt.failed()) {
+          round.setLight(true);
           return probe(1);
         }
         heard = attempt.value();
       }
       boolean isForced = Objects.equals(heard, asked.getAbove() >= 0);
+      boolean isOpen = heard == null || (bias < 0 && !isForced);
       if (bias > 0 && isForced) {
+        round.setLight(wasLight);
         return probe(-1);
+      } else if (wasLight && isOpen) {
+        return probe(1);
+      } else if (isOpen && isAtTheLimit(asked)) {
+        // Only a score that can be forced counts as beyond the limit.
+        isMoveFound = hear(asked.getAbove() < 0);
       } else if (bias < 0 && !isForced) {
         return Trace.begin(step, root, asked).setFuel(calls.fuel);
       } else if (heard == null) {
@@ -85,6 +96,8 @@ final class Narrowing {
     int score = round.getLeast();
     if (score < round.getMost()) {
       return probe(0);
+    } else if (Math.abs(score) == Visit.BEYOND) {
+      return beyondTheLimit(score);
     } else if (!round.getWantsMove()) {
       return report().setOutcome(engine.outcome(score));
     } else if (!root.moves(start)) {
@@ -100,9 +113,26 @@ final class Narrowing {
     Optional<Object> next = Optional.empty();
     if (move >= 0 && move < root.moves.length) {
       List<Object> line = List.of(start, root.moves[move]);
-      next = Optional.ofNullable(step.path(line, new int[] {move}, game::moves).getLast());
+      next =
+          Optional.ofNullable(
+              step.path(line, new int[] {move}, (_, position) -> game.moves(position)).getLast());
     }
     return report().setOutcome(step.answer(new BestMove<>(score, next)));
+  }
+
+  private static boolean isAtTheLimit(SearchTask.Probe asked) {
+    return asked.getAbove() == Minimax.MAX_SCORE || asked.getAbove() == -Visit.BEYOND;
+  }
+
+  /** The whole search shows it again, since its rounds depend on whether it had a team. */
+  private StepReport.Builder beyondTheLimit(int score) {
+    SearchTask.Builder whole = step.task.toBuilder().clearNarrow();
+    whole.getNarrowBuilder().setWantsMove(round.getWantsMove());
+    TaskFailure failure =
+        TaskFailure.mistake(
+            "the game's score is %s1,000,000,000 (Minimax.MAX_SCORE): give smaller scores"
+                .formatted(score > 0 ? "above " : "below -"));
+    return report().setOutcome(engine.failure(failure, game, whole.build()));
   }
 
   /** What is asked next, and so in the round after that, what was asked. */
@@ -183,7 +213,8 @@ final class Narrowing {
       return confer();
     }
     GraphWriter graph = new GraphWriter(engine);
-    SearchTask.Probe.Builder asked = question().toBuilder().setTrial(wantsTeam).setBias(bias);
+    SearchTask.Probe.Builder asked =
+        question().toBuilder().setTrial(wantsTeam).setBias(bias).setLight(round.getLight());
     int isAbove = graph.spawn(step.task.toBuilder().setProbe(asked), 1);
     SearchTask.Builder next = step.task.toBuilder().setNarrow(round.setBias(bias));
     if (bias == 0) {
@@ -206,13 +237,13 @@ final class Narrowing {
   /** Adds the range of the score, for people to read. */
   static StepReport.Builder showing(
       StepReport.Builder report, SearchStep step, int least, int most) {
-    if (least > -Minimax.MAX_SCORE || most < Minimax.MAX_SCORE) {
+    if (least > -Visit.BEYOND || most < Visit.BEYOND) {
       String range =
           least == most
               ? String.valueOf(least)
-              : least == -Minimax.MAX_SCORE
+              : least == -Visit.BEYOND
                   ? "at most " + most
-                  : most == Minimax.MAX_SCORE ? "at least " + least : least + " to " + most;
+                  : most == Visit.BEYOND ? "at least " + least : least + " to " + most;
       report
           .getLeadBuilder()
           .setSearch(step.named().add(step.task.getStart()).hash().a())

@@ -51,7 +51,7 @@ final class Probing {
           .setFailure(Failure.newBuilder().setKind("limit").setMessage("a probe is given up"))
           .build();
 
-  /** The cut of a step that does so because of {@link #MAX_FAILURES}. */
+  /** The cut of a step that does so because of {@link #MAX_FAILURES}, or for being wary. */
   private static final ByteString FAILING = ByteString.copyFromUtf8("failing");
 
   /** An unknown move prunes nothing, so where there are many, a probe would walk the whole game. */
@@ -119,8 +119,9 @@ final class Probing {
 
   static void validate(SearchTask.Probe probe) {
     Malformed.unless(
-        Math.abs((long) probe.getAbove()) <= Minimax.MAX_SCORE + 1
+        Math.abs((long) probe.getAbove()) <= Visit.BEYOND + 1
             && Math.abs((long) probe.getBias()) <= 1
+            && (probe.getBias() != 0 || !probe.getLight())
             && probe.getFrom() >= 0
             && probe.getTo() >= 0
             && probe.getPly() >= 0
@@ -131,10 +132,14 @@ final class Probing {
   StepReport.Builder run() {
     validate(probe);
     Object start = step.start();
+    return calls.allowing(probe.getLight() ? Calls.LIGHT_FUEL : Calls.ANY_FUEL, () -> run(start));
+  }
+
+  private StepReport.Builder run(Object start) {
     StepReport.Builder report = null;
     if (probe.getTrial() && order.getCut().equals(GIVEN_UP)) {
       report = givenUp();
-    } else if (probe.getBias() == 0 && order.getCut().equals(FAILING)) {
+    } else if (probe.getBias() == 0 && (order.getCut().equals(FAILING) || order.getWary())) {
       report = unknown();
     } else if (order.hasMaxFuel() || !order.getCut().isEmpty()) {
       line = Paths.parse(order.getCut(), MAX_CUT_PLIES);
@@ -181,6 +186,7 @@ final class Probing {
       BooleanSupplier stops) {
     limit = stops;
     firstPly = ply;
+    visit.stopsIfHeavy = true;
     int bound = search(position, above, 0, false, advice);
     return bound == STOPPED ? null : (Boolean) (bound != FAILED && (bound > above) == isAbove);
   }
@@ -376,7 +382,7 @@ final class Probing {
   private int searchMoves(Ply frame, int level, boolean onLine, @Nullable Advice advice) {
     int advised = advice == null || onLine ? Ply.NONE : advice.refutation;
     boolean isAdvised = advised >= frame.first && advised < frame.end;
-    int best = -Minimax.MAX_SCORE - 1;
+    int best = -Visit.BEYOND - 1;
     int highest = 0;
     for (int turn = isAdvised ? frame.first - 1 : frame.first; turn < frame.end; turn++) {
       if (isAdvised && turn == advised) {

@@ -21,7 +21,8 @@ import quarry.wire.Vertex;
 /**
  * Searches some leaves of a {@link Plan}, and believes nobody. It gives an empty list only if they
  * all hold. A made-up leaf may take for ever, so one that is far larger than was said counts as
- * false too. Tables differ, so a checker only confirms that, and has a lower limit for it.
+ * false too, as does one with a heavy visit. Tables differ, so a checker only confirms that, and
+ * has a lower limit for it.
  */
 final class Proof {
   /** With larger leaves, their checks would pass the fuel that a check is allowed. */
@@ -60,6 +61,7 @@ final class Proof {
     proof = step.task.getProof();
     timer = new Timer(step, order);
     visit = new Visit(game, calls);
+    visit.stopsIfHeavy = true;
     probing = new Probing(step, game, order);
   }
 
@@ -107,7 +109,7 @@ final class Proof {
 
   private void readLines() {
     Malformed.unless(
-        Math.abs((long) proof.getAbove()) <= Minimax.MAX_SCORE + 1, "a probe is out of range");
+        Math.abs((long) proof.getAbove()) <= Visit.BEYOND + 1, "a probe is out of range");
     int[] numbers = Paths.of(proof.getLinesList());
     int[] last = {};
     for (int at = 0; at < numbers.length; at += 2 + numbers[at + 1]) {
@@ -137,7 +139,7 @@ final class Proof {
         Math.min(lines.size(), (2L << MOST_LIMIT) >> Math.clamp(proof.getEffort(), 0, MAX_EFFORT));
     while (leaf < most && (leaf == 0 || !isDue())) {
       long limit = calls.fuel + limit(proof.getEffort());
-      holds = holds(start, leaf, null, () -> calls.fuel > limit);
+      holds = holdsWithin(limit, start, leaf);
       if (holds == null) {
         cut.setLeaves(leaf).setIsLong(true);
         return failedAt(leaf).setCut(cut.build().toByteString());
@@ -175,7 +177,7 @@ final class Proof {
       boolean isConfirmed =
           count >= 0
               && count < lines.size()
-              && !Boolean.TRUE.equals(holds(start, count, null, () -> calls.fuel > limit));
+              && !Boolean.TRUE.equals(holdsWithin(limit, start, count));
       return isConfirmed ? failedAt(count).setCut(bytes) : null;
     } else if (count < Math.min(1, lines.size()) || count > lines.size()) {
       return null;
@@ -196,6 +198,16 @@ final class Proof {
   private boolean givesUp() {
     timer.ticks();
     return timer.givesUp(true);
+  }
+
+  /** Null if the step's fuel passes that, or a visit is heavy. */
+  private @Nullable Boolean holdsWithin(long lastFuel, Object start, int leaf) {
+    try {
+      return calls.<@Nullable Boolean>allowing(
+          Calls.LIGHT_FUEL, () -> holds(start, leaf, null, () -> calls.fuel > lastFuel));
+    } catch (Calls.Heavy heavy) {
+      return null;
+    }
   }
 
   /** False too if its line or its search fails. Null if it was stopped. */

@@ -47,7 +47,11 @@ final class Remainder {
   private static SearchTask.Builder probe(SearchStep step, Object position, int above, int level) {
     SearchTask.Probe own = step.task.getProbe();
     SearchTask.Builder task = SearchTask.newBuilder().setStart(step.calls.bytesOf(position));
-    task.getProbeBuilder().setAbove(above).setPly(own.getPly() + level).setBias(own.getBias());
+    task.getProbeBuilder()
+        .setAbove(above)
+        .setPly(own.getPly() + level)
+        .setBias(own.getBias())
+        .setLight(own.getLight());
     return task;
   }
 }

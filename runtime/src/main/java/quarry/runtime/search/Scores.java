@@ -49,13 +49,16 @@ final class Scores {
   private final int bias;
   private final int[] visits = new int[Visit.MAX_PLIES + 3];
 
-  /** A probe's {@code bias} makes another game of it, with entries of its own. */
+  /**
+   * A probe's {@code bias} makes another game of it, with entries of its own. So does being light.
+   */
   Scores(SearchStep step, int bias) {
     small = SMALL.get().cursor();
     large = step.memory.tables().large().cursor();
     print = step.calls.print;
     Hash game = step.name();
-    Arrays.setAll(scopes, i -> print.scope(Fingerprint.Use.POSITION, game.a(), game.b(), i));
+    long light = step.task.getProbe().getLight() ? 1 : 0;
+    Arrays.setAll(scopes, i -> print.scope(Fingerprint.Use.POSITION, game.a(), game.b(), i, light));
     this.bias = bias;
     expectLarge();
   }

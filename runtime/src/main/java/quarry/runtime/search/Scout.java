@@ -74,15 +74,17 @@ final class Scout {
 
   /**
    * The descent's incumbent gets the leaves that it finds. A cancelled step may end it at any
-   * visit.
+   * visit. Says whether it had the turn.
    */
-  void takeTurn(Descent descent, LongSupplier nanos) {
-    if (lock.tryLock()) {
-      try {
-        goOn(descent, nanos);
-      } finally {
-        lock.unlock();
-      }
+  boolean takeTurn(Descent descent, LongSupplier nanos) {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      goOn(descent, nanos);
+      return true;
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -3,7 +3,7 @@ package quarry.runtime.search;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +128,11 @@ public final class SearchStep {
         named().add(task.getStart()).add(task.getOrigin()).hash(), memory.tables());
   }
 
+  /** Does a host's work that hearsay has a say in, which one thread may never have come to. */
+  <T> @Nullable T ahead(Supplier<@Nullable T> work) {
+    return unsigned(() -> calls.allowing(Calls.LIGHT_FUEL, work));
+  }
+
   /** Does what hearsay has a say in. Null if that throws, which must not become the outcome. */
   <T> @Nullable T unsigned(Supplier<@Nullable T> work) {
     try {
@@ -148,9 +153,9 @@ public final class SearchStep {
    * made again from one another, to share their objects as in plain Java. If a call changes a node,
    * which no other call saw, they stay copies. It ends with a visit begun.
    *
-   * @param rules what a visit asks about a node, for the nodes below it
+   * @param rules what a visit asks about a node, given as held and as itself, for those below it
    */
-  List<Object> path(List<Object> held, int[] choices, Function<Object, List<?>> rules) {
+  List<Object> path(List<Object> held, int[] choices, BiFunction<Object, Object, List<?>> rules) {
     List<Object> nodes = new ArrayList<>();
     boolean isAlike = false;
     calls.begin();
@@ -159,7 +164,7 @@ public final class SearchStep {
         nodes.add(taskCodec.node(task.getStart()));
         for (int choice : choices) {
           calls.begin();
-          nodes.add(rules.apply(nodes.getLast()).get(choice));
+          nodes.add(rules.apply(held.get(nodes.size() - 1), nodes.getLast()).get(choice));
           calls.end();
         }
         calls.begin();

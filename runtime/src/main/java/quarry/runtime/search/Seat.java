@@ -39,7 +39,8 @@ final class Seat {
   StepReport.Builder run() {
     ByteString cut = order.getCut();
     if (cut.isEmpty() && !order.hasMaxFuel()) {
-      cut = order.getHost().isEmpty() ? null : step.unsigned(() -> work(step.engine::post));
+      boolean works = !order.getHost().isEmpty() && !(order.getWary() && seat.getNumber() == 0);
+      cut = works ? step.ahead(() -> work(step.engine::post)) : null;
     }
     GraphWriter graph = new GraphWriter(step.engine);
     SearchTask.Builder next = step.task.toBuilder();
@@ -131,7 +132,7 @@ final class Seat {
     long dueNanos = timer.age() + Math.clamp(errand.getMillis(), 1, Dealer.LONGEST_MS) * Timer.MS;
     guessing.begin(
         given.term(), Set.of(), () -> timer.ageNanos > dueNanos || team.isDropped(errand));
-    int above = Math.clamp(errand.getAbove(), -Minimax.MAX_SCORE - 1, Minimax.MAX_SCORE);
+    int above = Math.clamp(errand.getAbove(), -Visit.BEYOND - 1, Visit.BEYOND);
     return guessing.run(positions, above, Math.clamp(errand.getPly(), 0, Guessing.MAX_PLIES));
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.api.Minimax;
 
 /**
  * The unfinished top of one probe, as a graph in which equal positions are one node. It finds the
@@ -243,7 +242,7 @@ final class Top {
     node.need = 0;
     Node[] children = node.children;
     double allFail = 1;
-    int best = -Minimax.MAX_SCORE;
+    int best = -Visit.BEYOND;
     int effort = claims.effort();
     boolean isOpen = children == null;
     for (int move = 0; children != null && move < children.length; move++) {

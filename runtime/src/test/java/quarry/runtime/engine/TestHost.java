@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.runtime.job.MemoryDepot;
 import quarry.wire.StepOrder;
@@ -24,9 +25,14 @@ final class TestHost implements Host {
 
   /** The report of the step, and of each that was begun. Call it on a step thread. */
   static List<StepReport> run(Program program, StepOrder.Builder order, LongSupplier tickNanos) {
+    return run(program, order, tickNanos, _ -> {});
+  }
+
+  static List<StepReport> run(
+      Program program, StepOrder.Builder order, LongSupplier tickNanos, Consumer<String> printed) {
     TestHost host = new TestHost(order.build(), tickNanos);
     host.reports.add(
-        new StepRunner(program, Limits.STANDARD, host, DEPOT, _ -> {}).run(host.order));
+        new StepRunner(program, Limits.STANDARD, host, DEPOT, printed).run(host.order));
     return host.reports;
   }
 

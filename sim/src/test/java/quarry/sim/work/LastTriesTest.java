@@ -86,6 +86,27 @@ class LastTriesTest {
     assertThat(grid.report("last tries").violations()).isEmpty();
   }
 
+  /** Each step dies in work that it need not do, which only a wary host leaves out. */
+  @Test
+  void aStepThatHasKilledAWorkerIsSoonTriedAsAWaryOne() {
+    Grid grid = Grid.fast(1, Fleet.uniform(8));
+    StepReport death = StepReport.newBuilder().setTrouble("heap").setFatal(true).build();
+    grid.forEveryHost(host ->
+        Misconduct.wrapWorkers(
+            host,
+            env ->
+                (job, step, done) ->
+                    env.workers()
+                        .run(
+                            job,
+                            step,
+                            it -> done.accept(step.getWary() || step.hasMaxFuel() ? it : death))));
+    Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 3, 200), 1);
+
+    assertThat(grid.world().runUntil(order::isClosed, 120_000)).isTrue();
+    assertThat(order.chain().outcome().hasValue()).isTrue();
+  }
+
   @Test
   void aResumedJobDoesNotInheritTheFailure() {
     Grid grid = hungry(8, 2048);

@@ -62,6 +62,7 @@ public final class Reach {
   private final Map<String, List<JobClass.Method>> notYetCalled = new HashMap<>();
   private final Set<JobClass.Method> calledFromOutside = new HashSet<>();
   private final Set<String> writtenFields = new HashSet<>();
+  private final Set<String> modCountOwners = new HashSet<>();
   private final Set<String> complaints = new LinkedHashSet<>();
   private boolean usesEnumSets;
   private boolean readsResults;
@@ -132,6 +133,15 @@ public final class Reach {
   /** Whether it makes an array of a type that the sandbox adds to lambdas or hash tables. */
   public boolean makesArraysOfAddedTypes() {
     return makesArraysOfAddedTypes;
+  }
+
+  /** Whether code may write a field of an object of this class that is not under construction. */
+  public boolean changesObjectsOf(JobClass type) {
+    JobClasses.Ancestry ancestry = classes.ancestry(type);
+    return ancestry.own().stream().anyMatch(own -> modCountOwners.contains(own.name))
+        || ancestry.own().stream()
+            .flatMap(own -> own.instanceFields().stream())
+            .anyMatch(it -> isWrittenAfterConstruction(it.id()));
   }
 
   /** Whether code may write the field of an object that is not under construction. */
@@ -357,6 +367,10 @@ public final class Reach {
           && !method.operands().writesOwnFieldInConstructor(at)) {
         writtenFields.add(field.id());
       }
+    } else if (instruction.opcode() == Opcode.PUTFIELD
+        && !method.operands().writesOwnFieldInConstructor(at)) {
+      // The only field of the JDK's that a job may write is the modCount of its own list.
+      modCountOwners.add(((FieldInstruction) instruction).owner().asInternalName());
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.PrintStream;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.StepStopped.Reason;
 
@@ -103,6 +104,7 @@ public final class Meter {
 
   private long granted;
   private long allowance;
+  private long ceiling = Long.MAX_VALUE;
   private int depthLeft;
   private boolean inEquals;
   private @Nullable Throwable stopped;
@@ -134,6 +136,7 @@ public final class Meter {
   /** Starts a task: no fuel is used yet, and no {@code PerTask} field. */
   public void begin(long allowanceFuel) {
     allowance = allowanceFuel;
+    ceiling = Long.MAX_VALUE;
     granted = Math.min(allowanceFuel, CANCEL_POLL_FUEL);
     tank = cancelled ? EMPTY_TANK : granted;
     depthLeft = MAX_CALL_DEPTH;
@@ -144,6 +147,11 @@ public final class Meter {
     shownArrays = null;
     madeOddNan = false;
     stopped = null;
+  }
+
+  /** Stops the task that has begun, at the first call of the hook past so much fuel. */
+  public void stopAfter(long fuel) {
+    ceiling = fuel;
   }
 
   /** Makes the arrays of a search's problem read-only, in place of the last ones. */
@@ -159,6 +167,15 @@ public final class Meter {
   /** What runs next counts as another task, and runs the initialisers of {@code PerTask} fields. */
   public void forgetPerTask() {
     perTask = null;
+  }
+
+  /** Does work that neither sees the task's {@code PerTask} fields nor leaves any. */
+  public <T> T apartFromTask(Supplier<T> work) {
+    PerTaskState own = perTask;
+    perTask = null;
+    T result = work.get();
+    perTask = own;
+    return result;
   }
 
   /** The fuel used since {@link #begin}. It means nothing once the meter is cancelled. */
@@ -336,6 +353,9 @@ public final class Meter {
     throwIfStopped();
     long used = used();
     stopIfCancelled();
+    if (used > ceiling) {
+      throw stop(Reason.FUEL, "work that may be needless is long");
+    }
     // So Nesting takes none of the hook's calls for a part of the job's.
     depthLeft--;
     try {
