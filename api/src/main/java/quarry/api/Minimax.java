@@ -28,7 +28,9 @@ public interface Minimax<P> {
     return -MAX_SCORE;
   }
 
-  /** The player can get no more than this. A higher score counts as this. The default is no bound. */
+  /**
+   * The player can get no more than this. A higher score counts as this. The default is no bound.
+   */
   default int atMost(P position) {
     return MAX_SCORE;
   }

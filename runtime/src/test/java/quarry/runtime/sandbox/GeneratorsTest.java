@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.math3.random.Well19937c;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.runtime.job.TestJobs;
 import quarry.runtime.oracle.Ending;
 import quarry.runtime.oracle.Runs;
@@ -34,12 +36,38 @@ class GeneratorsTest {
           @PerTask static Shift r = new Shift() | return r.nextLong()
           @PerTask static Dice r = new Dice() | return r.nextInt()
           @PerTask static RandomGenerator r = new MersenneTwister(42) | return r.nextDouble()
+          @PerTask static RandomGenerator r = new Well512a(42) | return r.nextDouble()
           @PerTask static NormalDistribution r = new NormalDistribution(new Well19937c(42), 0, 1) | return r.sample()
           static int unused | return Marked.random.nextLong()
           @PerTask static Random r | if (r == null) r = new Random(7); return r.nextLong()
           @PerTask static Dice r | if (r == null) r = new Dice(); return r.nextInt()
           @PerTask static Shift r = new Shift() | r.setSides(6); return r.nextLong()
           @PerTask static Shift r = new Shift() | r.fill(new long[1]); return r.nextLong()
+          @PerTask static Lcg r = new Lcg() | return r.roll()
+          @PerTask static Lcg r = new Lcg() | return r.nextState(3)
+          @PerTask static Lcg r = new Lcg() | r.skip(2); return r.roll()
+          @PerTask static Lcg r | if (r == null) r = new Lcg(); return r.roll()
+          @PerTask static RandomGenerator r = new ISAACRandom(42) | return r.nextLong()
+          @PerTask static long a = 1, b = 2 | long t = a + b; a = b ^ b >>> 9; b = t; return t
+          @PerTask static Weyl r = new Weyl() | return r.get()
+          @PerTask static Map<String, Random> r = new HashMap<>() {{ put("a", new Random(1)); }} | return r.get("a").nextLong()
+          @PerTask static List<Lcg> r = Collections.unmodifiableList(new ArrayList<>() {{ add(new Lcg()); }}) | return r.get(0).roll()
+          @PerTask static java.util.function.LongUnaryOperator r = ((java.util.function.LongUnaryOperator) new Random(1)::nextLong).andThen(x -> x) | return r.applyAsLong(1000)
+          @PerTask static long x = 42 | return x = x * 6364136223846793005L + 1
+          @PerTask static int x = 1 | return x = (x * 75 + 74) % 65537
+          @PerTask static long x = 42 | x ^= x << 13; x ^= x >>> 7; return x
+          @PerTask static long x | return mix(x += 0x9E3779B97F4A7C15L)
+          @PerTask static long x = 42 | return x = mix(x)
+          @PerTask static long x | return mix(++x)
+          @PerTask static double x = 0.3 | return x = 3.99 * x * (1 - x)
+          @PerTask static java.math.BigInteger x = java.math.BigInteger.TEN | return x = x.multiply(x).mod(java.math.BigInteger.valueOf(1_000_003))
+          @PerTask static long[] s = {1, 2} | long a = s[0], b = s[1]; s[0] = b; a ^= a << 23; return s[1] = a ^ b ^ a >>> 17
+          @PerTask static long[] s = {42} | return step(s)
+          @PerTask static java.util.concurrent.atomic.AtomicLong x = new java.util.concurrent.atomic.AtomicLong() | return mix(x.incrementAndGet())
+          @PerTask static java.util.concurrent.atomic.AtomicLong x = new java.util.concurrent.atomic.AtomicLong() | return x.updateAndGet(old -> old * 48271 + 1)
+          @PerTask static Random r = new Random(0); @PerTask static boolean done | if (!done) { r.setSeed(42); done = true; } return r.nextLong()
+          @PerTask static Random r; @PerTask static boolean done; static void once() { if (done) return; done = true; r = new Random(1); } | once(); return r.nextLong()
+          @PerTask static long x | if (x == 0) x = 42; return x = mix(x)
           """)
   void aMarkedOneFailsAtTheDraw(String field, String draw) throws IOException {
     Runs runs = run(field, draw);
@@ -61,10 +89,54 @@ class GeneratorsTest {
           @PerTask static NormalDistribution r = new NormalDistribution(new Well19937c(42), 0, 1) | r.reseedRandomGenerator(i); return r.sample()
           @PerTask static Random r | if (r == null) r = new Random(7); r.setSeed(i); return r.nextLong()
           @PerTask static Words r = new Words() | r.load(i + " 4"); return r.nextInt() + r.nextInt()
+          @PerTask static Lcg r = new Lcg() | r.startFrom(i); return r.roll()
+          @PerTask static long x | x = i; return x = mix(x)
+          @PerTask static long[] s = {42} | s[0] = i; return step(s)
+          @PerTask static long[] s = {42} | Arrays.fill(s, i); return step(s)
+          @PerTask static RandomGenerator r = new MersenneTwister(3) | r.setSeed(i); return r.nextLong()
+          @PerTask static RandomGenerator r = new ISAACRandom(3) | r.setSeed(i); return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static boolean done | if (!done) { done = true; } r.setSeed(i); return r.nextLong()
           static int unused | return Marked.FIRST + new Random(i).nextLong()
           """)
   void unlessItsTaskHasSeededIt(String field, String draw) throws IOException {
     assertThat(run(field, draw).underRun()).isEqualTo(new Ending.Value(8));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ':',
+      textBlock =
+          """
+          @PerTask static int calls : calls++; calls += i; return calls
+          @PerTask static long sum = 7 : return sum = 31 * sum + i
+          @PerTask static long board = 0x9E3779B97F4A7C15L : return board ^= mix(i)
+          @PerTask static int room = 16, at : room = room * 3 / 2; at = (at + 1) % room; return at + i
+          @PerTask static long[] powers = {1, 0, 0} : for (int k = 1; k < 3; k++) powers[k] = powers[k - 1] * 31; return powers[2] + i
+          @PerTask static long[] ways = {1, 0, 0} : for (int k = 1; k < 3; k++) ways[k] = (ways[k] + ways[k - 1]) % 1_000_000_007; return ways[2] + i
+          @PerTask static long[] seen = new long[1] : return seen[0] |= 1L << i
+          @PerTask static long last = 1, n : while (n < 5) last *= ++n; return last + i
+          @PerTask static int[] memo = new int[9] : Lcg own = new Lcg(); own.startFrom(i); return own.roll() + memo[i]
+          """)
+  void countsSumsAndTablesAreNoGenerators(String field, String use) throws IOException {
+    assertThat(run(field, use).underRun()).isEqualTo(new Ending.Value(8));
+  }
+
+  @ExpectedToFail("only additions, which a table of sums makes too")
+  @Test
+  void aLaggedFibonacciGeneratorFailsToo() throws IOException {
+    String field = "@PerTask static long[] s = {5, 8, 3}; @PerTask static int at";
+    assertThat(run(field, "at = (at + 1) % 3; return s[at] += s[(at + 1) % 3]").complaint())
+        .isPresent();
+  }
+
+  @ExpectedToFail("it looks like an entry of a memo")
+  @Test
+  void soDoesOneThatAMarkedMapMakesOnFirstUse() throws IOException {
+    String field = "@PerTask static Map<String, Random> all = new HashMap<>()";
+    assertThat(
+            run(field, "return all.computeIfAbsent(\"a\", _ -> new Random(1)).nextLong()")
+                .complaint())
+        .isPresent();
   }
 
   @ParameterizedTest
@@ -82,6 +154,10 @@ class GeneratorsTest {
         import java.util.*; import quarry.api.*; import org.apache.commons.math3.random.*; import org.apache.commons.math3.distribution.*;
         public record Job() implements Task<Integer> {
           static class Shift { long x = 42; int sides; void setSides(int n) { sides = n; } long nextLong() { return x ^= x << 13 ^ x >>> 7; } void seed(long s) { x = s + 1; } void fill(long[] all) { x++; all[0] = nextLong(); } }
+          static class Lcg { final Random first = new Random(7); long bits = first.nextLong(); long roll() { return bits = bits * 25214903917L + 11; } long nextState(int from) { return from + roll(); } void skip(int n) { while (n-- > 0) bits = bits * 25214903917L + 11; } void startFrom(long n) { bits = n; } }
+          static class Weyl { long at, gamma = 77; long get() { long z = at += gamma; return (z ^ z >>> 30) * 0xBF58476D1CE4E5B9L; } }
+          static long mix(long z) { return (z ^ z >>> 27) * 0x94D049BB133111EBL; }
+          static long step(long[] s) { return s[0] = s[0] * 48271 + 1; }
           static class Words { String[] all; int at; void load(String line) { all = line.split(" "); at = 0; } int nextInt() { return Integer.parseInt(all[at++]); } }
           static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
           @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }
@@ -94,7 +170,7 @@ class GeneratorsTest {
         """
             .formatted(field, draw);
     Map<String, byte[]> classes = new TreeMap<>(Jobs.compile(job));
-    if (field.matches(".*(Well|Mersenne).*")) {
+    if (field.matches(".*(Well|Mersenne|ISAAC).*")) {
       classes.putAll(Jobs.libraryOf(Well19937c.class));
     }
     return PlainJava.runs(TestJobs.jarOf(classes, "Job"), field + "; " + draw);

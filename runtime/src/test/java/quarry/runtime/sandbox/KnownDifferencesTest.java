@@ -29,6 +29,73 @@ class KnownDifferencesTest {
         """);
   }
 
+  /** The last of 65 calls is alone in its range, and the limit on depth ends a range of many. */
+  @ParameterizedTest
+  @CsvSource({"65, throw new IllegalStateException()", "70, Deep.down()"})
+  void aJoinsFunctionWritesAndThenFails(int count, String failing) throws IOException {
+    assertPlainOrStopped(
+        """
+        class Deep { static int down() { return down() + 1; } }
+        List<Integer> rejected = new ArrayList<>();
+        Task<List<Integer>> rows = () -> Step.<Integer>all(%d, i -> {
+          if (i == 64) { rejected.add(i); %s; }
+          return () -> Step.done(i);
+        });
+        return Step.attempt(rows).then(_ -> Step.done("" + rejected));
+        """
+            .formatted(count, failing));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "java.math.BigInteger.TEN.pow(30)",
+        "new java.math.BigDecimal(99)",
+        "\"no\".repeat(2)"
+      })
+  void aMarkedSentinelIsComparedInAnotherTask(String sentinel) throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Solver { @PerTask static final Object NO_WAY = %s; }
+                return Step.done(Solver.NO_WAY).then(it -> Step.done("" + (it == Solver.NO_WAY)));
+                """
+                    .formatted(sentinel)))
+        .get()
+        .asString()
+        .contains("a task hands it on");
+  }
+
+  @Test
+  void aMarkedBigNumberLeavesAJobThatComparesNoObjects() throws Exception {
+    String source =
+        """
+        public record Job() implements Task<Integer> {
+          @PerTask static final BigInteger[] MEMO = {BigInteger.TEN.pow(30)};
+          public Step<Integer> run() { return Step.done(MEMO[0]).then(it -> Step.done(it.bitLength())); }
+        }
+        """;
+    assertThat(TestJobs.answerOf(TestJobs.source(source))).isEqualTo(100);
+  }
+
+  @Test
+  void anObjectLeavesAMarkedSubclassOfACollection() throws IOException {
+    assertThat(
+            complaintAbout(
+                """
+                class Pool { @PerTask static final List<Kind> ALL = new ArrayList<>() {{ add(new Kind()); }}; }
+                return Step.done(Pool.ALL.get(0)).then(it -> Step.done("" + Pool.ALL.contains(it)));
+                """))
+        .get()
+        .asString()
+        .contains("a task hands it on");
+  }
+
+  @Test
+  void twoEmptyStringsAreJoined() throws IOException {
+    assertPlainOrStopped("String empty = \"\"; return Step.done(\"\" + (empty + empty == \"\"));");
+  }
+
   @Test
   void aTableTravelsWithAChangedKey() throws IOException {
     assertPlainOrStopped(

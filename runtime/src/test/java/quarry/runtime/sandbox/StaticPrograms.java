@@ -237,7 +237,9 @@ final class StaticPrograms implements Programs {
       }
       members = members.replace("#", thing.type()).replace("~", thing.maker());
       String job = JOB.formatted(members, body(), body(), body(), body());
-      boolean draws = thing.type().equals("Random") && job.matches("(?s).*(\\.next|shuffle).*");
+      boolean draws =
+          thing.type().equals("Random")
+              && job.matches("(?s).*(\\.next|shuffle|BigInteger\\(9, ).*");
       return new Sample(
           job,
           onlyReads && home.isEager() && !hasMemo,

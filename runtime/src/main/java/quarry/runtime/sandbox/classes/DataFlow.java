@@ -23,7 +23,7 @@ public final class DataFlow {
 
   private static final int MAX_WORK = 50_000_000;
 
-  final Flow flow;
+  public final Flow flow;
 
   private final JobClass.Method method;
   private final FrameEffects<Set<Integer>> effects;

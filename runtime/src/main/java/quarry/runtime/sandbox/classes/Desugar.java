@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_byte;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_short;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
@@ -145,7 +146,8 @@ final class Desugar implements ClassTransform {
 
   private static void concatenate(
       CodeBuilder code, MethodTypeDesc type, List<ConstantDesc> recipe) {
-    newText(code);
+    // A builder's own text would be the one empty string, where Java makes a new one.
+    newText(code.new_(CD_String).dup());
     int parameter = 0;
     int constant = 1;
     for (String piece : ((String) recipe.getFirst()).splitWithDelimiters("[\1\2]", 0)) {
@@ -156,7 +158,7 @@ final class Desugar implements ClassTransform {
         append(code.ldc(piece.equals("\2") ? (String) recipe.get(constant++) : piece), CD_String);
       }
     }
-    returnText(code);
+    code.invokespecial(CD_String, INIT_NAME, MethodTypeDesc.of(CD_void, BUILDER)).areturn();
   }
 
   static void newText(CodeBuilder code) {

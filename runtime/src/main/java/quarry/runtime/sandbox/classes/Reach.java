@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.support.HashTables;
 import quarry.runtime.sandbox.support.Platform;
 
@@ -63,6 +64,7 @@ public final class Reach {
   private final Set<JobClass.Method> calledFromOutside = new HashSet<>();
   private final Set<String> writtenFields = new HashSet<>();
   private final Set<String> modCountOwners = new HashSet<>();
+  private @Nullable GeneratorCode generators;
   private final Set<String> complaints = new LinkedHashSet<>();
   private boolean usesEnumSets;
   private boolean readsResults;
@@ -133,6 +135,13 @@ public final class Reach {
   /** Whether it makes an array of a type that the sandbox adds to lambdas or hash tables. */
   public boolean makesArraysOfAddedTypes() {
     return makesArraysOfAddedTypes;
+  }
+
+  public GeneratorCode generators() {
+    if (generators == null) {
+      generators = new GeneratorCode(this);
+    }
+    return generators;
   }
 
   /** Whether code may write a field of an object of this class that is not under construction. */

@@ -81,11 +81,14 @@ final class AddedMembers {
   /** Whether this is a class that directly extends one of the JDK's. */
   private final boolean isRoot;
 
+  private final boolean isGenerator;
+
   AddedMembers(JobClass type, Reach reach) {
     this.type = type;
     this.self = type.type();
     classes = reach.classes;
     platformSuperclass = classes.ancestry(type).platformSuperclass();
+    isGenerator = reach.generators().isGenerator(type);
     isRoot = !type.is(AccessFlag.INTERFACE) && classes.find(type.superName) == null;
   }
 
@@ -100,7 +103,7 @@ final class AddedMembers {
     if (inheritsNoState()) {
       added.add(JobObject.class);
     }
-    if (!type.is(AccessFlag.INTERFACE) && GeneratorMethods.areIn(type, classes)) {
+    if (!type.is(AccessFlag.INTERFACE) && isGenerator) {
       added.add(Generators.Own.class);
     }
     return added.stream().map(Platform::describe).toList();

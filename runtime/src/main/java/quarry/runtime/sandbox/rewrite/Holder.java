@@ -38,7 +38,7 @@ final class Holder {
   /**
    * A library may seed itself from the still clock, which is asked for as the same in each task.
    */
-  private final boolean mayRepeat;
+  final boolean mayRepeat;
 
   Holder(JobClass owner, int index, JobClasses classes) {
     this.owner = owner;

@@ -178,7 +178,8 @@ final class InstructionRewriter {
   }
 
   private void writePlatformCall(InvokeInstruction call, Checker.Call use, ClassDesc owner) {
-    var checks = new PlatformCall.Checks(statics.hasMarks, reach.makesArraysOfAddedTypes());
+    var checks =
+        new PlatformCall.Checks(reach.generators().hasMarks, reach.makesArraysOfAddedTypes());
     boolean constructs =
         call.name().equalsString(INIT_NAME)
             && !call.owner().name().equalsString(method.owner.superName);

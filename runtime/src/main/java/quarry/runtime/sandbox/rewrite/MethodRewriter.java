@@ -35,7 +35,10 @@ final class MethodRewriter {
   private final JobClass.Method method;
   private final Reach reach;
   private final FuelPlan plan;
-  private final boolean hasMarks;
+
+  /** Null in a job without marks. */
+  private final @Nullable GeneratorChecks generators;
+
   private final CodeBuilder code;
   private final InstructionRewriter instructions;
   private final Tab tab;
@@ -60,7 +63,6 @@ final class MethodRewriter {
     this.method = method;
     this.reach = reach;
     this.plan = plan;
-    hasMarks = statics.hasMarks;
     this.code = code;
     isEquals =
         method.signature().equals("equals(Ljava/lang/Object;)Z")
@@ -76,6 +78,10 @@ final class MethodRewriter {
     tab = new Tab(method, reach.checker, plan, code, usedSlot + 2);
     int freeSlot = usedSlot + 2 + Tab.SLOTS;
     barriers = new StateBarriers(method, reach, layout, code, freeSlot);
+    generators =
+        reach.generators().hasMarks
+            ? new GeneratorChecks(method, reach, layout, code, freeSlot)
+            : null;
     instructions =
         new InstructionRewriter(method, reach, statics, barriers, outlines, code, freeSlot);
     int stack = method.model.code().map(c -> ((CodeAttribute) c).maxStack()).orElse(0);
@@ -118,6 +124,9 @@ final class MethodRewriter {
   private void writeInstruction(
       Instruction instruction, int at, int line, OverflowLines overflows) {
     barriers.writeBefore(instruction, at);
+    if (generators != null) {
+      generators.writeBefore(instruction, at);
+    }
     if (instruction instanceof ReturnInstruction) {
       writeExit();
     }
@@ -133,13 +142,16 @@ final class MethodRewriter {
       instructions.write(tab.redirect(instruction, at), at, line);
       overflows.after(at);
     }
+    if (generators != null) {
+      generators.writeAfter(at);
+    }
     barriers.writeAfter(at);
   }
 
   private void writeEntry() {
     barriers.writeEntry();
-    if (hasMarks) {
-      GeneratorMethods.writeEntry(method, reach.classes, code);
+    if (generators != null) {
+      generators.writeEntry();
     }
     if (hashesCollection) {
       SupportCalls.call(code, Hashes.class, "collectionBegins").istore(usedSlot);

@@ -32,16 +32,14 @@ import java.util.List;
 import java.util.ListIterator;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipInputStream;
 import quarry.runtime.sandbox.classes.AllowList;
 import quarry.runtime.sandbox.classes.Checker;
+import quarry.runtime.sandbox.classes.GeneratorCode;
 import quarry.runtime.sandbox.classes.Rule;
 import quarry.runtime.sandbox.support.Costs;
 import quarry.runtime.sandbox.support.Generators;
@@ -88,12 +86,6 @@ final class PlatformCall {
   /** Arguments of these types have no size, so the call is spared the question. */
   private static final Set<String> SIZELESS_PACKAGES = Set.of("java.util.function", "quarry.api");
 
-  static final Set<ClassDesc> GENERATORS =
-      Set.of(
-          Platform.describe(Random.class),
-          Platform.describe(SplittableRandom.class),
-          Platform.describe(RandomGenerator.class));
-
   /**
    * What only some jobs need.
    *
@@ -138,7 +130,7 @@ final class PlatformCall {
     Arrays.setAll(slots, i -> firstFreeSlot + 2 * i);
     generator =
         IntStream.range(0, checks.ofDraws && !isOfEveryObject() ? operands.size() : 0)
-            .filter(i -> GENERATORS.contains(operands.get(i)))
+            .filter(i -> GeneratorCode.OF_THE_JDK.contains(operands.get(i)))
             .findFirst()
             .orElse(-1);
     checksStores = checks.ofStores && (rule.has("writes") || setsAnElement());

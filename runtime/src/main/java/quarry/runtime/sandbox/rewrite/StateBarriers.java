@@ -185,7 +185,10 @@ final class StateBarriers {
         field.is(AccessFlag.FINAL)
             && !field.type().isArray()
             && !StaticTypes.mayBeMutable(field.type(), reach.classes);
-    boolean isGenerator = GeneratorMethods.areIn(field, reach.classes);
+    boolean isGenerator =
+        reach.classes.isAuthors(field.owner().name)
+            && !field.type().isPrimitive()
+            && reach.generators().mayHoldOne(field);
     if (reads) {
       holder.load(code, isConstant).getfield(holder.type, holder.nameOf(field), field.type());
       if (isGenerator) {

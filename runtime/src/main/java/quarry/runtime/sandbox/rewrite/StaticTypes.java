@@ -30,16 +30,7 @@ public final class StaticTypes {
   /** An array with such elements that is stored to may be a constant table. */
   public final Set<TypeKind> tableKinds = EnumSet.noneOf(TypeKind.class);
 
-  /** Whether any class {@linkplain JobClass#isMarkedByTheJob is marked}. */
-  final boolean hasMarks;
-
   StaticTypes(Reach reach) {
-    hasMarks =
-        reach.present().stream()
-            .anyMatch(type ->
-                type.isMarkedByTheJob()
-                    || type.perTask.statics().stream()
-                        .anyMatch(it -> GeneratorMethods.areIn(it, reach.classes)));
     classes = reach.classes;
     if (classes.assumesTheWorst()) {
       tableKinds.addAll(EnumSet.allOf(TypeKind.class));

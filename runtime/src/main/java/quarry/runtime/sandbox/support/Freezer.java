@@ -135,7 +135,7 @@ final class Freezer {
   }
 
   /** Null unless it is an array of references, or immutable and holds objects. */
-  private static @Nullable Object @Nullable [] partsOfImmutable(Object object) {
+  static @Nullable Object @Nullable [] partsOfImmutable(Object object) {
     return switch (object) {
       case Object[] elements -> elements;
       case Optional<?> optional -> optional.stream().toArray();

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -135,10 +136,7 @@ public final class FrozenCollections {
    * @return whether it could be frozen
    */
   static boolean freeze(Object object, Consumer<@Nullable Object> parts) {
-    Class<?> type = object.getClass();
-    while (JobClassLoader.defined(type)) {
-      type = type.getSuperclass();
-    }
+    Class<?> type = baseOf(object);
     if (object instanceof Freezable collection) {
       if (object instanceof BitSet bits) {
         var _ = bits.clone(); // The first clone trims its original.
@@ -160,6 +158,24 @@ public final class FrozenCollections {
       return type != object.getClass() && STATELESS_BASES.matcher(type.getName()).matches();
     }
     return true;
+  }
+
+  /** For a job's object that extends a JDK collection: a twin with none of the job's overrides. */
+  static Optional<Object> jdkPartOf(JobInstance own) {
+    Class<?> type = baseOf(own);
+    return covers(own)
+            && !STATELESS_BASES.matcher(type.getName()).matches()
+            && !Modifier.isAbstract(type.getModifiers())
+        ? Optional.of(JdkFields.copyAs(type, own))
+        : Optional.empty();
+  }
+
+  private static Class<?> baseOf(Object object) {
+    Class<?> type = object.getClass();
+    while (JobClassLoader.defined(type)) {
+      type = type.getSuperclass();
+    }
+    return type;
   }
 
   private static void addContents(Object object, Consumer<@Nullable Object> parts) {

@@ -86,7 +86,7 @@ public final class PerTaskObjects {
 
   @SuppressWarnings("ReferenceEquality")
   private static boolean isTheSameInEachTask(Object object) {
-    return Identity.isPlainValue(object)
+    return Identity.isBox(object)
         || object instanceof Enum
         || object instanceof Identity.Single
         || Identity.isTime(object)
@@ -98,19 +98,28 @@ public final class PerTaskObjects {
     return switch (object) {
       case Object[] elements -> Arrays.stream(elements);
       case JobRecord record -> Arrays.stream(record.quarry$fields());
-      case JobInstance own -> JobFields.fieldValues(own).stream();
+      case JobInstance own ->
+          Stream.concat(
+              JobFields.fieldValues(own).stream(),
+              FrozenCollections.jdkPartOf(own).stream().flatMap(PerTaskObjects::partsOf));
       case Optional<?> optional -> optional.stream();
       case AtomicReference<?> reference -> Stream.of((Object) reference.get());
       case Map.Entry<?, ?> entry -> Stream.of(entry.getKey(), entry.getValue());
       case Collection<?> elements when Counts.of(elements) > 0 -> elements.stream();
       case Map<?, ?> map when Counts.of(map) > 0 ->
           Stream.concat(map.keySet().stream(), map.values().stream());
-      default -> Stream.empty();
+      // It is empty, or shows a collection of the job's own.
+      case Collection<?> _, Map<?, ?> _ ->
+          Stream.ofNullable(JdkViews.inside(GuardedViews.unwrap(object)));
+      default -> Stream.ofNullable(Freezer.partsOfImmutable(object)).flatMap(Arrays::stream);
     };
   }
 
-  /** Stops the task if any is among the objects that it hands on, a set that goes by identity. */
-  public static void requireNoneIn(Supplier<Set<Object>> leaving) {
+  /**
+   * Stops the task if any is among the objects that it hands on, a set that goes by identity. Only
+   * a job that compares objects can tell two equal strings or big numbers apart.
+   */
+  public static void requireNoneIn(Supplier<Set<Object>> leaving, boolean comparesObjects) {
     PerTaskState state = Meter.current().perTask;
     if (state == null || state.made.inOrder.isEmpty()) {
       return;
@@ -118,7 +127,7 @@ public final class PerTaskObjects {
     Set<Object> objects = leaving.get();
     for (Object object : state.made.inOrder) {
       Origin origin = objects.contains(object) ? state.made.origins.get(object) : null;
-      if (origin != null) {
+      if (origin != null && (comparesObjects || !Identity.isPlainValue(object))) {
         throw Guards.forbidden(
             ("%s makes an object for the @PerTask field %s, and a task hands it on. It cannot"
                     + " travel, since the next task makes its own: hand on a copy, and keep"
