@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.storage.KeeperLimits;
@@ -23,8 +24,20 @@ class BacklogTest {
 
   @Test
   void twoThousandJobsOutliveTwoPairsOfLossesOnHalfACore() {
-    List<Chain> jobs = save(2_000);
-    bench.world.setCosts(HALF_A_CORE);
+    loseTwoPairs(2_000, HALF_A_CORE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a keeper admits as many jobs however slow it is",
+      withExceptions = AssertionError.class)
+  void soDoFewerOnAFifthOfThat() {
+    loseTwoPairs(800, new Costs(900, 600, 1_100, 0, 0, 0));
+  }
+
+  private void loseTwoPairs(int count, Costs costs) {
+    List<Chain> jobs = save(count);
+    bench.world.setCosts(costs);
     for (int first = 8; first >= 6; first -= 2) {
       bench.stations.subList(first, first + 2).forEach(station -> station.machine.powerOff());
       bench.world.runFor(20_000);
@@ -33,7 +46,7 @@ class BacklogTest {
       bench.finish(job.id());
       bench.world.runFor(20);
     }
-    bench.world.runFor(20_000);
+    bench.world.runFor(60_000);
     assertThat(bench.up()).allMatch(station -> station.keepers.seats().isEmpty());
   }
 

@@ -17,8 +17,8 @@ public final class HandOverQueue {
   private static final int FEWEST_AT_ONCE = 4;
   private static final int MOST_AT_ONCE = 64;
 
-  /** Other keepers' queues end a little later. */
-  private static final long CROWDED_AFTER_MS = 1_000;
+  /** Other keepers' queues begin a little earlier, or end a little later. */
+  private static final long CROWDED_AFTER_MS = 3_000;
 
   /** Until one takes longer, it is waiting for disks and links, and not for other hand-overs. */
   private static final long PROMPT_MS = 700;
@@ -46,9 +46,7 @@ public final class HandOverQueue {
   }
 
   public void beat() {
-    if (queue.size() > MOST_AT_ONCE) {
-      crowdedUntilMs = clock.nowMs() + CROWDED_AFTER_MS;
-    }
+    expect(queue.size());
     while (!begunMs.isEmpty()
         && clock.nowMs() - begunMs.firstEntry().getValue() >= HOLDS_PLACE_MS) {
       end(begunMs.firstEntry().getKey());
@@ -60,6 +58,13 @@ public final class HandOverQueue {
    */
   public boolean isCrowded() {
     return !queue.isEmpty() || clock.nowMs() < crowdedUntilMs;
+  }
+
+  /** So many jobs need a hand-over, which this keeper or another will begin. */
+  public void expect(int jobs) {
+    if (jobs > MOST_AT_ONCE) {
+      crowdedUntilMs = clock.nowMs() + CROWDED_AFTER_MS;
+    }
   }
 
   public int waiting() {

@@ -70,6 +70,9 @@ final class SeatTurns {
     this.handOvers = handOvers;
     this.tick = tick;
     conditions = conditions();
+    for (Line line : Line.values()) {
+      lines.put(line, new LinkedHashSet<>(0));
+    }
   }
 
   void add(CommitteeSeat seat) {
@@ -111,6 +114,7 @@ final class SeatTurns {
       stirred.addAll(seatsIn(Line.HEIRLESS));
     }
     listDigest = keeperContext.members().digest();
+    int shortBefore = seatsIn(Line.SHORT_HANDED).size();
     while (!stirred.isEmpty()) {
       CommitteeSeat seat = stirred.removeFirst();
       Line line = busyLineOf(seat);
@@ -118,6 +122,7 @@ final class SeatTurns {
         put(seat, line);
       }
     }
+    handOvers.expect(seatsIn(Line.SHORT_HANDED).size() - shortBefore);
     beats++;
     for (Line line : Line.values()) {
       if (line != Line.POSTPONED || !handOvers.isCrowded()) {
@@ -128,7 +133,8 @@ final class SeatTurns {
 
   /** One seat of each line may overdraw the budget, so that no line waits for ever. */
   private void serve(Line line) {
-    long dueBeat = beats - (handOvers.isCrowded() ? CROWDED_BEATS_PER_TICK : 1);
+    boolean isSlowed = handOvers.isCrowded() && line != Line.SHORT_HANDED;
+    long dueBeat = beats - (isSlowed ? CROWDED_BEATS_PER_TICK : 1);
     int leftBefore = budget.left();
     List<CommitteeSeat> due =
         seatsIn(line).stream()
@@ -166,7 +172,7 @@ final class SeatTurns {
   }
 
   private SequencedSet<CommitteeSeat> seatsIn(Line line) {
-    return lines.computeIfAbsent(line, _ -> new LinkedHashSet<>());
+    return Objects.requireNonNull(lines.get(line));
   }
 
   private Conditions conditions() {
