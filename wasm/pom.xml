@@ -39,6 +39,13 @@
           <include>rust/src/lib.rs</include>
         </includes>
       </resource>
+      <resource>
+        <directory>../target/c-libraries</directory>
+        <targetPath>quarry/wasm/toolchain</targetPath>
+        <includes>
+          <include>libraries.zip</include>
+        </includes>
+      </resource>
     </resources>
   </build>
 </project>

@@ -33,8 +33,25 @@ jobs:
           name: python
           path: target/python
 
+  c-libraries:
+    runs-on: ubuntu-24.04
+    container: debian:12
+    timeout-minutes: 20
+    steps:
+      - uses: actions/checkout@v5
+      - run: apt-get update && xargs apt-get install -y --no-install-recommends <wasm/build/packages.txt
+      - uses: actions/setup-java@v5
+        with:
+          distribution: temurin
+          java-version: 25
+      - run: scripts/build-c --only-compile
+      - uses: actions/upload-artifact@v4
+        with:
+          name: c-libraries
+          path: target/c-libraries
+
   portable:
-    needs: python
+    needs: [python, c-libraries]
     runs-on: ubuntu-24.04
     timeout-minutes: 20
     steps:
@@ -48,6 +65,10 @@ jobs:
         with:
           name: python
           path: target/python
+      - uses: actions/download-artifact@v5
+        with:
+          name: c-libraries
+          path: target/c-libraries
       - run: scripts/build-release portable
       - uses: actions/upload-artifact@v4
         with:
@@ -79,6 +100,10 @@ jobs:
         with:
           name: python
           path: target/python
+      - uses: actions/download-artifact@v5
+        with:
+          name: c-libraries
+          path: target/c-libraries
       - run: scripts/build-release
       - run: scripts/test-archive target/release/quarry-*
       - uses: actions/download-artifact@v5

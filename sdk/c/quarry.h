@@ -282,10 +282,6 @@ static inline void *quarry_state_of_(quarry_value state) {
   return own;
 }
 
-// Debian's division of __int128 needs these, and its C library lacks them.
-__attribute__((weak)) uintptr_t __stack_chk_guard = 0x9E3779B9;
-__attribute__((weak)) void __stack_chk_fail(void) { __builtin_trap(); }
-
 // The build links the rest of this file into a program with a main too.
 #ifndef QUARRY_PROGRAM_
 QUARRY_EXPORT(quarry_start) quarry_step quarry_start(quarry_value args) {

@@ -1,12 +1,15 @@
-// The argument names a computation. Those above the empty line need a long of 64 bits.
+// The argument names a computation.
 #include <algorithm>
+#include <atomic>
 #include <cmath>
 #include <cstdint>
 #include <cstdio>
 #include <cstring>
+#include <ctime>
 #include <numeric>
 #include <sstream>
 #include <string>
+#include <sys/types.h>
 #include <unordered_map>
 #include <vector>
 
@@ -56,7 +59,11 @@ static int64_t compute(const char *name, int one) {
   CASE("stream") { std::istringstream(digits) >> n; return n; }
   CASE("lround") return lround(5e9 * one);
   CASE("labs") return labs(large);
-
+  CASE("in-a-library") { std::vector<std::pair<long, int>> all; all.emplace_back(large, 1); return all[0].first; }
+  CASE("atomic") { std::atomic<long> total(large); total += high; return total; }
+  CASE("constant") { const long budget = 8L << 30; return budget; }
+  CASE("over-unsigned") { n = -60; return n / (high / 1000000000); }
+  CASE("same-types") return std::is_same<int64_t, long>() + 2 * std::is_same<time_t, long>() + 4 * std::is_same<off_t, long>() + 8 * std::is_same<uint_fast16_t, size_t>();
   CASE("fits") { n = 2000000000L * one; return (n + 147483647) / -one - 1 + (3 + (-3L * one << 4 >> 4)); }
   CASE("fitting-casts") return (long)(large / 3) + (long)(-2.5 * one) - (int)large + (0x7FFFFFFFL >> 30);
   CASE("fitting-texts") { sscanf((digits + " -5").c_str(), "%lld %ld", (long long *)&large, &n); return large + n + atol("-2147483648"); }

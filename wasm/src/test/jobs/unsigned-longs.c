@@ -16,7 +16,6 @@ static int64_t compute(const char *name, int one) {
   CASE("cast-in-c") return 1 + (long)(large + 1);
   CASE("unsigned-negative") { n = -one; return n; }
   CASE("unsigned-to-long") { long it = n; return it; }
-
   CASE("unsigned-fits") return n + 1000000000 + (1UL << (30 + one) >> 31) + (n ^ 0xEDB88320UL) % 7;
   CASE("other-casts-in-c") return (long)(int)large + (int64_t)(uint32_t)large;
   CASE("unsigned-countdown") { int rounds = 0; for (n = 5 * one; n--;) rounds++; return rounds; }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A computation with longs gives what gcc gives on 64 bits, or fails at its line. */
+/** A computation with longs gives what gcc gives on 64 bits. */
 class LongsTest {
   @TempDir Path folder;
 
@@ -33,17 +33,12 @@ class LongsTest {
     Path module = Files.write(folder.resolve("job.wasm"), Tools.prepare(source, List.of()).jar());
     String program = folder.resolve("native").toString();
     output(compiler, "-O2", "-w", source.toString(), "-o", program);
-    List<String> lines = Files.readAllLines(source);
     List<DynamicTest> cases = new ArrayList<>();
-    boolean overflows = true;
-    for (int i = 0; i < lines.size(); i++) {
-      overflows &= cases.isEmpty() || !lines.get(i).isEmpty();
-      if (lines.get(i).startsWith("  CASE")) {
-        String name = lines.get(i).split("\"", -1)[1];
-        String place = name.equals("accumulate") ? "accumulate.h:\\d+" : file + ":" + (i + 1);
-        String end =
-            overflows ? "failed: " + place + ": a long overflows.*" : output(program, name);
-        cases.add(dynamicTest(name, () -> assertThat(Tools.run(module, name)).matches(end)));
+    for (String line : Files.readAllLines(source)) {
+      if (line.startsWith("  CASE")) {
+        String name = line.split("\"", -1)[1];
+        String value = output(program, name);
+        cases.add(dynamicTest(name, () -> assertThat(Tools.run(module, name)).isEqualTo(value)));
       }
     }
     return cases;

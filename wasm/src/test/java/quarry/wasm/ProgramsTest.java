@@ -28,7 +28,7 @@ class ProgramsTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"gcc, files.c", "gcc, random.c", "g++, streams.cpp"})
+  @CsvSource({"gcc, files.c", "gcc, random.c", "gcc, variadic.c", "g++, streams.cpp"})
   void itsValueIsWhatANativeRunLeaves(String compiler, String name) throws Exception {
     assertLikeNative(compiler, PROGRAMS.resolve(name));
   }
@@ -55,7 +55,9 @@ class ProgramsTest {
           a.c   | system("ls");                                      | cannot start another
           a.c   | sleep(1);                                          | cannot sleep
           a.c   | assert(c == 2);                                    | Assertion failed: c == 2
-          a.c   | long n = 100000L * c; printf("%ld", n * n);        | a.c:6: a long overflows
+          a.c   | long n = 100000L * c; printf("%ld", n * n);        | "stdout":"10000000000"
+          a.c   | fgetc(fopen("absent.txt", "r"));                   | by a null or wild pointer
+          a.c   | for (;;) v[0] = malloc(1 << 29), puts(v[0]);       | at most 1 GiB of memory
           a.c   | for (;;) printf("%999999d", c);                    | may take 120 MiB
           a.c   | ftruncate(fileno(tmpfile()), 1LL << 40);           | may take 120 MiB
           a.c   | for (;;) fclose(tmpfile());                        | may make 100,000 files

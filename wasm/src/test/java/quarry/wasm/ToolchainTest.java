@@ -65,12 +65,12 @@ class ToolchainTest {
   @Test
   void aFolderNamedLikeTheLibrarysIsChecked() throws Exception {
     write(
-        "c++/größe, b.c",
+        "c++/v1/größe, b.c",
         """
         #include <quarry.h>
-        quarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int((long)(c + 5000000000))); }
+        quarry_step quarry_main(int c, char **v) { return quarry_done(quarry_int(rand())); }
         """);
-    assertThat(Tools.endOf(job)).startsWith("failed: größe, b.c:2: a long overflows");
+    assertThat(Tools.endOf(job)).startsWith("failed: größe, b.c:2: rand would give every task");
   }
 
   private void writeCrates(String helper) throws Exception {

@@ -51,6 +51,11 @@ public final class Cursor {
     return leb128(32, false);
   }
 
+  /** That of a load or a store. It is negative if it needs all 64 bits. */
+  public long offset(Type address) {
+    return leb128(address == Type.I64 ? 64 : 32, false);
+  }
+
   public long signed(int bits) {
     return leb128(bits, true);
   }

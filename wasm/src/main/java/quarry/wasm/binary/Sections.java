@@ -23,7 +23,6 @@ final class Sections {
 
   private static final int WIDE_FLAG = 4;
 
-  private final boolean isWide;
   private final WasmModule module = new WasmModule();
   private final Set<String> exported = new HashSet<>();
   private long tableSize;
@@ -32,9 +31,8 @@ final class Sections {
 
   private record Limits(long least, long most) {}
 
-  Sections(boolean isWide) {
-    this.isWide = isWide;
-    module.address = isWide ? Type.I64 : Type.I32;
+  Sections(boolean isOfRuntime) {
+    module.isOfRuntime = isOfRuntime;
   }
 
   WasmModule read(Cursor in) {
@@ -85,7 +83,8 @@ final class Sections {
       case 9 -> each(in, 100, "element segments", this::elements);
       case 10 -> {
         BadModule.supports(
-            isWide || in.remaining() <= MAX_CODE_BYTES, "more than 8 MiB of instructions");
+            module.isOfRuntime || in.remaining() <= MAX_CODE_BYTES,
+            "more than 8 MiB of instructions");
         module.bodies.addAll(in.vector(MAX_ENTRIES, "functions", in::sized));
       }
       case 11 -> each(in, MAX_ENTRIES, "data segments", this::data);
@@ -121,17 +120,21 @@ final class Sections {
   }
 
   private Limits limits(Cursor in, long ceiling) {
-    int flags = in.u8() ^ (isWide ? WIDE_FLAG : 0);
-    BadModule.supports(flags <= 1, "threads or 64-bit addresses");
-    Limits limits = new Limits(in.u32(), flags == 1 ? in.u32() : ceiling);
+    int flags = in.u8();
+    BadModule.supports((flags & ~WIDE_FLAG) <= 1, "threads");
+    Type address = (flags & WIDE_FLAG) == 0 ? Type.I32 : Type.I64;
+    BadModule.supports(
+        !module.hasTable || address == module.address, "a table and a memory of different widths");
+    module.address = address;
+    Limits limits = new Limits(in.u32(), (flags & 1) == 1 ? in.u32() : ceiling);
     BadModule.unless(limits.least <= limits.most && limits.most <= ceiling, "a size is too large");
     return limits;
   }
 
   private void table(Cursor in) {
     BadModule.supports(in.u8() == 0x70, "reference types");
-    module.hasTable = true;
     tableSize = limits(in, 0xFFFFFFFFL).least;
+    module.hasTable = true;
     BadModule.supports(tableSize <= MAX_ENTRIES, "a table of more than 100,000 functions");
   }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** A module's sections. Nothing changes them once they are read. */
 public final class WasmModule {
@@ -67,11 +68,11 @@ public final class WasmModule {
   public int pages;
   public int maxPages;
 
-  /**
-   * The type of addresses and pointers to functions. Of a wide one only the low half counts, which
-   * the specification does not allow, so only a module that is part of the runtime may have those.
-   */
+  /** The type of addresses and of pointers to functions. */
   public Type address = Type.I32;
+
+  /** Such code has no stray pointers, so only the low half of its addresses is looked at. */
+  public boolean isOfRuntime;
 
   WasmModule() {}
 
@@ -103,6 +104,18 @@ public final class WasmModule {
   /** A module that is part of the runtime, with 64-bit addresses and any amount of code. */
   public static WasmModule readWide(byte[] code) {
     return new Sections(true).read(new Cursor(code, MAGIC.length, code.length));
+  }
+
+  /** Whether its function and the host's fit. It may have an address where the host has an int. */
+  public boolean fits(Signature own, Signature hosts) {
+    return fit(own.params(), hosts.params()) && fit(own.results(), hosts.results());
+  }
+
+  private boolean fit(List<Type> own, List<Type> hosts) {
+    return own.size() == hosts.size()
+        && IntStream.range(0, own.size())
+            .allMatch(i ->
+                own.get(i) == hosts.get(i) || (own.get(i) == address && hosts.get(i) == Type.I32));
   }
 
   /** As the source has it, unless the module was stripped. */

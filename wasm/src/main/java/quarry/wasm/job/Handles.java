@@ -150,23 +150,23 @@ final class Handles {
 
   /** From so many handles. */
   int list(int address, int count) {
-    ByteBuffer source = take(address, 4L * count);
+    ByteBuffer source = take(address, run.wordBytes() * count);
     List<Object> list = new ArrayList<>(count);
     while (source.hasRemaining()) {
       run.spend(BYTES_EACH);
-      list.add(value(source.getInt()));
+      list.add(value(run.getWord(source)));
     }
     return add(list);
   }
 
   /** From so many pairs of handles, each a text and a value. */
   int object(int address, int count) {
-    ByteBuffer source = take(address, 8L * count);
+    ByteBuffer source = take(address, 2 * run.wordBytes() * count);
     Map<String, Object> fields = new LinkedHashMap<>();
     while (source.hasRemaining()) {
-      String name = as(String.class, source.getInt(), "a text");
+      String name = as(String.class, run.getWord(source), "a text");
       reserve(4L * BYTES_EACH + name.length());
-      if (fields.put(name, value(source.getInt())) != null) {
+      if (fields.put(name, value(run.getWord(source))) != null) {
         throw TaskFailure.mistake("an object has two fields named " + name);
       }
     }

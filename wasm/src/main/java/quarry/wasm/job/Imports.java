@@ -25,7 +25,7 @@ final class Imports {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Args(long[] bits) {
     int i32(int index) {
-      return (int) bits[index];
+      return Run.narrow(bits[index]);
     }
   }
 
@@ -97,9 +97,9 @@ final class Imports {
   }
 
   /** A C library imports much that its program never calls, so the rest of WASI only traps. */
-  static Body resolve(WasmModule.Import wanted) {
+  static Body resolve(WasmModule module, WasmModule.Import wanted) {
     Function function = ALL.get(wanted.module() + "." + wanted.name());
-    check(wanted, function == null ? null : function.signature);
+    check(module, wanted, function == null ? null : function.signature);
     return function != null
         ? function.body
         : (_, _) -> {
@@ -108,12 +108,12 @@ final class Imports {
   }
 
   /** {@code offered} is the type that the function has here, if it is there at all. */
-  static void check(WasmModule.Import wanted, @Nullable Signature offered) {
+  static void check(WasmModule module, WasmModule.Import wanted, @Nullable Signature offered) {
     String start = "it imports " + wanted.module() + "." + wanted.name();
     if (offered == null) {
       BadModule.unless(wanted.module().equals(WASI), start + ", which no peer has");
     } else {
-      BadModule.unless(offered.equals(wanted.signature()), start + " with the wrong type");
+      BadModule.unless(module.fits(wanted.signature(), offered), start + " with the wrong type");
     }
   }
 

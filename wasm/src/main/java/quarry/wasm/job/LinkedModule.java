@@ -1,7 +1,10 @@
 package quarry.wasm.job;
 
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +13,7 @@ import quarry.wasm.binary.BadModule;
 import quarry.wasm.binary.Signature;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
+import quarry.wasm.machine.Instance;
 import quarry.wasm.translate.Translation;
 
 /** A module's translated entry points, its imports, and the names that its tasks travel by. */
@@ -33,10 +37,10 @@ final class LinkedModule {
     this.module = module;
     int startExport = export("quarry_start", "I>I");
     int runExport = export("quarry_run", "III>I");
-    imports = module.imports.stream().map(Imports::resolve).toList();
+    imports = module.imports.stream().map(it -> Imports.resolve(module, it)).toList();
     Translation code = new Translation(module, checkpoint);
-    start = code.function(startExport);
-    run = code.function(runExport);
+    start = onInts(code.function(startExport));
+    run = onInts(code.function(runExport));
     module.start.ifPresent(function -> initialisers.add(code.function(function)));
     if (module.exports.containsKey("_initialize")) {
       initialisers.add(code.function(export("_initialize", ">")));
@@ -50,9 +54,16 @@ final class LinkedModule {
     });
   }
 
+  /** The module's handles and pointers may have 64 bits. */
+  private static MethodHandle onInts(MethodHandle entry) {
+    List<Class<?>> ints = Collections.nCopies(entry.type().parameterCount() - 1, int.class);
+    return MethodHandles.explicitCastArguments(
+        entry, MethodType.methodType(int.class, ints).appendParameterTypes(Instance.class));
+  }
+
   private int export(String name, String letters) {
     Integer function = module.exports.get(name);
-    if (function == null || !module.functions.get(function).equals(Signature.of(letters))) {
+    if (function == null || !module.fits(module.functions.get(function), Signature.of(letters))) {
       throw new BadModule(
           "it does not export " + name + ": build it with quarry.h or the quarry crate");
     }

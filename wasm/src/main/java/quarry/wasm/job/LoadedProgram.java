@@ -26,7 +26,7 @@ final class LoadedProgram implements ForeignCode {
     int entry = module.exports.getOrDefault(ENTRY, 0);
     BadModule.unless(
         module.functions.get(entry).equals(Signature.of(">")), "its _start has the wrong type");
-    imports = module.imports.stream().map(SystemCalls::resolve).toList();
+    imports = module.imports.stream().map(it -> SystemCalls.resolve(module, it)).toList();
     Translation code = new Translation(module, checkpoint);
     module.start.ifPresent(function -> entries.add(code.function(function)));
     entries.add(code.function(entry));

@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.List;
 import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
+import quarry.wasm.binary.Type;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.machine.Instance;
 import quarry.wasm.machine.Trap;
@@ -82,6 +83,30 @@ abstract class Run extends Instance {
   final long usedFuel() {
     refuel(fuel);
     return burnt;
+  }
+
+  /** The bytes of an address, a size or a handle in the memory. */
+  final long wordBytes() {
+    return module.address == Type.I64 ? Long.BYTES : Integer.BYTES;
+  }
+
+  final int getWord(ByteBuffer from) {
+    return module.address == Type.I64 ? narrow(from.getLong()) : from.getInt();
+  }
+
+  /** Writes them in a row. */
+  final void putWords(int address, int... words) {
+    ByteBuffer to = range(address, wordBytes() * words.length);
+    for (int word : words) {
+      var _ = module.address == Type.I64 ? to.putLong(word) : to.putInt(word);
+    }
+  }
+
+  static int narrow(long word) {
+    if (word != (int) word) {
+      throw new Trap("an address, a size, an index or a handle is far out of range");
+    }
+    return (int) word;
   }
 
   /** A part of the memory, paid for. It traps if that lies outside. */

@@ -96,9 +96,9 @@ final class SystemCalls {
     ALL.put(Imports.WASI + "." + name, new Function(Signature.of(parameters + ">I"), body));
   }
 
-  static Body resolve(WasmModule.Import wanted) {
+  static Body resolve(WasmModule module, WasmModule.Import wanted) {
     Function function = ALL.get(wanted.module() + "." + wanted.name());
-    Imports.check(wanted, function == null ? null : function.signature);
+    Imports.check(module, wanted, function == null ? null : function.signature);
     return function != null
         ? function.body
         : (_, _) -> {
@@ -117,15 +117,16 @@ final class SystemCalls {
   }
 
   private static void putCounts(ProgramRun run, Args a, int count, int bytes) {
-    run.range(a.i32(0), 4).putInt(count);
-    run.range(a.i32(1), 4).putInt(bytes);
+    run.putWords(a.i32(0), count);
+    run.putWords(a.i32(1), bytes);
   }
 
   private static void copyArguments(ProgramRun run, Args a) {
-    ByteBuffer pointers = run.range(a.i32(0), 4L * run.args.size());
+    int pointer = a.i32(0);
     int address = a.i32(1);
     for (byte[] arg : run.args) {
-      pointers.putInt(address);
+      run.putWords(pointer, address);
+      pointer += (int) run.wordBytes();
       run.range(address, arg.length).put(arg);
       address += arg.length;
     }
@@ -155,7 +156,7 @@ final class SystemCalls {
 
   private static void describeTop(ProgramRun run, Args a) {
     Errno.unless(a.i32(0) == ProgramFiles.TOP, Errno.BAD_DESCRIPTOR);
-    run.range(a.i32(1), 8).putInt(0).putInt(1);
+    run.putWords(a.i32(1), 0, 1);
   }
 
   /** No stream is a terminal, as in a batch system. */
@@ -196,9 +197,10 @@ final class SystemCalls {
   private static int copy(ProgramRun run, Args a, long offset, boolean writes, int countAddress) {
     ProgramFile file = open(run, a).file;
     int count = 0;
-    for (ByteBuffer parts = run.range(a.i32(1), 8L * a.i32(2)); parts.hasRemaining(); ) {
+    for (ByteBuffer parts = run.range(a.i32(1), 2 * run.wordBytes() * a.i32(2));
+        parts.hasRemaining(); ) {
       run.spend(Run.FUEL_PER_IMPORT);
-      ByteBuffer part = run.range(parts.getInt(), parts.getInt());
+      ByteBuffer part = run.range(run.getWord(parts), run.getWord(parts));
       if (writes) {
         file.write(offset + count, part);
       } else {
@@ -209,7 +211,7 @@ final class SystemCalls {
         break;
       }
     }
-    run.range(countAddress, 4).putInt(count);
+    run.putWords(countAddress, count);
     return count;
   }
 
@@ -245,7 +247,7 @@ final class SystemCalls {
         to.put(whole.array(), 0, Math.min(to.remaining(), whole.capacity()));
       }
     }
-    run.range(a.i32(4), 4).putInt(to.position());
+    run.putWords(a.i32(4), to.position());
   }
 
   private static void openPath(ProgramRun run, Args a) {

@@ -50,11 +50,12 @@ final class Wasi {
       throw forbidden("fd_write");
     }
     int written = 0;
-    for (ByteBuffer parts = run.range(a.i32(1), 8L * a.i32(2)); parts.hasRemaining(); ) {
+    for (ByteBuffer parts = run.range(a.i32(1), 2 * run.wordBytes() * a.i32(2));
+        parts.hasRemaining(); ) {
       run.spend(TaskRun.FUEL_PER_IMPORT);
-      written += print(run, parts.getInt(), parts.getInt());
+      written += print(run, run.getWord(parts), run.getWord(parts));
     }
-    run.range(a.i32(3), 4).putInt(written);
+    run.putWords(a.i32(3), written);
     return 0;
   }
 
@@ -76,7 +77,7 @@ final class Wasi {
     if (a.i32(0) != FOLDER) {
       return BAD_DESCRIPTOR;
     }
-    run.range(a.i32(1), 8).putInt(0).putInt(1);
+    run.putWords(a.i32(1), 0, 1);
     return 0;
   }
 
@@ -86,8 +87,8 @@ final class Wasi {
   }
 
   static long countNone(TaskRun run, Args a) {
-    run.range(a.i32(0), 4).putInt(0);
-    run.range(a.i32(1), 4).putInt(0);
+    run.putWords(a.i32(0), 0);
+    run.putWords(a.i32(1), 0);
     return 0;
   }
 

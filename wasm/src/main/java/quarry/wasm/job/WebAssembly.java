@@ -57,7 +57,7 @@ public final class WebAssembly implements Language {
     List<Region> regions = new ArrayList<>(module.regions);
     if (regions.isEmpty() && !flags.unchecked()) {
       throw new Refusal(
-          "this module lacks the checks that quarry build adds, and without them a global, a pointer or a long can give a wrong value. Give Quarry the sources or the Cargo folder, or take that risk with --unchecked");
+          "this module lacks the checks that quarry build adds, and without them a global or a pointer can give a wrong value. Give Quarry the sources or the Cargo folder, or take that risk with --unchecked");
     } else if (regions.isEmpty()) {
       regions.add(new Region(0, Rule.PER_TASK, ""));
     }

@@ -22,7 +22,7 @@ public final class Trap extends RuntimeException {
   }
 
   public static Trap outOfBounds() {
-    return new Trap("an access outside the memory, by a wild pointer or a full stack");
+    return new Trap("an access outside the memory, by a null or wild pointer or a full stack");
   }
 
   public static Trap unreachable() {

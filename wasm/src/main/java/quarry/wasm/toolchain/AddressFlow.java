@@ -15,7 +15,8 @@ import quarry.wasm.toolchain.LlvmProgram.Instruction;
 
 /** Where addresses go within a program, short of being stored in memory. */
 final class AddressFlow {
-  private static final Set<String> PASSING = Set.of("phi", "freeze", "bitcast", "zext", "sext");
+  private static final Set<String> PASSING =
+      Set.of("phi", "freeze", "bitcast", "zext", "sext", "trunc");
 
   final List<Instruction> instructions;
 

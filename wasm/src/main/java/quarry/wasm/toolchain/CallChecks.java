@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quarry.wasm.toolchain.Places.Place;
 
-/** Lets {@code checks.c} see the calls that draw random numbers, or that make a {@code long}. */
+/** Lets {@code checks.c} see the calls that draw random numbers. */
 final class CallChecks {
   /** The linker sends every call of these to {@code checks.c}, also one through a pointer. */
   static final List<String> OF_RANDOMNESS =
@@ -14,37 +14,37 @@ final class CallChecks {
           "rand srand random srandom initstate drand48 lrand48 mrand48 srand48 seed48 lcong48"
               + " _ZNSt3__28__rs_getEv");
 
-  /** The same for {@code quarry-longs.h}. */
-  static final List<String> OF_LONGS =
-      Workshop.words("atol strtol strtoul lround lroundf lrint lrintf vfscanf __intscan");
-
   private static final Pattern CALL =
-      Pattern.compile(
-          "  [^@]*call [^@]*@([\\w.]+)\\((?:ptr [^%@]*([%@][\\w.]+)(?:, ptr [^%@]*([%@][\\w.]+))?)?.*");
+      Pattern.compile("  [^@]*call [^@]*@([\\w.]+)\\((?:ptr [^%@]*([%@][\\w.]+))?.*");
 
   private static final Pattern MAY_FAIL =
       Pattern.compile(
-          String.join("|", Workshop.plus(OF_RANDOMNESS, OF_LONGS))
-              + "|v?[sf]scanf|_ZNSt3__\\w(\\dsto|rs|14random_shuffle|.*(Ers|_engineI)).*");
+          String.join("|", OF_RANDOMNESS) + "|_ZNSt3__\\w(14random_shuffle|.*_engineI).*");
 
   private static final String OF_ENGINE = "_ZNSt3__\\w\\d+[a-z_]+_engineI.*";
   private static final Pattern SEEDS = Pattern.compile(OF_ENGINE + "E4seed[BEI].*");
   private static final Pattern DRAWS = Pattern.compile(OF_ENGINE + "Ecl(B\\w+)?Ev");
-  private static final Pattern READS_LONG =
-      Pattern.compile("_ZNSt3__\\w+basic_istreamI\\w+ErsER[lm]");
+  private static final Pattern THREAD_LOCAL = Pattern.compile("(?!external)[\\w ]*thread_local");
 
-  private CallChecks() {}
+  final Places places = new Places();
 
-  /** Gives the file's lines. Only a job with thread-local data pays for each draw of an engine. */
-  static List<String> addTo(LlvmFile file, List<LlvmFile> all, Places places) {
-    boolean hasThreadLocals =
-        all.stream()
-            .anyMatch(it -> it.text.matches("(?s).*\n@\\S+ = (?!external)[\\w ]*thread_local.*"));
+  /** Only such a job pays for each draw of an engine. */
+  private final boolean hasThreadLocals;
+
+  CallChecks(List<LlvmFile> files) {
+    hasThreadLocals =
+        files.stream()
+            .flatMap(it -> it.definitions.values().stream())
+            .anyMatch(it -> THREAD_LOCAL.matcher(it).lookingAt());
+  }
+
+  /** Gives the file's lines. */
+  List<String> addTo(LlvmFile file) {
     List<String> lines = new ArrayList<>();
     for (String line : file.text.lines().toList()) {
       Matcher call = CALL.matcher(line);
       String callee = call.matches() ? call.group(1) : "";
-      Place place = MAY_FAIL.matcher(callee).matches() ? file.placeOf(line) : new Place("", 0, 0);
+      Place place = MAY_FAIL.matcher(callee).matches() ? file.placeOf(line) : new Place("", 0);
       if (!place.isInLibrary()) {
         lines.add("store i32 " + places.numberOf(place) + ", ptr @quarry_place_");
       }
@@ -54,10 +54,6 @@ final class CallChecks {
         lines.add("call void @quarry_draws_from_(ptr " + call.group(2) + ")");
       }
       lines.add(line);
-      if (READS_LONG.matcher(callee).matches()) {
-        int most = callee.endsWith("l") ? Integer.MAX_VALUE : -1;
-        lines.add("call void @quarry_has_read_(ptr %s, i32 %d)".formatted(call.group(3), most));
-      }
       if (!place.isInLibrary()) {
         lines.add("store i32 0, ptr @quarry_place_");
       }
@@ -67,7 +63,6 @@ final class CallChecks {
         @quarry_place_ = external global i32
         declare void @quarry_seeds_engine_()
         declare void @quarry_draws_from_(ptr)
-        declare void @quarry_has_read_(ptr, i32)
         """);
     return lines;
   }

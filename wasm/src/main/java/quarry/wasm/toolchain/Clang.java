@@ -7,23 +7,21 @@ import static quarry.wasm.toolchain.Workshop.words;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import quarry.runtime.sandbox.classes.Refusal;
-import quarry.wasm.toolchain.Workshop.Printed;
 
 /** Builds C and C++: from the sources to LLVM text, and with checks added to that, to a module. */
 final class Clang {
   /** The stack lies first, so that filling it traps and overwrites no data. */
   private static final String FLAGS =
-      "--target=wasm32-wasi -Wno-deprecated -O2 -mbulk-memory"
-          + " -msign-ext -mnontrapping-fptoint -DQUARRY_WITH_CHECKS_ -iquote . -idirafter ."
+      "-nodefaultlibs -Wno-deprecated -O2 -DQUARRY_WITH_CHECKS_ -iquote . -idirafter ."
           + " -Werror=sizeof-array-argument -Werror=incompatible-pointer-types"
-          + " -Werror=shift-count-overflow -Wno-unused-command-line-argument"
+          + " -Wno-unused-command-line-argument"
           + " -Wno-error=incompatible-pointer-types-discards-qualifiers"
           + " -Wl,--strip-debug,--compress-relocations,--stack-first";
 
@@ -46,14 +44,15 @@ final class Clang {
       " -g -fstandalone-debug -fno-lto -fsyntax-only -Xclang -emit-llvm -Xclang -o -Xclang -";
 
   /** The checks rest on the files' order, which a whole-program build gives up. */
-  private static final String LINK =
-      "-fno-lto -lc-printscan-long-double -Wl,--wrap="
-          + String.join(",--wrap=", CallChecks.OF_LONGS);
+  private static final String LINK = "-fno-lto -lc -lclang_rt.builtins";
+
+  /** Older ones mix a table of 32 bits with this memory, and cannot read the C++ library. */
+  private static final int OLDEST = 19;
 
   private static final String ADVICE =
       """
-      A job in C or C++ needs clang with its WebAssembly libraries. On Debian or Ubuntu:
-        sudo apt install clang lld wasi-libc libclang-rt-dev-wasm32 libc++-dev-wasm32
+      A job in C or C++ needs clang with its WebAssembly linker, of version 19 or later. On Debian or Ubuntu:
+        sudo apt install clang-19 lld-19
       Elsewhere, unpack the WASI SDK and set QUARRY_CLANG to its bin/clang.\
       """;
 
@@ -73,40 +72,40 @@ final class Clang {
 
   static byte[] build(Workshop shop, List<String> sources) throws Refusal, IOException {
     shop.unpack("/sdk/c/quarry.h", "quarry.h", "");
-    shop.unpack("bits-stdint.h", "bits/stdint.h", "");
-    shop.unpack("inttypes.h", "inttypes.h", "");
-    shop.unpack("quarry-longs.h", "quarry-longs.h", "");
-    List<String> clang = new ArrayList<>(words(FLAGS));
-    clang.addAll(0, List.of(setting("QUARRY_CLANG", find()), "-I", shop.scratch.toString()));
+    shop.unpack("quarry-failures.h", "quarry-failures.h", "");
     List<String> flags = words(setting("QUARRY_CFLAGS", ""));
+    boolean hasCpp = !sources.stream().allMatch(it -> it.endsWith(".c"));
+    List<String> clang = new ArrayList<>(List.of(find(shop), "-I", shop.scratch.toString()));
+    Path libraries = shop.scratch.resolve("libraries");
+    clang.add("--config=" + Libraries.unpack(libraries, hasCpp || !flags.isEmpty()));
+    clang.add("-ffile-prefix-map=" + shop.scratch + "=" + Places.QUARRYS_FOLDER);
+    clang.addAll(words(FLAGS));
     List<String> given = plus(sources.stream().map(it -> "./" + it).toList(), flags);
     List<String> listing = plus(plus(clang, given), words(OF_A_PROGRAM + " -MM -MG"));
-    boolean isProgram = !SDK.matcher(shop.run(listing, Map.of(), ADVICE).output()).find();
+    boolean isProgram = !SDK.matcher(shop.run(listing, Map.of(), ADVICE)).find();
     for (String header : isProgram ? POSIX_HEADERS : List.<String>of()) {
       shop.unpack("posix/" + header, header, "");
     }
     clang.addAll(words(isProgram ? OF_A_PROGRAM : OF_A_JOB));
 
     List<String> survey = plus(clang, given);
-    String unoptimised = LongChecks.FLAGS + AS_TEXT + " -Xclang -disable-llvm-passes";
-    Printed surveyed = shop.run(plus(survey, words(unoptimised)), Map.of(), ADVICE);
-    NarrowNumbers.refuseWarnedOf(surveyed.errors());
-    List<LlvmFile> files = LlvmFile.split(surveyed.output());
+    String unoptimised = AS_TEXT + " -Xclang -disable-llvm-passes";
+    String surveyed = shop.run(plus(survey, words(unoptimised)), Map.of(), ADVICE);
+    List<LlvmFile> files = LlvmFile.split(surveyed);
     if (isProgram && files.stream().noneMatch(it -> MAIN.matcher(it.text).find())) {
       throw new Refusal("it has no main, and does not include quarry.h");
     }
-    Places places = new Places();
+    CallChecks calls = new CallChecks(files);
     for (LlvmFile file : files) {
-      String text = LongChecks.addTo(CallChecks.addTo(file, files, places), file, places);
+      String text = VariadicCalls.widen(isProgram ? file.text.lines().toList() : calls.addTo(file));
       clang.add(Files.writeString(shop.scratch.resolve(file.name + ".ll"), text).toString());
     }
 
     List<String> flow = plus(clang, words("-fno-unroll-loops" + AS_TEXT));
-    String optimised = shop.run(flow, Map.of(), ADVICE).output();
-    NarrowNumbers.refuseCalledIn(optimised);
+    String optimised = shop.run(flow, Map.of(), ADVICE);
+    LongDoubles.refuseCalledIn(optimised);
     // The user's flags, such as -std, must fit the language of the checks.
-    boolean hasCpp = !sources.stream().allMatch(it -> it.endsWith(".c"));
-    String checks = (isProgram ? "" : PointerChecks.source(files, optimised)) + places.source();
+    String checks = isProgram ? "" : PointerChecks.source(files, optimised) + calls.places.source();
     String support = isProgram ? "program.c" : "checks.c";
     clang.add(shop.unpack(support, hasCpp ? "checks.cpp" : "checks.c", checks));
     clang.addAll(plus(flags, words(hasCpp ? "-lc++ -lc++abi " + LINK : LINK)));
@@ -124,18 +123,25 @@ final class Clang {
     return LinkerMap.addGlobals(shop.module, shop.map, files);
   }
 
+  private static String find(Workshop shop) throws Refusal, IOException {
+    String clang = setting("QUARRY_CLANG", newest());
+    String version = shop.run(List.of(clang, "-dumpversion"), Map.of(), ADVICE).strip();
+    if (IntStream.range(1, OLDEST).anyMatch(it -> version.startsWith(it + "."))) {
+      throw new Refusal(clang + " has version " + version + ". " + ADVICE);
+    }
+    return clang;
+  }
+
   /** Debian's packages of one version install only a name such as {@code clang-19}. */
-  private static String find() {
+  private static String newest() {
     List<String> folders = List.of(setting("PATH", "").split(File.pathSeparator, -1));
-    Stream<String> numbered =
-        IntStream.iterate(40, n -> n >= 13, n -> n - 1).mapToObj(n -> "-" + n);
-    return Stream.concat(Stream.of(""), numbered)
+    return IntStream.iterate(40, n -> n >= OLDEST, n -> n - 1)
         .filter(version ->
             folders.stream()
                 .anyMatch(folder ->
-                    new File(folder, "clang" + version).canExecute()
-                        && new File(folder, "wasm-ld" + version).canExecute()))
-        .map(version -> "clang" + version)
+                    new File(folder, "clang-" + version).canExecute()
+                        && new File(folder, "wasm-ld-" + version).canExecute()))
+        .mapToObj(version -> "clang-" + version)
         .findFirst()
         .orElse("clang");
   }

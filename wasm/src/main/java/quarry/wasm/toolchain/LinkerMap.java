@@ -22,7 +22,7 @@ final class LinkerMap {
   /** Of the standard libraries and of the SDK: their files, and their sections in other files. */
   private static final Pattern LIBRARY =
       Pattern.compile(
-          "\\blib(c|c\\+\\+|c\\+\\+abi|c-printscan[\\w-]*|clang_rt[\\w.-]*)\\.a\\(|\\bcrt1"
+          "\\blib(c|c\\+\\+|c\\+\\+abi|clang_rt[\\w.-]*)\\.a\\(|\\bcrt1"
               + "|:\\(\\.\\w+\\.(quarry_|__tls_guard|_Z(GV)?Z?N?K?St|_ZL\\d+quarry_)"
               + "|  <?(std|core|alloc)::");
 

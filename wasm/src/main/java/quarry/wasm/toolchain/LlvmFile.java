@@ -1,15 +1,11 @@
 package quarry.wasm.toolchain;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import quarry.wasm.toolchain.Places.Place;
 
 /** One source file as LLVM text, with its globals and its debug information. */
@@ -80,15 +76,7 @@ final class LlvmFile {
     Matcher found = LOCATION.matcher(instruction);
     String at = found.find() ? found.group(1) : "";
     String file = pathOf(get(get(at, "scope"), "file"));
-    return new Place(file, (int) number(at, "line"), (int) number(at, "column"));
-  }
-
-  /** The source and the headers of the job's own. */
-  Stream<String> ownPaths() {
-    return definitions.keySet().stream()
-        .filter(it -> definitionOf(it).startsWith("!DIFile("))
-        .map(this::pathOf)
-        .filter(it -> !new Place(it, 0, 0).isInLibrary());
+    return new Place(file, (int) number(at, "line"));
   }
 
   private String pathOf(String file) {
@@ -99,10 +87,5 @@ final class LlvmFile {
   /** LLVM escapes a byte with two hexadecimal digits. In C the literal must end after them. */
   static String literalOf(String escaped) {
     return '"' + ESCAPE.matcher(escaped).replaceAll("\\\\x$1\"\"") + '"';
-  }
-
-  static String unescape(String escaped) {
-    String plain = escaped.replace("%", "%25").replace("+", "%2B").replace("\\\\", "%5C");
-    return URLDecoder.decode(plain.replace('\\', '%'), UTF_8);
   }
 }

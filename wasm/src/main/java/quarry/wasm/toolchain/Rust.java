@@ -108,13 +108,12 @@ final class Rust {
             "CARGO_PROFILE_RELEASE_LTO", lto,
             "CARGO_ENCODED_RUSTFLAGS", String.join("\u001f", rustFlags));
     String advice = command.contains(TARGET) ? ADVICE : PROGRAM_ADVICE;
-    return Path.of(ARTIFACT.matcher(shop.run(whole, settings, advice).output()).replaceFirst("$1"));
+    return Path.of(ARTIFACT.matcher(shop.run(whole, settings, advice)).replaceFirst("$1"));
   }
 
   /** Rust 1.78 gave it a new name. */
   private static String wasiTarget(Workshop shop) throws Refusal, IOException {
-    String all =
-        shop.run(List.of(rustc(), "--print=target-list"), Map.of(), PROGRAM_ADVICE).output();
+    String all = shop.run(List.of(rustc(), "--print=target-list"), Map.of(), PROGRAM_ADVICE);
     return all.contains("wasm32-wasip1") ? "--target=wasm32-wasip1" : "--target=wasm32-wasi";
   }
 

@@ -19,9 +19,7 @@ final class Workshop implements AutoCloseable {
   /** What the compilers say if a part of them is not installed. */
   private static final Pattern INCOMPLETE =
       Pattern.compile(
-          "'(std(io|lib)\\.h|bits/.*|vector|iostream|cstd\\w+)' file not found|cannot open .*(crt1|libclang_rt)"
-              + "|unable to find library -lc|wasm-ld.*doesn't exist|unable to execute command"
-              + "|No available targets|E0463");
+          "wasm-ld.*doesn't exist|unable to execute command|No available targets|E0463");
 
   /** Compilers run here, as relative names keep the user's folders out of what others see. */
   final Path folder;
@@ -30,16 +28,13 @@ final class Workshop implements AutoCloseable {
   final Path map = scratch.resolve("linked.map");
   final Path module;
 
-  /** A compiler's standard output and its standard error. */
-  record Printed(String output, String errors) {}
-
   Workshop(Path folder, String name) throws IOException {
     this.folder = folder;
     module = scratch.resolve(name.replaceFirst("\\.\\w+$", "") + ".wasm");
   }
 
-  /** {@code advice} says how to install the program. */
-  Printed run(List<String> command, Map<String, String> settings, String advice)
+  /** Gives its standard output. {@code advice} says how to install the program. */
+  String run(List<String> command, Map<String, String> settings, String advice)
       throws Refusal, IOException {
     Path output = scratch.resolve("output");
     ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
@@ -55,7 +50,7 @@ final class Workshop implements AutoCloseable {
       throw new Refusal(
           "it does not compile:\n" + said + (INCOMPLETE.matcher(said).find() ? "\n" + advice : ""));
     }
-    return new Printed(textOf(output), said);
+    return textOf(output);
   }
 
   static String textOf(Path file) throws IOException {

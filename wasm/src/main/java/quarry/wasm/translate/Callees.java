@@ -100,7 +100,7 @@ final class Callees {
    */
   private Optional<Signature> shorter(Signature signature) {
     List<Type> params = signature.params();
-    return module.address == Type.I32 || params.isEmpty()
+    return !module.isOfRuntime || params.isEmpty()
         ? Optional.empty()
         : Optional.of(new Signature(params.subList(0, params.size() - 1), signature.results()));
   }

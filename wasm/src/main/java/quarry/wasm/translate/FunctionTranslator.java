@@ -138,7 +138,7 @@ final class FunctionTranslator {
   private void tabulated(int opcode) {
     if (opcode >= MemoryAccess.FIRST_OPCODE && opcode <= MemoryAccess.LAST_OPCODE) {
       BadModule.unless(module.hasMemory, "there is no memory");
-      MemoryAccess.translate(opcode, in, module.address, stack, ops);
+      MemoryAccess.translate(opcode, in, module, stack, ops);
     } else if (opcode >= Arithmetic.FIRST_OPCODE && opcode <= Arithmetic.LAST_OPCODE) {
       Arithmetic.of(opcode).translate(stack, ops);
     } else {
@@ -197,9 +197,25 @@ final class FunctionTranslator {
 
   private void narrowAddress() {
     if (module.address == Type.I64) {
+      checkUpperHalves(List.of(Type.I64), "badPointer");
       stack.pop(Type.I64);
       ops.add(1, CodeBuilder::l2i);
       stack.push(Type.I32);
+    }
+  }
+
+  /** Of the addresses and sizes among the top values, which stay on the stack. */
+  private void checkUpperHalves(List<Type> types, String trap) {
+    if (module.isOfRuntime || !types.contains(Type.I64)) {
+      return;
+    }
+    List<Op.Variable> values = types.reversed().stream().map(stack::popToVariable).toList();
+    values.stream()
+        .filter(it -> it.type() == Type.I64)
+        .forEach(it -> ops.trapUnlessIndex(it, 0, trap));
+    for (Op.Variable value : values.reversed()) {
+      ops.load(value);
+      stack.push(value.type());
     }
   }
 
@@ -213,6 +229,9 @@ final class FunctionTranslator {
     }
     Signature signature =
         Signature.of(letters.replace('A', module.address == Type.I64 ? 'J' : 'I'));
+    if (signature.results().isEmpty()) {
+      checkUpperHalves(signature.params(), "outOfBounds");
+    }
     invoke(
         signature,
         Ops.call(Instance.class, method, Callees.onInstance(signature).descriptorString()));

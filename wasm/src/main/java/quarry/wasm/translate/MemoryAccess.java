@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import quarry.wasm.binary.BadModule;
 import quarry.wasm.binary.Cursor;
 import quarry.wasm.binary.Type;
+import quarry.wasm.binary.WasmModule;
 import quarry.wasm.machine.Views;
 import quarry.wasm.translate.Op.Variable;
 
@@ -24,6 +25,10 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
   static final ClassDesc BYTES = CD_byte.arrayType();
 
   private static final int FIRST_STORE = 0x36;
+
+  /** No linker puts data so low, so in a job with 64-bit addresses a null pointer traps. */
+  private static final int NULL_BYTES = 1024;
+
   private static final ClassDesc VIEWS = Ops.describe(Views.class);
 
   /** By opcode, in the JVM's letters. */
@@ -38,16 +43,17 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
                   it.endsWith("u")))
           .toList();
 
-  static void translate(int opcode, Cursor in, Type address, Operands stack, Ops ops) {
+  static void translate(int opcode, Cursor in, WasmModule module, Operands stack, Ops ops) {
     MemoryAccess access = ALL.get(opcode - FIRST_OPCODE);
     BadModule.unless(
         in.u32() <= Integer.numberOfTrailingZeros(access.bytes()), "an alignment is too large");
     // No memory is that large, so any greater offset traps as this one does.
-    int offset = (int) Math.min(in.u32(), Integer.MAX_VALUE);
+    long given = in.offset(module.address);
+    int offset = given >>> 31 == 0 ? (int) given : Integer.MAX_VALUE;
     if (opcode < FIRST_STORE) {
-      access.load(address, offset, stack, ops);
+      access.load(module, offset, stack, ops);
     } else {
-      access.store(address, offset, stack, ops);
+      access.store(module, offset, stack, ops);
     }
   }
 
@@ -55,8 +61,8 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     return stored == TypeKind.BYTE ? 1 : stored == TypeKind.SHORT ? 2 : 4 * stored.slotSize();
   }
 
-  private void load(Type address, int offset, Operands stack, Ops ops) {
-    index(address, offset, stack, ops);
+  private void load(WasmModule module, int offset, Operands stack, Ops ops) {
+    index(module, offset, stack, ops);
     MethodTypeDesc get = MethodTypeDesc.of(stored.upperBound(), BYTES, CD_int);
     ops.add(
         3,
@@ -71,10 +77,10 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     stack.push(type);
   }
 
-  private void store(Type address, int offset, Operands stack, Ops ops) {
+  private void store(WasmModule module, int offset, Operands stack, Ops ops) {
     stack.canonicalise(1);
     Variable value = stack.popToVariable(type);
-    index(address, offset, stack, ops);
+    index(module, offset, stack, ops);
     ops.load(value);
     if (type == Type.I64 && bytes() < 8) {
       ops.add(1, CodeBuilder::l2i);
@@ -92,7 +98,8 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
    * Pushes the view, the array and the index. The view is called from the function itself, since
    * the JIT always inlines those, and would soon stop inlining a helper.
    */
-  private void index(Type address, int offset, Operands stack, Ops ops) {
+  private void index(WasmModule module, int offset, Operands stack, Ops ops) {
+    Type address = module.address;
     Op.Constant fixed = address == Type.I32 ? ops.takeBack(Op.Constant.class) : null;
     if (fixed != null) {
       stack.pop(Type.I32);
@@ -104,6 +111,8 @@ record MemoryAccess(Type type, TypeKind stored, boolean isUnsigned) {
     if (offset != 0 && address == Type.I32) {
       // The JVM refuses a negative index, but the offset could bring one back above 0.
       ops.trapIfNegative(base, "outOfBounds");
+    } else if (address == Type.I64 && !module.isOfRuntime) {
+      ops.trapUnlessIndex(base, offset - NULL_BYTES, "outOfBounds");
     }
     array(ops);
     ops.load(base);

@@ -252,6 +252,19 @@ final class Ops {
     mark(fine);
   }
 
+  /** Traps unless the sum of the long and that number could be an array's index. */
+  void trapUnlessIndex(Variable variable, long plus, String factory) {
+    Target fine = new Target();
+    load(variable);
+    if (plus != 0) {
+      add(4, code -> code.loadConstant(plus).ladd());
+    }
+    add(5, code -> code.loadConstant(31).lushr().lconst_0().lcmp());
+    jump(Opcode.IFEQ, fine);
+    trap(factory);
+    mark(fine);
+  }
+
   void leave() {
     add(Simple.RETURN);
     isLive = false;

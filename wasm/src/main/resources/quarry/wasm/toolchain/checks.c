@@ -4,7 +4,7 @@
 #define _BSD_SOURCE 1
 #include <quarry.h>
 
-#include "quarry-longs.h"
+#include "quarry-failures.h"
 
 // The linker lays out the stack, then constants and data from the first of these, and then the heap.
 extern char __global_base, __heap_base;
@@ -12,6 +12,10 @@ extern char __global_base, __heap_base;
 #ifdef __cplusplus
 extern "C" {
 #endif
+
+// The job sets it before each call that may fail here.
+int quarry_place_;
+extern const char *const quarry_places_[];
 
 // Fails each task that leaves that memory changed.
 QUARRY_IMPORT(freeze) void quarry_freeze_(const void *from, uintptr_t to);
@@ -57,8 +61,7 @@ static void refuse(const char *site, const char *field, const char *fault) {
           ", which no other task can see. Copy the contents instead, or make it NULL", "");
 }
 
-__attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, const char *field) {
-  uintptr_t address = address_at(copy, offset);
+__attribute__((noinline)) static void check_address(Copy copy, uintptr_t address, const char *field) {
   if (address >> 16 >= __builtin_wasm_memory_size(0)) return;
   if (address >= (uintptr_t)__builtin_frame_address(0) && address < (uintptr_t)&__global_base)
     refuse(copy.site, field, " points into this task's stack");
@@ -69,14 +72,21 @@ __attribute__((noinline)) static void check_pointer(Copy copy, size_t offset, co
     refuse(copy.site, field, " points into thread_local data or a library's");
 }
 
+static void check_pointer(Copy copy, size_t offset, const char *field) {
+  check_address(copy, address_at(copy, offset), field);
+}
+
 static void check_handle(Copy copy, size_t offset, const char *field) {
   if (address_at(copy, offset)) refuse(copy.site, field, " is a handle of this task");
 }
 
-// For an object that has an address where its type has no pointer.
+// For an object that has an address where its type has no pointer. Any address fits in 32 bits.
 static void check_all(Copy copy) {
-  for (size_t offset = 0; offset < copy.size; offset += sizeof(void *))
-    check_pointer(copy, offset, "an address that was cast to another type");
+  uint32_t word;
+  for (size_t offset = 0; offset + sizeof word <= copy.size; offset += sizeof word) {
+    memcpy(&word, copy.bytes + offset, sizeof word);
+    check_address(copy, word, "an address that was cast to another type");
+  }
 }
 
 // ---- Random numbers, which without a seed would be the same in every task.
@@ -87,6 +97,9 @@ static void need_seed(unsigned generator, const char *name, const char *seeder) 
             seeder, " in this task first, with a seed from its state", "");
 }
 
+#define WRAP_(type, name, parameters, body) \
+  type __real_##name parameters; \
+  type __wrap_##name parameters { return body; }
 #define SEEDS_(generator, type, name, parameters, args) \
   WRAP_(type, name, parameters, (quarry_seeded_ |= generator, __real_##name args))
 #define DRAWS_(generator, type, name, seeder) \

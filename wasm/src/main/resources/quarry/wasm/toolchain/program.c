@@ -16,7 +16,7 @@ void quarry_abort_(const char *text, size_t size);
 #define QUARRY_PROGRAM_
 #include <quarry.h>
 
-#include "quarry-longs.h"
+#include "quarry-failures.h"
 
 #ifdef __cplusplus
 extern "C" {
@@ -26,9 +26,6 @@ extern "C" {
 #define WEAK __attribute__((weak))
 
 // ---- Random numbers. A program is one task, so a generator needs no seed.
-
-void quarry_seeds_engine_(void) {}
-void quarry_draws_from_(const char *engine) {}
 
 // The lagged sums that rand and random give on Linux, so that a seed means the same here.
 static uint32_t lags[31];
