@@ -1,14 +1,16 @@
 package quarry.cli.coop;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import quarry.cli.Exit;
@@ -64,13 +66,20 @@ record Publisher(GridOptions grid, Output output) {
         chunks.put(file.blob().getChunkHashes(i), file.chunks().get(i));
       }
     }
-    List<String> troubles = new ArrayList<>();
+    SequencedMap<Contact, String> troubles = new LinkedHashMap<>();
     Map<PeerId, Contact> seeds = new LinkedHashMap<>();
     findSeeds(grid.gateways(output), seeds, troubles);
     if (!seeds.isEmpty() && seeds.size() < SEEDS) {
       findSeeds(listedBesides(grid.gateways(output), seeds.keySet()), seeds, troubles);
     }
-    int known = seeds.size() + troubles.size();
+    // A peer that has moved is still remembered at its old address.
+    long silent =
+        troubles.keySet().stream()
+            .filter(it -> !seeds.containsKey(it.key()))
+            .map(it -> requireNonNullElse(it.key(), it.address()))
+            .distinct()
+            .count();
+    int known = seeds.size() + (int) silent;
     seeds.keySet().forEach(it -> body.addSeeds(it.bytes()));
     Publication publication =
         topic.sign(body.setPublishedMs(System.currentTimeMillis()).build(), key);
@@ -81,22 +90,23 @@ record Publisher(GridOptions grid, Output output) {
         upload(peer, publication, chunks);
         takers++;
       } catch (IOException e) {
-        troubles.add(peer.address() + ": " + e.getMessage());
+        troubles.put(peer, peer.address() + ": " + e.getMessage());
       }
     }
     if (takers == 0) {
-      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.getLast());
+      throw new Problem(Exit.NO_ANSWER, "no peer has taken it; " + troubles.lastEntry().getValue());
     }
     return new Published(topic.digest(publication.getBody()), takers, known);
   }
 
-  private void findSeeds(List<Contact> peers, Map<PeerId, Contact> seeds, List<String> troubles) {
+  private void findSeeds(
+      List<Contact> peers, Map<PeerId, Contact> seeds, Map<Contact, String> troubles) {
     for (Contact peer : peers) {
       if (seeds.size() < SEEDS) {
         try (var connection = ClientConnection.open(grid.profile(output), peer, DIAL_TIME)) {
           seeds.put(connection.server().peer(), peer);
         } catch (IOException e) {
-          troubles.add(peer.address() + ": " + e.getMessage());
+          troubles.put(peer, peer.address() + ": " + e.getMessage());
         }
       }
     }
