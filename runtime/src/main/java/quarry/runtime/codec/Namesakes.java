@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.model.Malformed;
 import quarry.runtime.sandbox.support.HashTables;
@@ -16,13 +19,20 @@ import quarry.runtime.sandbox.support.Meter;
 /**
  * Finds which of this job's constants are the same as those in another job's value, so that {@code
  * node == EMPTY} still holds if both jobs declare it. Each has the field, the class and the
- * contents of the copy that it replaces.
+ * contents of the copy that it replaces. A string needs only its text.
  */
 final class Namesakes {
   private final Schema schema;
 
+  /** This job's constant strings, by their text. Empty if no code could tell them from copies. */
+  private final Map<Object, List<Object>> strings;
+
   Namesakes(Schema schema) {
     this.schema = schema;
+    strings =
+        (schema.comparesObjects ? schema.constants.stream() : Stream.empty())
+            .filter(String.class::isInstance)
+            .collect(Collectors.groupingBy(text -> text));
   }
 
   /** Takes and gives objects by their names in the other job. Throws {@link Malformed}. */
@@ -39,7 +49,7 @@ final class Namesakes {
                 + Names.ofClass(type)
                 + ", and the release that gave it did not say which: run that job again");
       }
-      Object own = schema.constants.find(name);
+      Object own = copy instanceof String text ? withText(name, text) : schema.constants.find(name);
       if (own != null && HashTables.getClass(own) == HashTables.getClass(copy)) {
         ByteString contents = contentsOf(own);
         if (contents != null && contents.equals(contentsOf(copy))) {
@@ -51,6 +61,19 @@ final class Namesakes {
       refuseTwins(copies, found);
     }
     return found;
+  }
+
+  /** A string's number depends on all of its job's literals, so it counts only among equal ones. */
+  private @Nullable Object withText(int number, String text) {
+    List<Object> equal = strings.getOrDefault(text, List.of());
+    if (equal.size() <= 1) {
+      return equal.isEmpty() ? null : equal.getFirst();
+    }
+    Object own = schema.constants.find(number);
+    Malformed.unless(
+        text.equals(own),
+        "it holds a static String that may or may not be this job's: compare strings with equals");
+    return own;
   }
 
   /** A constant that is just like an unmatched copy may be that one, under another name. */

@@ -33,6 +33,9 @@ public record Translation(Version from, Version to) {
     }
   }
 
+  private static final String ADVICE =
+      "leave the static fields of the class that holds it as they were";
+
   /** A continuation and the values that it joins. */
   public record Join(Parcel code, Parcel input) {}
 
@@ -42,7 +45,10 @@ public record Translation(Version from, Version to) {
   /** Needs a meter. Throws {@link Malformed}, naming the edit that is in the way. */
   public Parcel apply(ByteString bytes, Style style) {
     RunState run = begin(0).run;
-    return new Encoder(style, run, null).encode(new Translator(bytes, style, run).readWhole());
+    ChangedHashes hashes = new ChangedHashes();
+    Object value = new Translator(bytes, style, run, hashes).readWhole();
+    hashes.refuseStaleIn(to.codec.schema, ADVICE, value);
+    return new Encoder(style, run, null).encode(value);
   }
 
   /**
@@ -51,8 +57,10 @@ public record Translation(Version from, Version to) {
    */
   public Join apply(ByteString codeBytes, ByteString inputBytes, int depth) {
     TaskCodec taskCodec = begin(depth);
-    Object code = new Translator(codeBytes, Style.TASK, taskCodec.run).readWhole();
-    Object input = new Translator(inputBytes, Style.VALUE, taskCodec.run).readWhole();
+    ChangedHashes hashes = new ChangedHashes();
+    Object code = new Translator(codeBytes, Style.TASK, taskCodec.run, hashes).readWhole();
+    Object input = new Translator(inputBytes, Style.VALUE, taskCodec.run, hashes).readWhole();
+    hashes.refuseStaleIn(to.codec.schema, ADVICE, code, input);
     Join join =
         new Join(
             taskCodec.handOut(code, Style.TASK, Holders.Use.ONCE),
@@ -68,11 +76,14 @@ public record Translation(Version from, Version to) {
   /** The same for a search's problem and a node, which has the problem's objects by number. */
   public Search applyToSearch(ByteString problemBytes, ByteString nodeBytes) {
     TaskCodec taskCodec = begin(0);
-    Translator ofProblem = new Translator(problemBytes, Style.TASK, taskCodec.run);
+    ChangedHashes hashes = new ChangedHashes();
+    Translator ofProblem = new Translator(problemBytes, Style.TASK, taskCodec.run, hashes);
     Object problem = Objects.requireNonNull(ofProblem.readWhole());
-    Translator ofNode = new Translator(nodeBytes, Style.TASK, taskCodec.run);
+    Translator ofNode = new Translator(nodeBytes, Style.TASK, taskCodec.run, hashes);
     ofNode.problemsObjects = ofProblem.built;
-    return new Search(problem, ofNode.readWhole());
+    Object node = ofNode.readWhole();
+    hashes.refuseStaleIn(to.codec.schema, ADVICE, problem, node);
+    return new Search(problem, node);
   }
 
   private TaskCodec begin(int depth) {
@@ -111,19 +122,21 @@ public record Translation(Version from, Version to) {
 
   private final class Translator extends Decoder {
     private final RunState run;
+    private final ChangedHashes hashes;
     private final StaticPlaces oldPlaces = new StaticPlaces(from.codec.schema);
     private final StaticPlaces newPlaces = new StaticPlaces(to.codec.schema);
 
     private List<Object> problemsObjects = List.of();
 
-    Translator(ByteString bytes, Style style, RunState run) {
+    Translator(ByteString bytes, Style style, RunState run, ChangedHashes hashes) {
       super(from.codec.schema, style, Parcel.of(bytes), 0, run);
       this.run = run;
+      this.hashes = hashes;
     }
 
     @Override
     Decoder alike(Parcel parcel) {
-      return new Translator(parcel.rope().bytes(), Style.TASK, run);
+      return new Translator(parcel.rope().bytes(), Style.TASK, run, hashes);
     }
 
     @Override
@@ -155,7 +168,7 @@ public record Translation(Version from, Version to) {
         return problemsObjects.get(inProblem);
       }
       ByteString named = from.codec.encode(super.compactConstant(number), Style.VALUE);
-      return new Translator(named, Style.VALUE, new RunState(to.codec.schema)).readWhole();
+      return new Translator(named, Style.VALUE, new RunState(to.codec.schema), hashes).readWhole();
     }
 
     /**
@@ -192,7 +205,7 @@ public record Translation(Version from, Version to) {
               && (rivals.size() == 1 || oldPlaces.agree(rivals, newPlaces, alike));
       for (int i = 0; isInPlace && i < now.size(); i++) {
         if (Identity.same(before.get(i), old)) {
-          return now.get(i);
+          return hashes.replace(old, now.get(i));
         }
       }
       Malformed.unless(
@@ -204,7 +217,7 @@ public record Translation(Version from, Version to) {
           "the task holds a static "
               + Names.ofClass(contents.getClass())
               + " that was edited, or that only its identity tells from another");
-      return alike.isEmpty() ? contents : alike.getFirst();
+      return alike.isEmpty() ? contents : hashes.replace(old, alike.getFirst());
     }
 
     private static List<Object> inField(String field, List<Object> constants, Codec codec) {

@@ -6,10 +6,12 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.math3.linear.RealVector;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.model.Hash;
 import quarry.model.Rope;
 import quarry.model.inputs.InputPacker;
@@ -93,6 +95,56 @@ class EarlierResultTest {
     String depot = "static final Node DEPOT = NODES.get(0);";
     assertThat(failure(give(nodes, "NODES.get(1)"), nodes + depot, "Node", "NODES.indexOf(it)"))
         .contains("may or may not");
+  }
+
+  /** Its keys remember their hash codes. The reader has a static object before the others. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableKeyedByConstantsFindsItsKeysOrIsRefused(boolean areHashedEarly) throws Exception {
+    String keys =
+        """
+        static class Kind {}
+        static final Kind WOLF = new Kind();
+        static final Set<Kind> HASHED = %s ? new HashSet<>(List.of(WOLF)) : null;
+        static class Key {
+          final Kind kind; final int hash;
+          Key(Kind kind) { this.kind = kind; hash = Objects.hash(kind); }
+          public int hashCode() { return hash; }
+          public boolean equals(Object other) { return other instanceof Key key && key.kind == kind; }
+        }
+        """
+            .formatted(areHashedEarly);
+    String more =
+        "static class Area {} static final Area AREA = new Area(); static final Object LOCK = new Object();";
+    Outcome table = give(keys, "new HashSet<>(List.of(new Key(WOLF)))");
+    Outcome found = read(table, more + keys, "Set<Key>", "it.contains(new Key(WOLF))");
+
+    if (areHashedEarly) {
+      assertThat(found.getFailure().getMessage()).contains("whose hash code has changed");
+    } else {
+      assertThat(TestJobs.answerOf(found)).isEqualTo(true);
+    }
+  }
+
+  @Test
+  void aConstantStringIsItselfThoughTheReaderHasOtherLiterals() throws Exception {
+    String sites =
+        "record Site(String state) { static final String ALIVE = \"alive\"; boolean lives() { return state == ALIVE; } }";
+    Outcome site = give(sites, "new Site(Site.ALIVE)");
+    assertThat(answer(site, sites, "Site", "\"a\".concat(\"b\") + it.lives()")).isEqualTo("abtrue");
+  }
+
+  @ExpectedToFail(
+      withExceptions = AssertionError.class,
+      value = "only classes that the reader makes or names are loaded")
+  @Test
+  void aLibrarysClassNeedOnlyImplementATypeThatTheReaderNames() throws Exception {
+    Files.copy(
+        Path.of(RealVector.class.getProtectionDomain().getCodeSource().getLocation().toURI()),
+        folder.resolve("math.jar"));
+    String linear = RealVector.class.getPackageName();
+    Outcome vector = give("", "new " + linear + ".OpenMapRealVector(new double[] {3, 4})");
+    assertThat(answer(vector, "", linear + ".RealVector", "it.getEntry(1)")).isEqualTo(4.0);
   }
 
   @Test
@@ -244,9 +296,10 @@ class EarlierResultTest {
     String text =
         "import java.util.*; import quarry.api.*; public record Job() implements Task<Object> { %s public Step<Object> run() { %s } }"
             .formatted(members, body);
+    Path file = Files.writeString(folder.resolve("Job.java"), text);
     JobPackage job =
         JobPackage.prepare(
-            Files.writeString(folder.resolve("Job.java"), text),
+            Files.exists(folder.resolve("math.jar")) ? folder : file,
             List.of(),
             inputs,
             JobFlags.NONE,

@@ -64,6 +64,35 @@ class MendedRunTest {
   }
 
   @Test
+  void aFixThatChangesAConstantsHashCodeCannotLeaveAKeyStale() throws Exception {
+    String job =
+        """
+        import java.util.*;
+        import quarry.api.*;
+        public record Job(int n) implements Task<Boolean> {
+          static class Kind {}
+          /* more */
+          static final Kind WOLF = new Kind();
+          static final Set<Kind> HASHED = null;
+          static class Key { final Kind kind = WOLF; final int hash = Objects.hash(kind); }
+          public Step<Boolean> run() {
+            return Step.forward(() -> Step.done(new Key())).then(key -> Step.done(key.hash / 0 == new Key().hash));
+          }
+        }
+        """;
+    String[] fix = {
+      " / 0",
+      "",
+      "/* more */",
+      "static class Area {} static final Area AREA = new Area(); static final Object LOCK = new Object();"
+    };
+
+    assertThat(mend(job, fix)).isEqualTo(true);
+    assertThatThrownBy(() -> mend(job.replace("= null", "= new HashSet<>(List.of(WOLF))"), fix))
+        .hasMessageContaining("whose hash code has changed");
+  }
+
+  @Test
   void theMendedJoinMayCaptureLessAndSpawnMore() throws Exception {
     assertThat(
             mend(

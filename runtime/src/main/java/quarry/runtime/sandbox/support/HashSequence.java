@@ -21,6 +21,16 @@ public final class HashSequence {
     given = 0;
   }
 
+  /** So a static object's code owes nothing to other classes, and is the same in another job. */
+  void beginFor(String name) {
+    beginAt(name.hashCode() * 0x85EBCA6B);
+  }
+
+  /** What {@link #beginAt(int)} takes to go on from here. */
+  int place() {
+    return first + given;
+  }
+
   /**
    * Follows {@link Meter#begin}. The place in the cycle of all codes follows from the task alone.
    */

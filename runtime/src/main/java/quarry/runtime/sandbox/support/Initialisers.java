@@ -29,7 +29,8 @@ public final class Initialisers {
   }
 
   /** A class's own. It counts as a task, so the state of whatever started it is set aside. */
-  private record OfClass(String className, @Nullable PerTaskState setAside) implements Frame {}
+  private record OfClass(String className, @Nullable PerTaskState setAside, int hashesSetAside)
+      implements Frame {}
 
   /** That of a class's {@code PerTask} fields, which runs within another initialiser. */
   private record OfHolder(String className) implements Frame {}
@@ -81,7 +82,8 @@ public final class Initialisers {
     if (meter.initialisers == null) {
       throw Guards.forbidden(className + " could not be initialised");
     }
-    meter.initialisers.running.push(new OfClass(className, meter.perTask));
+    meter.initialisers.running.push(new OfClass(className, meter.perTask, meter.hashes.place()));
+    meter.hashes.beginFor(className);
     meter.forgetPerTask();
   }
 
@@ -108,10 +110,12 @@ public final class Initialisers {
       all.earlyBytes.clear();
     }
     Meter.current().perTask = frame.setAside;
+    Meter.current().hashes.beginAt(frame.hashesSetAside);
   }
 
   private void freeze(Field field) {
     Frozen.Home home = frozen.homeOf(field);
+    Meter.current().hashes.beginFor(home.field());
     Class<?> obstacle = freezer.freeze(JobFields.read(field, null), home);
     if (obstacle == null) {
       return;
