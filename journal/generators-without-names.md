@@ -19,7 +19,7 @@ A store **assigns** a number if the new value does not depend on the old. It **s
 
 - an exclusive or of two old values, a rotation, or a method that does so to its argument
 - a product with more than 4, or with itself
-- a sum with a constant of 2^30 or more
+- a sum with a constant of 2^30 or more, or with another element of a ring whose index the code keeps, as in a lagged Fibonacci generator
 
 A count that is scrambled on its way out counts too, and so does the index of a buffer that scrambling fills. The numbers may be in fields, arrays or atomics.
 **A task fails if it scrambles what a marked initialiser left, before it has assigned it.** The JDK's generators keep their own rule, since `setSeed` there is a fact.
@@ -40,7 +40,7 @@ All 54 generators of Commons RNG that need only a seed, and four of Commons Math
 
 The first examples of 20 libraries end as before, also with a marked field added. The analysis took up to 32 ms for them without marks, where it only words a refusal, and up to 234 ms with.
 
-**It still judges by resemblance,** though of arithmetic and not of names. It misses a generator that only adds, such as a lagged Fibonacci one, since a table of sums looks the same. It misses one that reads its numbers from a digest or a fixed table.
+**It still judges by resemblance,** though of arithmetic and not of names. It misses a generator that reads its numbers from a digest or a fixed table, since that only counts.
 If such a class has a method `nextInt`, 0.6.0 caught it. A generator that a marked map makes on first use looks like a memo's entry, and was never caught.
 It refuses a marked `power *= 31` that the task has not first assigned, which is a generator in all but purpose.
 

@@ -49,6 +49,8 @@ class GeneratorsTest {
           @PerTask static Lcg r | if (r == null) r = new Lcg(); return r.roll()
           @PerTask static RandomGenerator r = new ISAACRandom(42) | return r.nextLong()
           @PerTask static long a = 1, b = 2 | long t = a + b; a = b ^ b >>> 9; b = t; return t
+          @PerTask static long[] s = {5, 8, 3}; @PerTask static int at | at = (at + 1) % 3; return s[at] += s[(at + 1) % 3]
+          @PerTask static int[] s = {5, 8, 3}; @PerTask static int a, b = 1 | int p = a, q = b; if (++p == 3) p = 0; if (++q == 3) q = 0; int v = s[p] - s[q]; if (v < 0) v += 999; s[p] = v; a = p; b = q; return v
           @PerTask static Weyl r = new Weyl() | return r.get()
           @PerTask static Map<String, Random> r = new HashMap<>() {{ put("a", new Random(1)); }} | return r.get("a").nextLong()
           @PerTask static List<Lcg> r = Collections.unmodifiableList(new ArrayList<>() {{ add(new Lcg()); }}) | return r.get(0).roll()
@@ -113,6 +115,7 @@ class GeneratorsTest {
           @PerTask static int room = 16, at : room = room * 3 / 2; at = (at + 1) % room; return at + i
           @PerTask static long[] powers = {1, 0, 0} : for (int k = 1; k < 3; k++) powers[k] = powers[k - 1] * 31; return powers[2] + i
           @PerTask static long[] ways = {1, 0, 0} : for (int k = 1; k < 3; k++) ways[k] = (ways[k] + ways[k - 1]) % 1_000_000_007; return ways[2] + i
+          @PerTask static long[] fib = {0, 1, 0, 0}; @PerTask static int n = 2 : for (; n < 4; n++) fib[n] = fib[n - 1] + fib[n - 2]; return fib[3] + i
           @PerTask static long[] seen = new long[1] : return seen[0] |= 1L << i
           @PerTask static long last = 1, n : while (n < 5) last *= ++n; return last + i
           @PerTask static int[] memo = new int[9] : Lcg own = new Lcg(); own.startFrom(i); return own.roll() + memo[i]
@@ -121,12 +124,11 @@ class GeneratorsTest {
     assertThat(run(field, use).underRun()).isEqualTo(new Ending.Value(8));
   }
 
-  @ExpectedToFail("only additions, which a table of sums makes too")
+  @ExpectedToFail("it only counts")
   @Test
-  void aLaggedFibonacciGeneratorFailsToo() throws IOException {
-    String field = "@PerTask static long[] s = {5, 8, 3}; @PerTask static int at";
-    assertThat(run(field, "at = (at + 1) % 3; return s[at] += s[(at + 1) % 3]").complaint())
-        .isPresent();
+  void oneThatReadsAFixedTableFailsToo() throws IOException {
+    String field = "static final long[] TABLE = {5, 8, 3}; @PerTask static int at";
+    assertThat(run(field, "return TABLE[at++]").complaint()).isPresent();
   }
 
   @ExpectedToFail("it looks like an entry of a memo")

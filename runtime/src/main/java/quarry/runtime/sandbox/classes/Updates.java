@@ -200,7 +200,9 @@ final class Updates {
     boolean usesOwn = others.size() < operands.size();
     return switch (values.instruction(at).opcode()) {
       case IADD, LADD, ISUB, LSUB ->
-          usesOwn && others.stream().anyMatch(it -> constantIn(it) >= LEAST_MIXER);
+          usesOwn
+              && others.stream()
+                  .anyMatch(it -> constantIn(it) >= LEAST_MIXER || isLagged(it, store));
       case IMUL, LMUL, FMUL, DMUL -> usesOwn && others.stream().allMatch(this::isLargeFactor);
       default ->
           values.instruction(at) instanceof InvokeInstruction call
@@ -210,6 +212,16 @@ final class Updates {
                       && call.owner().asSymbol().equals(BIG)
                       && call.name().stringValue().matches("multiply|modPow"));
     };
+  }
+
+  /** Whether it is another element of a ring whose index the method keeps, and no loop gives. */
+  private boolean isLagged(Set<Integer> origins, Store store) {
+    if (!(values.instruction(store.at) instanceof ArrayStoreInstruction)) {
+      return false;
+    }
+    Set<Integer> index = values.operandsOf(store.at).get(1);
+    return placesIn(sliceOf(origins)).contains(store.place)
+        && !Collections.disjoint(sources.keySet(), placesIn(sliceOf(index)));
   }
 
   private boolean isLargeFactor(Set<Integer> origins) {
@@ -277,7 +289,7 @@ final class Updates {
       return isNumber(method.typeOf(origin));
     }
     return switch (values.instruction(origin)) {
-      case IncrementInstruction _ -> true;
+      case IncrementInstruction _ -> sliceOf(values.operandsOf(origin).getFirst()).contains(origin);
       case ArrayLoadInstruction _ ->
           !updated.contains(placeOf(origin))
               && !(sourceOf(values.operandsOf(origin).getFirst()) instanceof JobClass.Field table
