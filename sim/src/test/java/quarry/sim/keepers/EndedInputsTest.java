@@ -19,6 +19,7 @@ import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Failure;
 import quarry.wire.Message;
 import quarry.wire.Outcome;
+import quarry.core.client.Answer;
 import quarry.wire.Payload;
 
 /** What becomes of a job's inputs when it ends. */
@@ -87,6 +88,23 @@ class EndedInputsTest {
     assertThat(bench.stations).noneMatch(EndedInputsTest::pinsInputs);
     assertThat(bench.end(job.id()).endsAs(failed)).isTrue();
     bench.save(large);
+  }
+
+  @Test
+  void aHolderThatWasAwayDropsThemWhenItIsBack() {
+    Bench bench = new Bench(1, 8).start();
+    Chain job = save(bench, bytes(MB));
+    fail(bench, job);
+    Chain failed = bench.end(job.id());
+    Station away = bench.stations.getFirst();
+    away.machine.powerOff();
+    Bench.got(bench.<Answer<JobStatus>>await(done -> bench.client().dropFiles(failed, done), 10_000));
+    bench.world.runFor(60_000);
+    assertThat(bench.stations).filteredOn(EndedInputsTest::pinsInputs).containsExactly(away);
+
+    away.machine.restart();
+    bench.world.runFor(20_000);
+    assertThat(bench.stations).noneMatch(EndedInputsTest::pinsInputs);
   }
 
   @Test

@@ -86,6 +86,7 @@ public final class AntiEntropy {
         .setRank(entry.rank)
         .setKibibytes(entry.recordBytes >> 10)
         .setEndedMs(entry.hasEnded() ? entry.sinceMs : 0)
+        .setKeepsFiles(entry.hasEnded() && entry.keepsBlobs)
         .setWantsOutcome(seatManager.strandedOutcomes.wants(entry))
         .build();
   }
@@ -251,7 +252,20 @@ public final class AntiEntropy {
     if (theirs.getWantsOutcome()) {
       seatManager.strandedOutcomes.send(from, entry);
     }
+    if (theirs.getKeepsFiles() && entry.hasEnded() && !entry.keepsBlobs) {
+      passOnDrop(from, entry);
+    }
     return ours.getHolding() == Holding.SAVING ? null : ours;
+  }
+
+  /** The peer was away when the owner said that the job's files may go. */
+  private void passOnDrop(PeerId to, Entry entry) {
+    JobRecord record = recordStore.record(entry);
+    if (record.hasFilesDropped()) {
+      KeepersMessage.Builder message = KeepersMessage.newBuilder();
+      message.getDropFilesBuilder().setJobId(entry.id.bytes()).setWord(record.getFilesDropped());
+      keeperContext.send(to, message);
+    }
   }
 
   /**

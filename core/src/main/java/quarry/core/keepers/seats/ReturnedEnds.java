@@ -76,7 +76,7 @@ public final class ReturnedEnds {
     }
   }
 
-  /** Repair compares only ranks, so it would not spread the owner's word. */
+  /** Repair would spread the owner's word only when the holders next compare their copies. */
   private void tellHolders(Chain chain) {
     Set<PeerId> holders = new LinkedHashSet<>(chain.committee().peers());
     holders.addAll(KeeperContext.peers(keeperContext.closest(chain.id().a(), KeeperContext.REACH)));
