@@ -42,6 +42,9 @@ public interface PayloadDisk {
   /** What all payloads together may take, beside what saved jobs need. */
   long roomBytes();
 
+  /** What they could take of the drive, whatever the owner allows, beside the tables' reserve. */
+  long driveBytes();
+
   /** Gives a part that has been written, or null. */
   void read(Part part, Consumer<@Nullable ByteString> done);
 

@@ -167,12 +167,16 @@ final class Cache implements PayloadDisk.Listener {
   boolean hasRoomFor(Entry entry) {
     long bytes = claimedBytes + entry.payload.getSize();
     if (entry.isFile()) {
-      return bytes <= env.disk().freeBytes();
+      return bytes <= limitBytes();
     }
     return bytes <= disk.roomBytes()
         || (entry.resultHolds > 0
-            && bytes <= env.disk().freeBytes()
+            && bytes <= limitBytes()
             && bytes - claimedFileBytes <= disk.roomBytes());
+  }
+
+  long limitBytes() {
+    return Math.min(env.disk().freeBytes(), disk.driveBytes());
   }
 
   long resultFileBytes() {

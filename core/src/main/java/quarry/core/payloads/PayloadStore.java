@@ -94,6 +94,11 @@ public final class PayloadStore implements Payloads {
     cache.evictSpareFiles();
   }
 
+  /** What files and results may take together, of the owner's limit and of the drive. */
+  public long limitBytes() {
+    return cache.limitBytes();
+  }
+
   /** Of the files that are held as results too. */
   public long resultFileBytes() {
     return cache.resultFileBytes();

@@ -179,6 +179,11 @@ public final class FilePayloadDisk implements PayloadDisk, AutoCloseable {
   }
 
   @Override
+  public long driveBytes() {
+    return Math.max(0, files.driveBytes() - SqliteDisk.RESERVED_DRIVE_BYTES);
+  }
+
+  @Override
   public long roomBytes() {
     return files.limitBytes() - Math.min(WORKERS_BYTES, files.limitBytes() / 4);
   }

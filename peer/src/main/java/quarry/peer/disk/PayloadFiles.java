@@ -87,6 +87,7 @@ public final class PayloadFiles {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong passedChecks = new AtomicLong();
   private volatile long limitBytes = Long.MAX_VALUE;
+  private volatile long driveBytes = Long.MAX_VALUE;
   private volatile Consumer<Payload> onMade = _ -> {};
   private volatile Consumer<Payload> onLost = _ -> {};
   private volatile LongConsumer onShort = _ -> {};
@@ -393,15 +394,18 @@ public final class PayloadFiles {
     return limitBytes;
   }
 
+  /** What the files have of the drive, and what is free there, as of the last quota. */
+  long driveBytes() {
+    return driveBytes;
+  }
+
   void setQuotaBytes(long quotaBytes) {
-    long driveBytes;
     try {
-      driveBytes = usedBytes.get() + drive.getUsableSpace() - RESERVED_DRIVE_BYTES;
+      driveBytes = usedBytes.get() + drive.getUsableSpace();
     } catch (IOException e) {
-      // "No room" would have the cache evicted.
-      driveBytes = limitBytes;
+      // The last figure stands, since "no room" would have the cache evicted.
     }
-    limitBytes = Math.max(0, Math.min(quotaBytes, driveBytes));
+    limitBytes = Math.max(0, Math.min(quotaBytes, driveBytes - RESERVED_DRIVE_BYTES));
   }
 
   /** How much would have to go, for a new payload of this size. */

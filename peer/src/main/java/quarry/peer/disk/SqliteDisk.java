@@ -48,7 +48,7 @@ public final class SqliteDisk implements Disk, AutoCloseable {
   private static final int CHANGE_OVERHEAD_BYTES = 64;
 
   /** What is kept back on the drive for the votes and results of saved jobs. */
-  private static final long RESERVED_DRIVE_BYTES = 64 << 20;
+  static final long RESERVED_DRIVE_BYTES = 64 << 20;
 
   private static final int OPENINGS = 3;
   private static final Duration BETWEEN_OPENINGS = Duration.ofMillis(500);

@@ -72,6 +72,7 @@ public final class SimPayloads implements PayloadDisk {
   private final Map<Payload, File> drafts = new HashMap<>();
   private @Nullable Listener listener;
   private long roomBytes = ROOM_BYTES;
+  private long driveBytes = Long.MAX_VALUE;
   private boolean full;
   private boolean hung;
   private long extraSyncUs;
@@ -168,6 +169,15 @@ public final class SimPayloads implements PayloadDisk {
     return files.entrySet().stream()
         .map(file -> new Found(file.getKey(), file.getValue().writtenMs))
         .toList();
+  }
+
+  @Override
+  public long driveBytes() {
+    return driveBytes;
+  }
+
+  public void setDriveBytes(long driveBytes) {
+    this.driveBytes = driveBytes;
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.record.Chain;
@@ -19,7 +20,6 @@ import quarry.sim.world.SimPayloads.Content;
 import quarry.wire.Failure;
 import quarry.wire.Message;
 import quarry.wire.Outcome;
-import quarry.core.client.Answer;
 import quarry.wire.Payload;
 
 /** What becomes of a job's inputs when it ends. */
@@ -98,7 +98,8 @@ class EndedInputsTest {
     Chain failed = bench.end(job.id());
     Station away = bench.stations.getFirst();
     away.machine.powerOff();
-    Bench.got(bench.<Answer<JobStatus>>await(done -> bench.client().dropFiles(failed, done), 10_000));
+    Bench.got(
+        bench.<Answer<JobStatus>>await(done -> bench.client().dropFiles(failed, done), 10_000));
     bench.world.runFor(60_000);
     assertThat(bench.stations).filteredOn(EndedInputsTest::pinsInputs).containsExactly(away);
 

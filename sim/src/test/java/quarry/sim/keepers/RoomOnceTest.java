@@ -86,6 +86,18 @@ class RoomOnceTest {
     assertThat(results).allMatch(it -> emptied.holds(it.id()));
   }
 
+  @Test
+  void aJobsCodeStaysWithinTheDriveWhateverTheOwnerAllows() {
+    Station cramped = bench.stations.getFirst();
+    cramped.machine.disk().payloads().setDriveBytes(2 * MB);
+    bench.submit(bench.client(), bench.draft().setCode(bench.blob("code", random(4 * MB))));
+    bench.world.runFor(20_000);
+
+    assertThat(bench.stations.getLast().machine.monitor().value("payloads_disk_bytes"))
+        .isGreaterThanOrEqualTo(4 * MB);
+    assertThat(cramped.machine.monitor().value("payloads_disk_bytes")).isLessThanOrEqualTo(2 * MB);
+  }
+
   private void finish(Chain job, Content value) {
     bench.keepersOf(job).getFirst().machine.disk().payloads().make(value);
     bench.finish(

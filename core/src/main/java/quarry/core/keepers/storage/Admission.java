@@ -246,7 +246,8 @@ public final class Admission {
   private void tested(boolean written) {
     Disk disk = keeperContext.env().disk();
     // The reserve is for the hand-overs, votes and results of saved jobs.
-    long fileRoomBytes = disk.freeBytes() / 100 * (100 - DefaultCaps.RESERVED_DISK_PERCENT);
+    long fileRoomBytes =
+        keeperContext.payloads().limitBytes() / 100 * (100 - DefaultCaps.RESERVED_DISK_PERCENT);
     boolean hasRoom = disk.hasRoom() && keeperContext.payloads().heldFileBytes() <= fileRoomBytes;
     if (!hasRoom) {
       keeperContext.blobs().dropUploads();

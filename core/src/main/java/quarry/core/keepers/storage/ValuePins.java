@@ -79,7 +79,7 @@ public final class ValuePins {
    */
   boolean keepsOut(long blobBytes) {
     long freeBytes =
-        keeperContext.env().disk().freeBytes() - keeperContext.payloads().heldFileBytes();
+        keeperContext.payloads().limitBytes() - keeperContext.payloads().heldFileBytes();
     return blobBytes > Math.max(0, freeBytes - bytes) && blobBytes <= freeBytes;
   }
 
