@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /** The number of a release. */
 public record Version(int major, int minor, int patch) implements Comparable<Version> {
-  public static final Version CURRENT = new Version(0, 6, 0);
+  public static final Version CURRENT = new Version(0, 7, 0);
 
   /** This machine's system and processor, as in the name of a release's archive. */
   public static final String PLATFORM =
