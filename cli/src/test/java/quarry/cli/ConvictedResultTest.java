@@ -66,6 +66,17 @@ class ConvictedResultTest {
   @Timeout(240)
   void noneGivesItsResultUnlessThatIsAccepted() throws Exception {
     String id = submit().expect(Exit.OK).text("id");
+    Path failing = folder.resolve("Fails.java");
+    Files.writeString(
+        failing,
+        """
+        import quarry.api.*;
+        public record Fails(int n) implements Task<Integer> {
+          public Step<Integer> run() { return Step.done(1 / n); }
+        }
+        """);
+    String failed =
+        ask("submit", failing, "--collusion=0", "--json", "--", 0).expect(Exit.FAILED).text("id");
     // The sweep is saved, and then breaks off since it cannot write.
     Path values = Files.createSymbolicLink(folder.resolve("values.csv"), folder.resolve("no/such"));
     Files.writeString(folder.resolve("table.csv"), "n\n10\n");
@@ -81,6 +92,11 @@ class ConvictedResultTest {
     assertThat(ask("status", id).expect(Exit.CONVICTED).err()).contains("liar alone");
     assertThat(ask("status", id).out()).containsPattern("Value +withheld");
     assertThat(ask("cancel", id, "--json").expect(Exit.OK).json().has("value")).isFalse();
+    for (String command : List.of("result", "status")) {
+      assertThat(ask(command, failed, "--json").expect(Exit.CONVICTED).json().has("error"))
+          .isFalse();
+    }
+    assertThat(ask("result", failed, ACCEPT).expect(Exit.FAILED).err()).contains("by zero");
     assertThat(ask("result", id, ACCEPT).expect(Exit.OK).out().strip()).isEqualTo("55");
 
     Path export = folder.resolve("export");

@@ -10,6 +10,7 @@ import quarry.core.facts.Defences;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
+import quarry.core.keepers.Acquittals;
 import quarry.core.keepers.Keepers;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.storage.KeeperLimits;
@@ -77,7 +78,10 @@ public final class Peer {
     Roots roots =
         new AwaitingRoots(
             work.roots(), env.clock(), (request, reply) -> serve(env.self(), request, reply));
-    keepers = new Keepers(joined, membership.members(), blobs, payloads, roots, keeperLimits);
+    keepers =
+        new Keepers(
+            joined, membership.members(), blobs, payloads, roots, work.gate(), keeperLimits);
+    keepers.onEnd(new Acquittals(joined, membership.bulletins(), work.lies())::ended);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
     operatorRequests = new OperatorRequests(joined, membership.bulletins(), publications);
@@ -165,6 +169,7 @@ public final class Peer {
     }
     Job job = Job.verify(record.getSubmission(), env.trust().signatures());
     ClientReply.Builder fuller = answer.toBuilder();
+    fuller.getFoundBuilder().setIsNobodyConvicted(!work.lies().hasAny());
     work.provenance()
         .against(job, record.getEnd().getMotion())
         .forEach(conviction -> fuller.getFoundBuilder().addConvicted(conviction.proof()));

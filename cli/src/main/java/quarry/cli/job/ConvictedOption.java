@@ -31,6 +31,6 @@ public final class ConvictedOption {
 
   static int exitStatus(JobStatus status) {
     int plain = Results.exitStatus(status.chain());
-    return plain == Exit.OK && status.isWithheld() ? Exit.CONVICTED : plain;
+    return plain != Exit.RUNNING && status.isWithheld() ? Exit.CONVICTED : plain;
   }
 }

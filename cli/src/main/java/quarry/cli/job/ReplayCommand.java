@@ -59,7 +59,8 @@ public final class ReplayCommand implements Callable<Integer> {
           "--still-clock or --per-task changes the job's code, so name the job too: --with JOB");
     }
     try (GridClient client = grid.connect(output)) {
-      Chain chain = client.status(job.resolve(client)).chain();
+      // Running a task here is the way to find out if a doubted failure is true.
+      Chain chain = client.status(job.resolve(client)).accepting().chain();
       int rows = RowTasks.countOf(chain.job().body().getRoot());
       if (row != null) {
         if (row < 1 || row > rows) {

@@ -31,7 +31,7 @@ public final class Results {
       JobStatus found, GridClient client, Profile profile, ConvictedOption convicted, Output output)
       throws IOException, InterruptedException {
     JobStatus status = client.withValue(convicted.applyTo(found));
-    if (status.hasValue() && status.isWithheld()) {
+    if (status.isWithheld()) {
       ConvictedOption.warn(status, output);
       output.answerScripts(JobJson.result(status));
       return ConvictedOption.exitStatus(status);

@@ -103,7 +103,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String text(JobStatus status) {
-    if (status.hasValue() && status.isWithheld()) {
+    if (status.isWithheld()) {
       return "withheld";
     }
     Outcome outcome = Objects.requireNonNull(status.outcomeFinalOrNot());

@@ -256,7 +256,9 @@ public final class SweepCommand implements Callable<Integer> {
           convicted.applyTo(
               follower.await(id, AGAIN, status -> addRows(status, rows, follower, client)));
       if (end.isWithheld()) {
-        folder.forget();
+        if (end.chain().hasEnded()) {
+          folder.forget();
+        }
         return withhold(end, file);
       }
       written = finish(rows, file, end, client);

@@ -89,7 +89,7 @@ public final class JobJson {
 
   /**
    * The result, and the members on whose word alone it may rest and who were convicted since. A
-   * value that is withheld is left out.
+   * value or failure that is withheld is left out.
    */
   public static Map<String, @Nullable Object> result(JobStatus status) {
     return withValueAtHand(status, decoder -> result(status, decoder));
@@ -97,7 +97,7 @@ public final class JobJson {
 
   public static Map<String, @Nullable Object> result(JobStatus status, Decoder decoder) {
     Chain chain = status.chain();
-    Outcome outcome = status.hasValue() && status.isWithheld() ? null : status.outcomeFinalOrNot();
+    Outcome outcome = status.isWithheld() ? null : status.outcomeFinalOrNot();
     Map<String, @Nullable Object> ending =
         outcome == null ? new LinkedHashMap<>() : outcome(outcome, decoder);
     if (chain.hasRunToItsEnd() || status.notFinal() != null) {

@@ -16,8 +16,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Weight;
@@ -47,7 +45,7 @@ public final class BatchAuditor {
   private static final long MAX_WAITING_BYTES = 64 << 20;
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
   private final LoadedJobs loadedJobs;
   private final Checker checker;
 
@@ -67,9 +65,9 @@ public final class BatchAuditor {
 
   private long audits;
 
-  public BatchAuditor(Env env, Members members, LoadedJobs loadedJobs, Checker checker) {
+  public BatchAuditor(Env env, KeeperMail mail, LoadedJobs loadedJobs, Checker checker) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
     this.loadedJobs = loadedJobs;
     this.checker = checker;
   }
@@ -243,9 +241,7 @@ public final class BatchAuditor {
       isAnnounced = true;
       var notice =
           AuditNotice.newBuilder().setJobId(job.id().bytes()).setAudit(audit).setPassed(hasPassed);
-      for (Member keeper : NondeterminismReports.likelyKeepers(members, job)) {
-        WorkMessages.send(env, keeper.peer(), notice);
-      }
+      mail.tell(job, keeper -> WorkMessages.send(env, keeper, notice));
     }
   }
 

@@ -63,6 +63,7 @@ public final class Certifier {
   private static final long AHEAD_MICROS = 1_000_000;
   private static final int MAX_BATCHES = 12;
 
+  public final KeeperMail mail;
   final Env env;
   final Eligibility standing;
   final VoteThreshold scrutiny;
@@ -99,16 +100,15 @@ public final class Certifier {
     this.scrutiny = scrutiny;
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
+    mail = new KeeperMail(env.clock(), standing.members());
     dissents =
         new DissentingVotes(
-            env,
-            standing.members(),
-            basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
+            env, mail, basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     reach = new GridReach(env, standing.members());
-    uncomparedRuns = new UncomparedRuns(env, standing.members());
+    uncomparedRuns = new UncomparedRuns(env, mail);
     foldedItems = new FoldedItems(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
-    discords = new NondeterminismReports(env, standing.members());
+    discords = new NondeterminismReports(env, mail);
     env.monitor().watchInvariants(this::checkInvariants, inquiries::size);
   }
 

@@ -11,8 +11,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
@@ -68,15 +66,15 @@ public final class DissentingVotes {
   }
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
   private final StoredDissents stored;
   private final Predicate<Hash> isAsked;
 
   /** {@code isAsked} says whether this peer is collecting votes on a basis. */
-  DissentingVotes(Env env, Members members, Predicate<Hash> isAsked) {
+  DissentingVotes(Env env, KeeperMail mail, Predicate<Hash> isAsked) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
     this.isAsked = isAsked;
     stored = new StoredDissents(env);
   }
@@ -110,9 +108,7 @@ public final class DissentingVotes {
       return;
     } else if (!(dissent.stage instanceof Fruitless)) {
       SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
-      for (Member keeper : NondeterminismReports.likelyKeepers(members, dissent.job)) {
-        WorkMessages.send(env, keeper.peer(), notice);
-      }
+      mail.tell(dissent.job, keeper -> WorkMessages.send(env, keeper, notice));
     }
     env.clock()
         .after(Math.max(Timings.LONGEST_REST_MS, ageMs / AGE_PER_NOTICE), () -> tellKeepers(basis));

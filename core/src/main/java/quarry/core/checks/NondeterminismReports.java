@@ -7,8 +7,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.CheckItem;
@@ -22,19 +20,16 @@ import quarry.wire.Outcome;
  * does not climb the loans, since each side of such a job is meanwhile convicting the other.
  */
 final class NondeterminismReports {
-  /** Twice a usual committee, since the list has changed since the keepers were picked. */
-  private static final int LIKELY_KEEPERS = 16;
-
   /** No item has it, so such a vote can never prove a lie. */
   private static final Hash BASIS = Hasher.of("discord 1").hash();
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
   private final Lru<Hash, Long> quietUntilMs = new Lru<>(64);
 
-  NondeterminismReports(Env env, Members members) {
+  NondeterminismReports(Env env, KeeperMail mail) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
   }
 
   /** This peer has run the task, and those whom it drew itself could not agree on it. */
@@ -50,13 +45,7 @@ final class NondeterminismReports {
     if (!sides.isEmpty()) {
       discord.setTask(item.getTask()).addAllSides(sides);
     }
-    for (Member keeper : likelyKeepers(members, job)) {
-      WorkMessages.send(env, keeper.peer(), discord);
-    }
-  }
-
-  static List<Member> likelyKeepers(Members members, Job job) {
-    return members.surest(Job.keepersKey(job.id().a()), LIKELY_KEEPERS);
+    mail.tell(job, keeper -> WorkMessages.send(env, keeper, discord));
   }
 
   /** The fewest signers that each of two answers needs. */

@@ -145,7 +145,7 @@ public final class SelfTest implements Certifier.Screening {
     env = certifier.env;
     largeItems = new LargeItems(env);
     specimens = new Specimens(env, bulletins, certifier.lies, largeItems, this::heard);
-    couriers = new SpecimenCouriers(env, certifier.standing.members(), specimens, largeItems);
+    couriers = new SpecimenCouriers(env, certifier.mail, specimens, largeItems);
 
     certifier.screenBy(this);
     provenance.screenBy(specimens::recallsIn, couriers::tellVoters);
@@ -269,9 +269,9 @@ public final class SelfTest implements Certifier.Screening {
         .after(
             env.random().nextLong(1 + spreadMs),
             () ->
-                NondeterminismReports.likelyKeepers(members, job).stream()
+                certifier.mail.guesses(job).stream()
                     .limit(keepers)
-                    .forEach(keeper -> WorkMessages.send(env, keeper.peer(), message)));
+                    .forEach(keeper -> WorkMessages.send(env, keeper, message)));
   }
 
   /**

@@ -11,8 +11,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.Fact;
@@ -27,14 +25,14 @@ final class SpecimenCouriers {
   private record Errand(PeerId peer, Hash subject) {}
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
   private final Specimens specimens;
   private final LargeItems largeItems;
   private final Lru<Errand, Long> quietUntilMs = new Lru<>(4 * FactSources.MAX_VOTERS);
 
-  SpecimenCouriers(Env env, Members members, Specimens specimens, LargeItems largeItems) {
+  SpecimenCouriers(Env env, KeeperMail mail, Specimens specimens, LargeItems largeItems) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
     this.specimens = specimens;
     this.largeItems = largeItems;
   }
@@ -42,11 +40,11 @@ final class SpecimenCouriers {
   void tellKeepersOfLie(Specimen lie) {
     Job job = Job.verify(lie.getSubmission(), env.trust().signatures());
     Specimen shortened = largeItems.shortened(lie);
-    keepersOf(job).forEach(keeper -> hand(keeper, shortened));
+    mail.tell(job, keeper -> hand(keeper, shortened));
   }
 
   void tellKeepersOfRecalls(Job job) {
-    tellOfRecalls(job, () -> keepersOf(job));
+    mail.tell(job, keeper -> tellOfRecalls(job, () -> List.of(keeper)));
   }
 
   /** Those of a fact that a recall has voided, and of the facts below it. */
@@ -91,10 +89,6 @@ final class SpecimenCouriers {
     }
     quietUntilMs.put(errand, nowMs + gapMs);
     return true;
-  }
-
-  private List<PeerId> keepersOf(Job job) {
-    return NondeterminismReports.likelyKeepers(members, job).stream().map(Member::peer).toList();
   }
 
   private void hand(PeerId to, Specimen specimen) {

@@ -42,7 +42,7 @@ final class Specimens {
   private static final int MAX_LIES = 16;
 
   /** Named after the protocol, since peers of another could not read the items. */
-  private static final String TOPIC = "specimens 6";
+  private static final String TOPIC = "specimens 7";
 
   // They share places on the board, which must keep its room for proofs. These take 16 MiB at most.
   private static final int SMALL_BYTES = 32 << 10;

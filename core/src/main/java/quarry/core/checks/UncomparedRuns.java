@@ -1,5 +1,6 @@
 package quarry.core.checks;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -10,8 +11,6 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.LieProof;
@@ -26,7 +25,7 @@ final class UncomparedRuns {
   private static final int REMEMBERED = 64;
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
 
   /** With the IDs of their jobs. */
   private final Map<PendingClaim, Hash> told = new HashMap<>(0);
@@ -34,9 +33,9 @@ final class UncomparedRuns {
   /** The jobs of the latest that were compared after all, by the bases of their notices. */
   private final Lru<Hash, Hash> dropped = new Lru<>(REMEMBERED);
 
-  UncomparedRuns(Env env, Members members) {
+  UncomparedRuns(Env env, KeeperMail mail) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
   }
 
   void tellKeepers(Job job, PendingClaim run) {
@@ -47,10 +46,15 @@ final class UncomparedRuns {
         || Collections.frequency(told.values(), job.id()) >= DissentingVotes.MAX_PER_MEMBER) {
       return;
     }
-    List<PeerId> keepers =
-        NondeterminismReports.likelyKeepers(members, job).stream().map(Member::peer).toList();
     SpecimenMessage.Builder notice = noticeOf(job, run);
-    keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
+    List<PeerId> keepers = new ArrayList<>();
+    mail.tell(
+        job,
+        keeper -> {
+          // If the run has been compared meanwhile, the notice says so by now.
+          keepers.add(keeper);
+          WorkMessages.send(env, keeper, notice);
+        });
     told.put(run, job.id());
     run.whenWithdrawn(() -> told.remove(run));
     run.whenSettled(() -> {

@@ -59,6 +59,9 @@ public final class Client {
   /** For the jobs whose values have gone into one, however long that one took to find. */
   private static final long LEAST_SOURCES_MS = 1_000;
 
+  /** No peer can say that a job has expired, so each read of its successors waits for this long. */
+  private static final long ONE_SOURCE_MS = GatewayRetry.PATIENCE_MS + 1_000;
+
   private final Signer signer;
   private final Trust trust;
   private final GatewayRotation gatewayRotation;
@@ -607,9 +610,18 @@ public final class Client {
   private void askGrid(
       ClientRequest.Find request, long waitMs, long limitMs, Consumer<Answer<JobStatus>> done) {
     long untilMs = clock.nowMs() + waitMs + limitMs;
+    JobPoller[] poller = new JobPoller[1];
     Consumer<Answer<JobStatus>> inherit =
-        answer -> answer.then(done, status -> addInheritedDoubt(status, untilMs, done));
-    new JobPoller(gatewayRotation, trust, request, waitMs, inherit).start(limitMs);
+        answer -> {
+          if (answer instanceof Answer.Got<JobStatus>(JobStatus status)
+              && !poller[0].isNobodyConvicted()) {
+            addInheritedDoubt(status, untilMs, done);
+          } else {
+            done.accept(answer);
+          }
+        };
+    poller[0] = new JobPoller(gatewayRotation, trust, request, waitMs, inherit);
+    poller[0].start(limitMs);
   }
 
   private void addInheritedDoubt(JobStatus status, long untilMs, Consumer<Answer<JobStatus>> done) {
@@ -624,7 +636,7 @@ public final class Client {
     new InheritedDoubt(
             (source, told) -> {
               var find = ClientRequest.Find.newBuilder().setJobId(source.bytes()).build();
-              new JobPoller(gatewayRotation, trust, find, 0, told).start(limitMs);
+              new JobPoller(gatewayRotation, trust, find, 0, told).start(ONE_SOURCE_MS);
             },
             convicted -> done.accept(new Answer.Got<>(status.withConvicted(convicted))))
         .start(job, clock, limitMs);

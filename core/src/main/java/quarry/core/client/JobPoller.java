@@ -37,6 +37,7 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   private @Nullable JobStatus firstWord;
   private int firstGateway;
   private boolean unanswered;
+  private boolean isNobodyConvicted;
   private @Nullable SecondOpinions opinions;
 
   JobPoller(
@@ -51,6 +52,11 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     id = Hash.from(request.getJobId());
     untilMs = clock.nowMs() + waitMs;
     waits = waitMs > 0;
+  }
+
+  /** As the last gateway that has found the job says. */
+  boolean isNobodyConvicted() {
+    return isNobodyConvicted;
   }
 
   @Override
@@ -87,6 +93,7 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     Chain chain = Chain.verify(found.getRecord(), trust.signatures());
     Malformed.unless(chain.id().equals(id), "a peer answered for another job");
     unanswered = false;
+    isNobodyConvicted = found.getIsNobodyConvicted();
     if (request.hasCancellation()
         && !chain
             .job()

@@ -98,7 +98,7 @@ public record JobStatus(
         accepts);
   }
 
-  /** Whether no client may show its value, or any part of it. */
+  /** Whether no client may show its value, its failure, or any of its parts. */
   public boolean isWithheld() {
     return !convicted.isEmpty() && !isAccepted;
   }

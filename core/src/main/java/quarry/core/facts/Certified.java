@@ -25,9 +25,7 @@ public final class Certified implements Evidence.Sound {
   /** Throws {@link Malformed} unless f + 1 people who may vote in the job have signed the fact. */
   public static Certified verify(Job job, Fact fact, Signatures signatures) {
     List<Identity> voters = Facts.requireVotes(job, job.electorate(), fact, signatures);
-    Malformed.unless(
-        !SignedNotes.areRequiredIn(job) || SignedNotes.of(fact).areSignedOn(job, fact),
-        "a fact's voters did not sign its notes");
+    Malformed.unless(SignedNotes.areTrueOf(job, fact), "a fact's voters did not sign its notes");
     return new Certified(fact, voters, Cost.NONE);
   }
 

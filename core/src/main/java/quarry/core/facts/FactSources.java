@@ -3,6 +3,7 @@ package quarry.core.facts;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,9 +24,8 @@ import quarry.wire.Vote;
 
 /**
  * Whose word a fact rests on. At f = 0 it lists every host of an unchecked part below it, since
- * such a part is void with its host. At f >= 1 every part was checked, and convictions do not show
- * that two liars agreed, so it lists only its voters, for the keepers to test. See
- * journal/cost-of-a-conviction.md.
+ * such a part is void with its host. At f >= 1 it lists its voters, for the keepers to test, and
+ * the {@link SignerGroups} among them.
  */
 public final class FactSources {
   /** A fact with more is taken apart in a recall, until its parts can list all of theirs. */
@@ -42,16 +42,30 @@ public final class FactSources {
   /** The machines that voted on these facts, and then those below them, as far as there is room. */
   public static List<Fact.Voter> voters(List<Fact> facts) {
     Stream<Fact.Voter> signers = facts.stream().flatMap(FactSources::ownVoters);
-    return Stream.concat(signers, facts.stream().flatMap(it -> it.getVotersBelowList().stream()))
+    return Stream.concat(signers, facts.stream().flatMap(it -> machinesBelow(it).stream()))
         .filter(it -> it.getMachine().size() == Hash.BYTES)
         .distinct()
         .limit(MAX_VOTERS)
         .toList();
   }
 
+  /** What a fact that rests on these lists as its voters below. */
+  static List<Fact.Voter> votersBelow(List<Fact> facts) {
+    List<Fact.Voter> voters = new ArrayList<>(voters(facts));
+    if (!voters.isEmpty()) {
+      voters.addFirst(SignerGroups.above(facts));
+    }
+    return voters;
+  }
+
+  private static List<Fact.Voter> machinesBelow(Fact fact) {
+    List<Fact.Voter> all = fact.getVotersBelowList();
+    return all.subList(SignerGroups.areListedIn(fact) ? 1 : 0, all.size());
+  }
+
   /** Whether no host can have cut its list of voters short for lack of room. */
   public static boolean listsAll(Fact fact) {
-    return fact.getVotersBelowCount() < MAX_VOTERS;
+    return machinesBelow(fact).size() < MAX_VOTERS;
   }
 
   /** Whether each step at or below a verified fact has a voter who has passed the specimen. */
@@ -60,7 +74,7 @@ public final class FactSources {
         || (job.collusion() > 0
             && listsAll(fact)
             && areFewUntested(job, ownVoters(fact), hasPassed)
-            && areFewUntested(job, fact.getVotersBelowList().stream(), hasPassed));
+            && areFewUntested(job, machinesBelow(fact).stream(), hasPassed));
   }
 
   private static boolean areFewUntested(
@@ -100,7 +114,7 @@ public final class FactSources {
         .build();
   }
 
-  private static Stream<Fact.Voter> ownVoters(Fact fact) {
+  static Stream<Fact.Voter> ownVoters(Fact fact) {
     return fact.getVotesList().stream()
         .filter(vote -> !Facts.isWitness(vote))
         .map(Facts::signerOf)
@@ -141,10 +155,21 @@ public final class FactSources {
         : hostsBelow(fact).filter(isLiar::test).limit(1).toList();
   }
 
-  /** The same, or else the liars who took part, if they are enough to have certified something. */
-  static List<Long> liarsInvolved(Job job, Fact fact, LongPredicate isLiar) {
-    List<Long> alone = liarsBehind(job, fact, isLiar);
-    if (!alone.isEmpty() || job.collusion() == 0) {
+  /** The same, or else those who are the only voters on a checked part of a verified fact. */
+  static List<Long> liarsOnAnyStep(Job job, Fact fact, LongPredicate isLiar) {
+    List<Long> behind = liarsBehind(job, fact, isLiar);
+    return behind.isEmpty() ? SignerGroups.ofLiarsBelow(fact, isLiar) : behind;
+  }
+
+  /**
+   * The same of a decided result. If that does not list its groups, any f + 1 of its voters may be
+   * one. Its keepers voted on its value alone, so whoever passes it on may have changed its lists.
+   */
+  static List<Long> liarsInvolved(Job job, Fact result, LongPredicate isLiar) {
+    Fact fact =
+        SignedNotes.areTrueOf(job, result) ? result : result.toBuilder().clearVotersBelow().build();
+    List<Long> alone = liarsOnAnyStep(job, fact, isLiar);
+    if (!alone.isEmpty() || job.collusion() == 0 || SignerGroups.areListedIn(fact)) {
       return alone;
     }
     // Results of release 0.3.0 and before list their hosts, and no voters.
@@ -152,7 +177,7 @@ public final class FactSources {
         Stream.concat(voters(List.of(fact)).stream().map(Fact.Voter::getMember), hostsBelow(fact))
             .filter(isLiar::test)
             .distinct()
-            .limit(Facts.MAX_VOTES)
+            .limit(job.collusion() + 1L)
             .toList();
     return liars.size() > job.collusion() ? liars : List.of();
   }

@@ -118,6 +118,7 @@ public final class FactStore {
   private long bytes;
   private int ticks;
   private int disbeliefTicks;
+  private boolean isRepairing;
 
   public FactStore(Job job, Provenance provenance) {
     this.job = job;
@@ -131,7 +132,7 @@ public final class FactStore {
    */
   public void add(Certified fact, int rank) {
     Known task = open(fact.taskId().a());
-    if (provenance.isDiscredited(job, fact.fact())) {
+    if (isVoid(fact)) {
       salvage(fact, rank);
     } else if (isUsable(fact)
         && !task.hasOutcome()
@@ -141,6 +142,19 @@ public final class FactStore {
       task.cut = null;
       task.rank = Math.max(task.rank, rank);
     }
+  }
+
+  /** The job is being repaired. Says whether that is news. */
+  public boolean beginRepair() {
+    boolean isNews = !isRepairing;
+    isRepairing = true;
+    return isNews;
+  }
+
+  private boolean isVoid(Certified fact) {
+    return isRepairing
+        ? provenance.needsRepair(job, fact.fact())
+        : provenance.isDiscredited(job, fact.fact());
   }
 
   private void salvage(Certified voided, int rank) {
@@ -165,7 +179,7 @@ public final class FactStore {
   public @Nullable Origin originOf(Hash taskId) {
     Known task = known.isEmpty() ? null : peek(taskId);
     Certified fact = task == null ? null : task.fact;
-    if (task != null && fact != null && provenance.isDiscredited(job, fact.fact())) {
+    if (task != null && fact != null && isVoid(fact)) {
       task.fact = null;
       salvage(fact, task.rank);
     }
@@ -277,7 +291,8 @@ public final class FactStore {
   }
 
   public boolean isUsable(Certified fact) {
-    return provenance.isFitForUse(job, fact)
+    return !isVoid(fact)
+        && !provenance.needsRevokedVote(job, fact.fact())
         && (lost.isEmpty()
             || Facts.payloads(fact.fact()).stream().noneMatch(it -> lost.contains(it.getHash())));
   }

@@ -2,14 +2,18 @@ package quarry.core.facts;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Person;
+import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Repeater;
 import quarry.core.members.Bulletins;
@@ -18,12 +22,14 @@ import quarry.model.Hasher;
 import quarry.model.Malformed;
 import quarry.wire.Basis;
 import quarry.wire.Charter;
+import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
 import quarry.wire.Vote;
 
 /**
  * Spreads proofs of lies, one for each liar and researcher, and tells {@link
- * quarry.core.identity.Trust} of them until their time is up or the operator lifts them.
+ * quarry.core.identity.Trust} of them until their time is up, the operator lifts them, or their job
+ * turns out not to repeat.
  */
 public final class LieProofs {
   private static final String TOPIC = "lies";
@@ -40,6 +46,11 @@ public final class LieProofs {
    */
   private static final int MAX_PER_RESEARCHER = 2048;
 
+  private static final int MAX_ACQUITTED = 1024;
+
+  /** Of one charge. Each is of another job. */
+  private static final int MAX_DISPLACED = 4;
+
   private record Charge(OwnerId liar, Person researcher) {
     static Charge of(Conviction conviction) {
       return new Charge(conviction.liar().owner(), conviction.researcher());
@@ -51,6 +62,13 @@ public final class LieProofs {
   private final Map<Charge, Conviction> convictions = new LinkedHashMap<>();
   private final Map<Person, Integer> countByResearcher = new HashMap<>();
   private final Map<Long, OwnerId> byShortName = new HashMap<>();
+
+  /** The jobs that do not repeat, each with who is to hear of its proofs. */
+  private final Lru<Basis, Consumer<Conviction>> acquitted = new Lru<>(MAX_ACQUITTED);
+
+  /** Else a liar could shed a true proof, by one of higher rank in a job that does not repeat. */
+  private final Map<Charge, List<Conviction>> displaced = new HashMap<>(0);
+
   private Runnable onShun = () -> {};
   private long latestMs;
   private final Repeater reviews;
@@ -75,7 +93,7 @@ public final class LieProofs {
   }
 
   /** Whether anyone is shunned in anyone's jobs. */
-  boolean hasAny() {
+  public boolean hasAny() {
     return !convictions.isEmpty();
   }
 
@@ -128,6 +146,34 @@ public final class LieProofs {
     return null;
   }
 
+  /**
+   * The job does not repeat, so no proof in it counts. If that is news, {@code lapsed} hears of
+   * each such proof, now or later.
+   */
+  public void acquit(Job job, Consumer<Conviction> lapsed) {
+    Basis terms = termsOf(Facts.basis(job, CheckItem.getDefaultInstance()));
+    if (!acquitted.containsKey(terms)) {
+      acquitted.put(terms, lapsed);
+      if (convictions.values().stream().anyMatch(this::isAcquitted)) {
+        reviewedUnder = null;
+        // The board then lets go of them, and has room for those that they have displaced.
+        env.clock().after(0, bulletins::reread);
+      }
+    }
+  }
+
+  private static Basis termsOf(Basis basis) {
+    return basis.toBuilder().clearDatedMs().clearItemHash().build();
+  }
+
+  private static Basis termsOf(Conviction conviction) {
+    return termsOf(Conviction.parse(conviction.proof()).getBasis());
+  }
+
+  private boolean isAcquitted(Conviction conviction) {
+    return !acquitted.isEmpty() && acquitted.containsKey(termsOf(conviction));
+  }
+
   private Bulletins.Verdict read(ByteString news) {
     Conviction conviction = env.heap().shared(Conviction.verify(news, env.trust()));
     Malformed.unless(
@@ -136,6 +182,9 @@ public final class LieProofs {
     Charge charge = Charge.of(conviction);
     Hash subject =
         Hasher.of("liar 2").add(charge.liar().key()).add(charge.researcher().bytes()).hash();
+    if (isAcquitted(conviction)) {
+      acquitted.getOrDefault(termsOf(conviction), _ -> {}).accept(conviction);
+    }
     if (!isInForce(conviction)) {
       // A lifted proof must leave the board, or it would keep the next one from spreading.
       dropLapsed();
@@ -153,8 +202,23 @@ public final class LieProofs {
     } else if (known.rank(HOUR_MS) < conviction.rank(HOUR_MS)) {
       // The same proof as the board keeps, so that one lift is enough for every peer.
       convictions.put(charge, conviction);
+      keepDisplaced(charge, known);
+    } else if (!known.equals(conviction)) {
+      keepDisplaced(charge, conviction);
     }
     return new Bulletins.Verdict(subject, conviction.rank(HOUR_MS), conviction.untilMs());
+  }
+
+  private void keepDisplaced(Charge charge, Conviction lower) {
+    List<Conviction> kept = displaced.computeIfAbsent(charge, _ -> new ArrayList<>(1));
+    Basis terms = termsOf(lower);
+    if (kept.size() < MAX_DISPLACED && kept.stream().noneMatch(it -> termsOf(it).equals(terms))) {
+      kept.add(lower);
+    }
+  }
+
+  private void publishAgain(List<Conviction> proofs) {
+    proofs.stream().filter(this::isInForce).forEach(it -> bulletins.publish(TOPIC, it.proof()));
   }
 
   private void convict(Charge charge, Conviction conviction) {
@@ -179,6 +243,7 @@ public final class LieProofs {
   public boolean isInForce(Conviction conviction) {
     return conviction.untilMs() > env.clock().wallMs()
         && conviction.hasPanel(env.trust())
+        && !isAcquitted(conviction)
         && !env.trust().inForce().getLiftedList().contains(conviction.id().bytes());
   }
 
@@ -192,15 +257,23 @@ public final class LieProofs {
       if (isInForce(conviction)) {
         firstLapseMs = Math.min(firstLapseMs, conviction.untilMs());
       } else {
-        Charge charge = Charge.of(conviction);
-        convictions.remove(charge);
-        countByResearcher.computeIfPresent(
-            charge.researcher(), (_, count) -> count == 1 ? null : count - 1);
-        env.trust().setCaught(charge.liar(), charge.researcher(), false);
-        if (!env.trust().isCaught(charge.liar())) {
-          byShortName.remove(FactSources.shortName(charge.liar()));
-        }
+        drop(conviction);
       }
+    }
+  }
+
+  private void drop(Conviction conviction) {
+    Charge charge = Charge.of(conviction);
+    convictions.remove(charge);
+    List<Conviction> lower = displaced.remove(charge);
+    if (lower != null && isAcquitted(conviction)) {
+      env.clock().after(0, () -> publishAgain(lower));
+    }
+    countByResearcher.computeIfPresent(
+        charge.researcher(), (_, count) -> count == 1 ? null : count - 1);
+    env.trust().setCaught(charge.liar(), charge.researcher(), false);
+    if (!env.trust().isCaught(charge.liar())) {
+      byShortName.remove(FactSources.shortName(charge.liar()));
     }
   }
 }

@@ -92,6 +92,15 @@ public final class Provenance {
         || (redo && lies.hasAny() && !FactSources.liarsBehind(job, fact, shunnedIn(job)).isEmpty());
   }
 
+  /**
+   * The same, or whether convicts alone have signed any step below it. A job builds on such a fact
+   * until it has an outcome, so that one repair serves for all its convictions.
+   */
+  public boolean needsRepair(Job job, Fact fact) {
+    return isDiscredited(job, fact)
+        || (redo && lies.hasAny() && !SignerGroups.ofLiarsBelow(fact, shunnedIn(job)).isEmpty());
+  }
+
   /** Whether a running job may take a verified fact in. */
   public boolean isFitForUse(Job job, Certified fact) {
     return !isDiscredited(job, fact.fact()) && !needsRevokedVote(job, fact.fact());
@@ -108,29 +117,19 @@ public final class Provenance {
         && job.electorate().count(left) <= Math.max(1, job.collusion());
   }
 
-  /**
-   * Proofs against members who may be the only voters on some part of a job's result. There are
-   * none if all were caught before its end, since the keepers have judged those.
-   */
+  /** Proofs against members who may be the only voters on some part of a job's result. */
   public List<Conviction> against(Job job, Motion end) {
-    Fact result = end.getOutcome();
     if (!lies.hasAny()) {
       return List.of();
     }
-    List<Conviction> proofs =
-        FactSources.liarsInvolved(job, result, shunnedIn(job)).stream()
-            .flatMap(liar ->
-                lies.convictions().stream()
-                    .filter(conviction -> FactSources.shortName(conviction.liar().owner()) == liar)
-                    .max(Comparator.comparingLong(Conviction::foundMs))
-                    .stream())
-            .sorted(Comparator.comparingLong(Conviction::foundMs).reversed())
-            .limit(job.collusion() == 0 ? Facts.MAX_VOTES : job.collusion() + 1)
-            .toList();
-    boolean isNews =
-        proofs.stream().anyMatch(it -> it.foundMs() >= end.getAccount().getEndedMs())
-            || isDiscredited(job, result);
-    return isNews ? proofs : List.of();
+    return FactSources.liarsInvolved(job, end.getOutcome(), shunnedIn(job)).stream()
+        .flatMap(liar ->
+            lies.convictions().stream()
+                .filter(conviction -> FactSources.shortName(conviction.liar().owner()) == liar)
+                .max(Comparator.comparingLong(Conviction::foundMs))
+                .stream())
+        .sorted(Comparator.comparingLong(Conviction::foundMs).reversed())
+        .toList();
   }
 
   private boolean isUnscreened(Job job, Fact fact) {

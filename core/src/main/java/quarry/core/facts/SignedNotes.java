@@ -39,7 +39,7 @@ public final class SignedNotes {
   }
 
   public static SignedNotes of(CheckItem item) {
-    return new SignedNotes(FactSources.voters(item.getFactsList()), item.getScreenedForList());
+    return new SignedNotes(FactSources.votersBelow(item.getFactsList()), item.getScreenedForList());
   }
 
   static SignedNotes of(Fact fact) {
@@ -49,6 +49,11 @@ public final class SignedNotes {
   /** At f = 0 no second member reads an item, and the stored votes of release 0.4.0 have none. */
   public static boolean areRequiredIn(Job job) {
     return job.collusion() > 0 && !Runtimes.predatesNotes(job.runtime());
+  }
+
+  /** Whether a fact whose votes are verified has the notes that its voters signed. */
+  public static boolean areTrueOf(Job job, Fact fact) {
+    return !areRequiredIn(job) || of(fact).areSignedOn(job, fact);
   }
 
   /** How the path of a vote begins. */

@@ -156,7 +156,7 @@ public final class LedgerPeeks {
     /** A client knows of no convictions. It checks the signatures, which spares this thread. */
     private boolean counts(Fact fact) {
       try {
-        return !provenance.isDiscredited(job, fact);
+        return !provenance.needsRepair(job, fact);
       } catch (Malformed forged) {
         return false;
       }

@@ -44,6 +44,7 @@ import quarry.core.kernel.RepeatBudget;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.work.KeeperRecords;
+import quarry.core.work.OutcomeGate;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.wire.ClientReply;
@@ -95,18 +96,16 @@ public final class Keepers implements KeeperRecords {
   /** Whether a bequest has found that nothing needs this disk. */
   private boolean isReleased;
 
-  public Keepers(Env env, Members members, BlobStore blobs, PayloadStore payloads, Roots roots) {
-    this(env, members, blobs, payloads, roots, KeeperLimits.DEFAULT);
-  }
-
   public Keepers(
       Env env,
       Members members,
       BlobStore blobs,
       PayloadStore payloads,
       Roots roots,
+      OutcomeGate gate,
       KeeperLimits keeperLimits) {
-    keeperContext = new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots);
+    keeperContext =
+        new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots, gate);
     SeatTokens tokens = new SeatTokens(keeperContext);
     recordStore = new RecordStore(keeperContext, tokens);
     payloads.countAsSpare(job -> recordStore.rank(job) == Chain.ENDED);
@@ -237,6 +236,29 @@ public final class Keepers implements KeeperRecords {
   }
 
   @Override
+  public void findKeepers(Hash id, Consumer<List<PeerId>> done) {
+    Consumer<List<PeerId>> later =
+        it -> keeperContext.env().clock().after(0, () -> done.accept(it));
+    CommitteeSeat seat = seatManager.tenure(id);
+    if (seat != null) {
+      later.accept(seat.chain().committee().seatedPeers());
+      return;
+    }
+    find(
+        id,
+        record ->
+            later.accept(
+                record.hasSubmission()
+                    ? Chain.verify(record, keeperContext.signatures()).committee().seatedPeers()
+                    : List.of()));
+  }
+
+  /** The listener hears of each end that this peer comes to hold. */
+  public void onEnd(Consumer<Chain> listener) {
+    seatManager.onEnd(listener);
+  }
+
+  @Override
   public @Nullable JobRecord recordOf(Hash id) {
     CommitteeSeat seat = seatManager.tenure(id);
     return seat == null ? null : seat.chain().record();
@@ -248,17 +270,21 @@ public final class Keepers implements KeeperRecords {
     return chain.id().equals(id) && !chain.hasEnded() ? chain.committee().peers() : List.of();
   }
 
-  private void findEnd(Hash id, Consumer<Motion> action) {
+  private void find(Hash id, Consumer<JobRecord> done) {
     var find = ClientRequest.Find.newBuilder().setJobId(id.bytes());
-    Identity self = keeperContext.env().self();
     serve(
-        self,
+        keeperContext.env().self(),
         ClientRequest.newBuilder().setFind(find).build(),
-        reply -> {
-          JobRecord record = reply.getFound().getRecord();
+        reply -> done.accept(reply.getFound().getRecord()));
+  }
+
+  private void findEnd(Hash id, Consumer<Motion> action) {
+    find(
+        id,
+        record -> {
           if (record.hasEnd()) {
             if (seatManager.isRunning(id)) {
-              seatManager.learn(record, self.peer(), keeperContext.wallMs());
+              seatManager.learn(record, keeperContext.self(), keeperContext.wallMs());
             }
             keeperContext.env().clock().after(0, () -> action.accept(record.getEnd().getMotion()));
           }

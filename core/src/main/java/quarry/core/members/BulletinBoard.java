@@ -139,8 +139,8 @@ final class BulletinBoard implements Bulletins {
     }
   }
 
-  /** Has every bulletin judged again, since a new charter may lift or void it. */
-  void reread() {
+  @Override
+  public void reread() {
     for (var entry : List.copyOf(held.entrySet())) {
       Bulletin bulletin = entry.getValue().bulletin;
       Reader reader = readers.get(bulletin.getTopic());

@@ -19,6 +19,9 @@ public interface Bulletins {
   /** Offers the news to this peer's reader, and spreads it if that accepts it. */
   void publish(String topic, ByteString news);
 
+  /** Shows the readers all kept news again. Not to be called from within a reader. */
+  void reread();
+
   /** Says whether all that is kept of the topic is on the disk, after writing what is not. */
   void save(String topic, Consumer<Boolean> done);
 

@@ -24,6 +24,7 @@ import quarry.model.Hash;
 import quarry.model.Values;
 import quarry.wire.Fact;
 import quarry.wire.LoanMessage;
+import quarry.wire.Origin;
 import quarry.wire.Outcome;
 import quarry.wire.Payload;
 import quarry.wire.Progress;
@@ -313,6 +314,9 @@ final class PlaceLoans implements LendableTask {
     if (!jobContext.store().isUsable(fact)) {
       place.staysHere |= !mayExist;
       jobContext.store().add(fact, 0);
+      // Its next holder must know of the repair, or it would find the same fact.
+      Origin origin = jobContext.store().originOf(node.id());
+      place.origin = origin == null ? place.origin : origin;
       return false;
     }
     // The stock is only the holder's word, and could hide its checkers.

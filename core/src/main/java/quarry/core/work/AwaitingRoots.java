@@ -130,19 +130,4 @@ public final class AwaitingRoots implements Roots {
                 "it reads the result of job " + waiting.awaited.element() + waiting.trouble)
             .build();
   }
-
-  @Override
-  public void forget(Hash jobId) {
-    roots.forget(jobId);
-  }
-
-  @Override
-  public boolean isDiscredited(Job job, Fact outcome) {
-    return roots.isDiscredited(job, outcome);
-  }
-
-  @Override
-  public boolean isInQuarantine(Hash jobId) {
-    return roots.isInQuarantine(jobId);
-  }
 }

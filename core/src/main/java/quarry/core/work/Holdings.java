@@ -142,6 +142,7 @@ final class Holdings {
       refuse(lender, lend);
       return;
     } else if (held != null) {
+      heedRepair(held.share, lend);
       heedUnserved(held, lend);
       if (claim(held, lender, lend.getTicket(), lend.getTerms())
           && lend.getEarlierCount() > 0
@@ -292,6 +293,7 @@ final class Holdings {
     services
         .payloads()
         .heard(share.job, lend.getTask().getPayloadsList(), lender.peer(), lend.getStockList());
+    heedRepair(share, lend);
     boolean isNew = share.graph.find(share.job.taskId(lend.getTask())) == null;
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
@@ -362,6 +364,12 @@ final class Holdings {
   /** While a loan waits to start, a parent here may come to share its task, and find its fact. */
   private static boolean needsPlace(Node node) {
     return !node.isDropped() && node.outcome() == null && !node.isOpen();
+  }
+
+  private static void heedRepair(JobShare share, LoanMessage.Lend lend) {
+    if (lend.hasOrigin() && share.jobContext.store().beginRepair()) {
+      List.copyOf(share.holdings.values()).forEach(it -> share.placement.doubt(it.root));
+    }
   }
 
   private static void heedUnserved(Holding holding, LoanMessage.Lend lend) {

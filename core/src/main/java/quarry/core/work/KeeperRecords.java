@@ -19,6 +19,9 @@ public interface KeeperRecords {
   /** Asks the job's keepers, and gives the action its end later, if they show that it has ended. */
   void ifEnded(Hash jobId, Consumer<Motion> action);
 
+  /** Gives the seats of the job's latest committee later, or none if its record is not found. */
+  void findKeepers(Hash jobId, Consumer<List<PeerId>> done);
+
   /** Null unless this peer has a seat in the job. */
   @Nullable JobRecord recordOf(Hash jobId);
 

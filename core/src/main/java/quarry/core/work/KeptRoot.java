@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.checks.NondeterminismTally;
-import quarry.core.checks.SelfTest;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.Slots;
 import quarry.core.facts.Certified;
@@ -34,6 +33,7 @@ import quarry.core.placement.Offering;
 import quarry.core.placement.Reports;
 import quarry.core.placement.Retries;
 import quarry.core.placement.WaitReasons;
+import quarry.core.work.OutcomeGate.Verdict;
 import quarry.model.Hash;
 import quarry.wire.Discord;
 import quarry.wire.Fact;
@@ -70,7 +70,9 @@ final class KeptRoot implements LendableTask, Offering {
 
   private record Closed() implements State {}
 
-  final Quarantine quarantine;
+  private final JobGate gate;
+  private final Quarantine quarantine;
+  private final Runnable onVerdict = this::askGate;
   private final JobContext.Services services;
   private final Env env;
   private final JobQueue jobQueue;
@@ -117,8 +119,8 @@ final class KeptRoot implements LendableTask, Offering {
   KeptRoot(
       JobContext.Services services,
       Provenance provenance,
-      SelfTest selfTest,
-      DisputeStore disputes,
+      JobGate gate,
+      Quarantine quarantine,
       Predicate<JobQueue> isAccepting,
       StartupDetector startupDetector,
       Job job) {
@@ -129,8 +131,9 @@ final class KeptRoot implements LendableTask, Offering {
     env = services.env();
     jobQueue = services.scheduler().open(job);
     discords = new NondeterminismTally(env, services.standing().members(), job);
-    quarantine =
-        new Quarantine(env, job, selfTest, provenance, disputes, () -> committee, this::released);
+    this.gate = gate;
+    this.quarantine = quarantine;
+    gate.setHasRoot(true);
     rootId = job.rootId();
     status = new RootStatus(env.clock());
     costs = new RootCosts(env.clock().nowMs());
@@ -144,7 +147,7 @@ final class KeptRoot implements LendableTask, Offering {
   void setKeepers(List<PeerId> committee, Consumer<Fact> certified) {
     this.committee = committee;
     this.certified = certified;
-    tellKeeper();
+    askGate();
   }
 
   /** {@code changed} runs when {@link #isVacant} or {@link #isOverdue} may be about to change. */
@@ -165,7 +168,7 @@ final class KeptRoot implements LendableTask, Offering {
   void close() {
     State before = state;
     state = new Closed();
-    quarantine.close();
+    gate.setHasRoot(false);
     lending.close(false);
     services.scheduler().close(jobQueue);
     if (before instanceof Returned returned) {
@@ -461,7 +464,7 @@ final class KeptRoot implements LendableTask, Offering {
     // A repair may have run none of the job's long steps.
     long stepMicros =
         Math.max(last.getLongestStepMicros(), voided == null ? 0 : voided.getLongestStepMicros());
-    quarantine.hold(fact.fact(), last.toBuilder().setLongestStepMicros(stepMicros).build());
+    gate.hold(fact.fact(), last.toBuilder().setLongestStepMicros(stepMicros).build());
     end(fact, loan.holder());
     return true;
   }
@@ -538,7 +541,7 @@ final class KeptRoot implements LendableTask, Offering {
         // Stamping it anew cuts padded sources down.
         Fact outcome = provenance.stamp(job(), fact, List.of(fact)).fact();
         state = new Finished(payloads, outcome, roomless);
-        tellKeeper();
+        askGate();
       }
       if (roomless.isEmpty() && fact.fact().getOutcome().getPayloadsCount() > 0) {
         watchValue(payloads, fact, holder);
@@ -552,11 +555,12 @@ final class KeptRoot implements LendableTask, Offering {
     }
   }
 
-  /** What the outcome has waited for may have discredited it. */
-  private void released() {
+  private void askGate() {
     if (!(state instanceof Finished finished)) {
       return;
-    } else if (finished.roomless.isEmpty() && provenance.isDiscredited(job(), finished.outcome)) {
+    }
+    Verdict verdict = gate.judge(finished.outcome, last, onVerdict);
+    if (verdict == Verdict.VOID && finished.roomless.isEmpty()) {
       env.monitor().discredited(job(), job().body().getRoot());
       env.monitor().event("audits_outcomes_dropped", "job " + job().id());
       origin = FactSources.originOf(finished.outcome);
@@ -565,8 +569,8 @@ final class KeptRoot implements LendableTask, Offering {
         last = Progress.newBuilder().setLongestStepMicros(voided.getLongestStepMicros()).build();
       }
       dropOutcome(finished.payloads);
-    } else {
-      tellKeeper();
+    } else if (verdict != Verdict.WAIT) {
+      tellKeeper(finished.outcome);
     }
   }
 
@@ -595,17 +599,15 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   /** Later, since the keeper may well drop the job in answer. */
-  private void tellKeeper() {
-    if (state instanceof Finished finished && !quarantine.isHolding()) {
-      env.clock()
-          .after(
-              0,
-              () -> {
-                if (!(state instanceof Closed)) {
-                  certified.accept(finished.outcome);
-                }
-              });
-    }
+  private void tellKeeper(Fact outcome) {
+    env.clock()
+        .after(
+            0,
+            () -> {
+              if (!(state instanceof Closed)) {
+                certified.accept(outcome);
+              }
+            });
   }
 
   private void adopt(PeerId holder) {

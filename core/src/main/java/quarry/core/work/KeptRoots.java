@@ -4,11 +4,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import quarry.core.checks.NondeterminismTally;
-import quarry.core.facts.Provenance;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Monitor;
@@ -16,27 +14,23 @@ import quarry.core.kernel.PacedTicks;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
-import quarry.wire.SpecimenMessage;
 
 /** The roots of the jobs of which this peer is a keeper. */
 final class KeptRoots implements Roots {
   private final PacedTicks<KeptRoot> rounds;
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final RootTurns turns;
-  private final Function<Job, KeptRoot> newRoot;
-  private final Provenance provenance;
-  private final DisputeStore disputes;
+  private final BiFunction<Job, JobGate, KeptRoot> newRoot;
+  private final OutcomeGate gate;
   private final Runnable wake;
 
   /** Keepers call from inside their own events, so {@code wake} ends this one later. */
   KeptRoots(
       Monitor monitor,
-      Function<Job, KeptRoot> newRoot,
-      Provenance provenance,
-      DisputeStore disputes,
+      BiFunction<Job, JobGate, KeptRoot> newRoot,
+      OutcomeGate gate,
       Runnable wake) {
-    this.disputes = disputes;
-    this.provenance = provenance;
+    this.gate = gate;
     this.newRoot = newRoot;
     this.wake = wake;
     rounds = new PacedTicks<>(monitor);
@@ -80,7 +74,8 @@ final class KeptRoots implements Roots {
   @Override
   public void keep(Job job, List<PeerId> committee, boolean resumed, Consumer<Fact> certified) {
     boolean isNew = !roots.containsKey(job.id());
-    KeptRoot root = roots.computeIfAbsent(job.id(), _ -> newRoot.apply(job));
+    JobGate jobGate = gate.open(job, committee, resumed);
+    KeptRoot root = roots.computeIfAbsent(job.id(), _ -> newRoot.apply(job, jobGate));
     root.setKeepers(committee, certified);
     changed(root);
     if (isNew) {
@@ -100,41 +95,8 @@ final class KeptRoots implements Roots {
   }
 
   @Override
-  public void forget(Hash jobId) {
-    disputes.set(jobId, List.of());
-  }
-
-  /** Also of a job that has ended, whose parts may still be read. */
-  SpecimenMessage.Builder disputesFor(PeerId asker, Hash jobId) {
-    KeptRoot root = roots.get(jobId);
-    var answer = SpecimenMessage.newBuilder();
-    answer
-        .getDisputesBuilder()
-        .setJobId(jobId.bytes())
-        .setAnyOpen(disputes.hasOpen(jobId))
-        .addAllNotices(
-            root != null && root.quarantine.isKeeper(asker)
-                ? root.quarantine.notices()
-                : List.of());
-    return answer;
-  }
-
-  @Override
   public Progress progress(Hash jobId) {
     KeptRoot root = roots.get(jobId);
     return root == null ? Progress.getDefaultInstance() : root.progress();
-  }
-
-  @Override
-  public boolean isInQuarantine(Hash jobId) {
-    KeptRoot root = roots.get(jobId);
-    return root != null && root.quarantine.isHolding();
-  }
-
-  @Override
-  public boolean isDiscredited(Job job, Fact outcome) {
-    // A job that does not repeat convicts the very members who sign that it does not.
-    return (!NondeterminismTally.isVerdict(job, outcome) && provenance.isDiscredited(job, outcome))
-        || provenance.needsRevokedVote(job, outcome);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.cache.Lru;
+import quarry.core.checks.KeeperMail;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.FactSources;
 import quarry.core.homes.LedgerPeeks;
@@ -13,8 +14,6 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.members.Member;
-import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.SpecimenMessage;
@@ -32,14 +31,14 @@ final class PartScreen implements LedgerPeeks.Screen {
   private record Pass(PeerId voter, Hash specimen) {}
 
   private final Env env;
-  private final Members members;
+  private final KeeperMail mail;
   private final SelfTest selfTest;
   private final Lru<Pass, Boolean> passes = new Lru<>(MAX_PASSES);
   private final List<Sifting> open = new ArrayList<>(0);
 
-  PartScreen(Env env, Members members, SelfTest selfTest) {
+  PartScreen(Env env, KeeperMail mail, SelfTest selfTest) {
     this.env = env;
-    this.members = members;
+    this.mail = mail;
     this.selfTest = selfTest;
   }
 
@@ -80,6 +79,7 @@ final class PartScreen implements LedgerPeeks.Screen {
     final Set<PeerId> unheardKeepers = new LinkedHashSet<>();
     final Set<Pass> awaited = new LinkedHashSet<>();
     int asked;
+    boolean hasAskedAll;
 
     Sifting(Job job, List<Fact> facts, Consumer<List<Fact>> done) {
       this.job = job;
@@ -90,14 +90,24 @@ final class PartScreen implements LedgerPeeks.Screen {
     void begin() {
       open.add(this);
       env.clock().after(WAIT_MS, () -> end(hasHeardMost()));
-      members.surest(Job.keepersKey(job.id().a()), KEEPERS_ASKED).stream()
-          .map(Member::peer)
-          .forEach(unheardKeepers::add);
-      asked = unheardKeepers.size();
-      var question = SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes());
-      unheardKeepers.forEach(keeper -> WorkMessages.send(env, keeper, question));
+      List<PeerId> guesses = mail.guesses(job).stream().limit(KEEPERS_ASKED).toList();
+      ask(guesses);
       specimensOf(job).forEach(this::callRoll);
-      endIfAllAreHeard();
+      mail.missedBy(
+          guesses,
+          job,
+          missed -> {
+            hasAskedAll = true;
+            ask(missed);
+            endIfAllAreHeard();
+          });
+    }
+
+    private void ask(List<PeerId> keepers) {
+      unheardKeepers.addAll(keepers);
+      asked += keepers.size();
+      var question = SpecimenMessage.newBuilder().setWantDisputes(job.id().bytes());
+      keepers.forEach(keeper -> WorkMessages.send(env, keeper, question));
     }
 
     private void callRoll(Hash specimen) {
@@ -136,7 +146,7 @@ final class PartScreen implements LedgerPeeks.Screen {
     }
 
     private void endIfAllAreHeard() {
-      if (unheardKeepers.isEmpty() && awaited.isEmpty()) {
+      if (hasAskedAll && unheardKeepers.isEmpty() && awaited.isEmpty()) {
         end(true);
       }
     }

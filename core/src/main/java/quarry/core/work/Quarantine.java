@@ -11,7 +11,6 @@ import quarry.core.facts.Provenance;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
-import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
@@ -23,12 +22,11 @@ import quarry.wire.Progress;
 import quarry.wire.SpecimenMessage;
 
 /**
- * Holds back a job's certified outcome at one keeper while it may yet turn out to be false, since
- * an end cannot be taken back. It waits first for the audits and disputes that it was told of. Then
- * it waits for the {@link RollCall}. Each wait has an end that no message moves. See
- * journal/quarantine.md.
+ * One keeper's reasons to hold a job's certified outcome back, since an end cannot be taken back.
+ * It waits first for the audits and disputes that it was told of. Then it waits for the {@link
+ * RollCall}. Each wait has an end that no message moves. See journal/quarantine.md.
  */
-final class Quarantine {
+final class Quarantine implements OutcomeGate.Doubts {
   private static final int MAX_LEASES = 256;
   private static final long LEASE_MS = Timings.STILL_WANTED_MS + Timings.CHECK_SLACK_MS;
 
@@ -54,7 +52,8 @@ final class Quarantine {
   private final Job job;
   private final Provenance provenance;
   private final Supplier<List<PeerId>> keepers;
-  private final Runnable over;
+  private final Runnable changed;
+  private final Runnable closed;
   private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
   private final RollCall rollCall;
   private final OpenDisputes disputes;
@@ -65,9 +64,9 @@ final class Quarantine {
   private @Nullable Hold hold;
   private boolean isCallingRoll;
 
-  private Clock.Timer timer = () -> {};
+  /** What this keeper has heard itself, since another's account may be false. */
+  private Progress heard = Progress.getDefaultInstance();
 
-  /** {@code over} runs when a hold ends, and never from within {@link #hold}. */
   Quarantine(
       Env env,
       Job job,
@@ -75,20 +74,26 @@ final class Quarantine {
       Provenance provenance,
       DisputeStore store,
       Supplier<List<PeerId>> keepers,
-      Runnable over) {
+      Runnable changed,
+      Runnable closed) {
     this.env = env;
     this.job = job;
     this.provenance = provenance;
     this.keepers = keepers;
-    this.over = over;
+    this.changed = changed;
+    this.closed = closed;
     disputes = new OpenDisputes(env, job, selfTest, store, keepers);
     env.monitor().guard(disputes::restore);
     rollCall = new RollCall(env, job, selfTest, keepers);
   }
 
-  /** This keeper is new to the job or has restarted, and those who know more may go next. */
-  void catchUp() {
+  /** This keeper is new to the job or has restarted. */
+  void fallBehind() {
     keepers.get().stream().filter(it -> !it.equals(env.self().peer())).forEach(unheardKeepers::add);
+  }
+
+  /** Those who know more may go next. */
+  void catchUp() {
     askForDisputes();
     rollCall.catchUp();
   }
@@ -122,6 +127,7 @@ final class Quarantine {
 
   /** What is seen to while the job runs does not hold its end up. */
   void tick(Progress report) {
+    heard = report;
     if (hold == null) {
       disputes.pursueOverdue(stepMs(report));
     }
@@ -136,22 +142,35 @@ final class Quarantine {
     return Math.clamp(report.getLongestStepMicros() / 1000, 0, ageMs());
   }
 
-  /** The outcome has come, with its holder's last report. */
-  void hold(Fact outcome, Progress report) {
+  @Override
+  public void begin(Fact outcome, Progress report) {
     long ageMs = ageMs();
-    long stepMs = stepMs(report);
+    long stepMs = Math.max(stepMs(report), stepMs(heard));
+    long cpuMicros = Math.max(0, Math.max(report.getCpuMicros(), heard.getCpuMicros()));
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
     askForDisputes();
     boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
     long graceMs = outcome.getContested() || isBehind ? Timings.BULLETIN_MS : auditMs;
     long nowMs = env.clock().nowMs();
-    Held held = new Held(outcome, ageMs, stepMs, Math.max(0, report.getCpuMicros()));
+    Held held = new Held(outcome, ageMs, stepMs, cpuMicros);
     long fromMs = nowMs + SLACK_MS;
     rollCall.begin();
     isCallingRoll = false;
     hold = new Hold(held, nowMs, nowMs + graceMs, fromMs + ageMs, fromMs + MAX_STEPS * stepMs);
-    reviewAfter(graceMs);
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return hold != null
+        && (isCallingRoll
+            ? rollCall.isOverdue(hold.held())
+            : env.clock().nowMs() >= hold.mostUntilMs());
+  }
+
+  @Override
+  public void end() {
+    hold = null;
   }
 
   boolean isHolding() {
@@ -165,9 +184,10 @@ final class Quarantine {
         : "a wrong answer was caught, and its result waits while peers test for a shared bug";
   }
 
-  void close() {
+  @Override
+  public void close() {
     rollCall.close();
-    timer.cancel();
+    closed.run();
   }
 
   void hear(Identity from, AuditNotice notice) {
@@ -175,7 +195,7 @@ final class Quarantine {
     if (!notice.getPassed() && job.reliesOn(from, env.trust()) && job.collusion() == 0) {
       leasedUntilMs.put(audit, env.clock().nowMs() + LEASE_MS);
     } else if (notice.getPassed() && leasedUntilMs.remove(audit) != null && !isCallingRoll) {
-      review();
+      changed.run();
     }
   }
 
@@ -205,27 +225,26 @@ final class Quarantine {
       default -> {
         rollCall.hear(from, message);
         if (isCallingRoll && hold != null && rollCall.doubts(hold.held()).isEmpty()) {
-          review();
+          changed.run();
         }
       }
     }
   }
 
-  private void review() {
+  @Override
+  public long review() {
     if (hold == null) {
-      return;
+      return 0;
     }
     Held held = hold.held();
-    long waitMs = awaitDisputes(hold);
+    long graceMs = hold.leastUntilMs() - env.clock().nowMs();
+    long waitMs = graceMs > 0 ? graceMs : awaitDisputes(hold);
     isCallingRoll = waitMs <= 0;
-    if (isCallingRoll && !provenance.isDiscredited(job, held.outcome())) {
-      waitMs = rollCall.review(held);
+    if (!isCallingRoll) {
+      return waitMs;
     }
-    if (waitMs > 0) {
-      reviewAfter(waitMs);
-    } else {
-      release();
-    }
+    // Steps that convicts alone have signed wait for the roll call, so that one repair serves both.
+    return provenance.isDiscredited(job, held.outcome()) ? 0 : rollCall.review(held);
   }
 
   /** Says when to look again, unless the wait is over. */
@@ -245,16 +264,5 @@ final class Quarantine {
     long overtimeMs = disputes.isAnyPursued() ? Timings.SPECIMEN_MS : 0;
     return Math.min(
         Math.min(untilMs, disputed.mostUntilMs() + overtimeMs) - nowMs, Timings.TICK_MS);
-  }
-
-  private void release() {
-    timer.cancel();
-    hold = null;
-    over.run();
-  }
-
-  private void reviewAfter(long delayMs) {
-    timer.cancel();
-    timer = env.clock().after(delayMs, this::review);
   }
 }

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.core.checks.SelfTest;
 import quarry.core.checks.SelfTest.Suspicion;
@@ -126,7 +125,6 @@ final class RollCall {
   /** Does what is due, and says when to ask again, or gives 0 if the outcome may go. */
   long review(Held held) {
     List<Suspicion> doubts = doubts(held);
-    long nowMs = env.clock().nowMs();
     long waitMs =
         doubts.stream()
             .mapToLong(lie -> call(held, lie, doubts.size()))
@@ -140,13 +138,20 @@ final class RollCall {
     }
     affordableMs = Math.min(affordableMs, 2 * ageMs());
     // Together, so that one pass through the job's facts serves them all.
-    Predicate<Suspicion> isOverdue =
-        it -> nowMs >= rollOf(it).untilMs + it.testMs() + held.absenceMs();
-    untested.forEach(it -> alarm(it, isOverdue.test(it)));
-    boolean isHopeless =
-        keepers.get().size() < Recall.overdueAlarmsNeeded(job)
-            && untested.stream().allMatch(isOverdue);
+    untested.forEach(it -> alarm(it, isOverdue(held, it)));
+    boolean isHopeless = keepers.get().size() < Recall.overdueAlarmsNeeded(job) && isOverdue(held);
     return isHopeless ? 0 : Timings.TICK_MS;
+  }
+
+  /** Whether this keeper has long waited in vain for the alarms of others. */
+  boolean isOverdue(Held held) {
+    return doubts(held).stream()
+        .filter(lie -> mayAlarm(held, lie))
+        .allMatch(lie -> isOverdue(held, lie));
+  }
+
+  private boolean isOverdue(Held held, Suspicion lie) {
+    return env.clock().nowMs() >= rollOf(lie).untilMs + lie.testMs() + held.absenceMs();
   }
 
   /** Says when to call again, or gives 0 if nobody more is waited for. */

@@ -22,16 +22,5 @@ public interface Roots {
   /** This keeper no longer needs the root. Work stops when none does. */
   void drop(Hash jobId);
 
-  /** This peer no longer has the job's record. */
-  default void forget(Hash jobId) {}
-
   Progress progress(Hash jobId);
-
-  /** Whether a verified outcome may rest on convicted members alone, and should be made again. */
-  boolean isDiscredited(Job job, Fact outcome);
-
-  /** Whether this keeper has the job's outcome, and still waits to see if it is discredited. */
-  default boolean isInQuarantine(Hash jobId) {
-    return false;
-  }
 }

@@ -84,6 +84,8 @@ public final class Work {
   private final Pause pause;
   private final WorkerNotes notes;
   private final Sponsor sponsor;
+  private final Quarantines quarantines;
+  private final OutcomeGate gate;
   private final KeptRoots roots;
   private final Offers offers;
   private final Map<Hash, Job> maybeEnded = new LinkedHashMap<>();
@@ -125,7 +127,7 @@ public final class Work {
             certifier,
             new OrphanedCheckDeposits(env, members)::offer,
             this::stopIfEnded);
-    batchAuditor = new BatchAuditor(env, members, library, checker);
+    batchAuditor = new BatchAuditor(env, certifier.mail, library, checker);
     selfTest = new SelfTest(bulletins, certifier, provenance, this::doubt);
     if (defences.specimens()) {
       certifier.onProof(selfTest::publish);
@@ -134,7 +136,7 @@ public final class Work {
     home = new Home(plain, provenance, payloads);
     checkpoints = new CheckpointWriter(plain, members);
     ledgerLookups = new LedgerLookups(env, members);
-    partScreen = new PartScreen(plain, members, selfTest);
+    partScreen = new PartScreen(plain, certifier.mail, selfTest);
     glances = new LedgerPeeks(plain, members, provenance, partScreen);
     var services =
         new JobContext.Services(
@@ -158,15 +160,21 @@ public final class Work {
     notes = new WorkerNotes(env);
     sponsor = new Sponsor(env, lender, holdings, standing, this::keepers);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
-    DisputeStore disputes = new DisputeStore(plain, lies);
+    quarantines = new Quarantines(env, selfTest, provenance, new DisputeStore(plain, lies));
+    gate = new OutcomeGate(env.clock(), quarantines);
     roots =
         new KeptRoots(
             env.monitor(),
-            job ->
+            (job, jobGate) ->
                 new KeptRoot(
-                    services, provenance, selfTest, disputes, this::wouldHost, arrivals, job),
-            provenance,
-            disputes,
+                    services,
+                    provenance,
+                    jobGate,
+                    quarantines.of(job.id().bytes()).orElseThrow(),
+                    this::wouldHost,
+                    arrivals,
+                    job),
+            gate,
             this::wake);
     offers = new Offers(services, holdings, roots, certifier, library, this::wake);
     lies.onShun(() -> env.clock().after(0, this::doubt));
@@ -178,6 +186,10 @@ public final class Work {
 
   public Roots roots() {
     return roots;
+  }
+
+  public OutcomeGate gate() {
+    return gate;
   }
 
   public LieProofs lies() {
@@ -194,6 +206,7 @@ public final class Work {
     scheduler.rankBy(finder::rank);
     holdings.census = finder::rivalsOf;
     certifier.drawFrom(finder);
+    certifier.mail.lookUpBy(keepers::findKeepers);
     scheduler.slots().weighBy(finder::isRich, finder::isOwed);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
@@ -226,8 +239,9 @@ public final class Work {
             Optional.ofNullable(roots.of(Hash.from(message.getDiscord().getJobId())))
                 .ifPresent(root -> root.hear(message.getDiscord()));
         case AUDIT_NOTICE ->
-            Optional.ofNullable(roots.of(Hash.from(message.getAuditNotice().getJobId())))
-                .ifPresent(root -> root.quarantine.hear(from, message.getAuditNotice()));
+            quarantines
+                .of(message.getAuditNotice().getJobId())
+                .ifPresent(it -> it.hear(from, message.getAuditNotice()));
         case SPECIMEN -> receive(from, message.getSpecimen());
         case ITEM -> certifier.foldedItems().receive(from, message.getItem());
         case KIND_NOT_SET -> ignoreUnknown();
@@ -321,13 +335,12 @@ public final class Work {
     ByteString keptJob = Quarantine.jobOf(message);
     partScreen.hear(from.peer(), message);
     if (message.hasWantDisputes()) {
-      Hash jobId = Hash.from(message.getWantDisputes());
-      WorkMessages.send(env, from.peer(), roots.disputesFor(from.peer(), jobId));
+      WorkMessages.send(
+          env, from.peer(), quarantines.disputesFor(from.peer(), message.getWantDisputes()));
     } else if (keptJob == null) {
       selfTest.receive(from, message);
     } else {
-      Optional.ofNullable(roots.of(Hash.from(keptJob)))
-          .ifPresent(root -> root.quarantine.hear(from, message));
+      quarantines.of(keptJob).ifPresent(it -> it.hear(from, message));
     }
   }
 

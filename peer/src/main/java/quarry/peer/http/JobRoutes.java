@@ -195,7 +195,10 @@ final class JobRoutes implements AutoCloseable {
     if (!status.chain().job().owner().equals(member.identity().owner())) {
       throw new Problem(Kind.FORBIDDEN, "only its owner can have a job's task run again");
     }
-    return Reply.json(Map.of("trace", tracer().trace(status.chain(), client())));
+    return Reply.json(
+        Map.of(
+            "trace",
+            tracer().trace(GridException.Convicted.requireNone(status).chain(), client())));
   }
 
   private Reply cancel(Request request) throws IOException, InterruptedException {

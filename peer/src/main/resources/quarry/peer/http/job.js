@@ -108,6 +108,7 @@ const stopperOf = (status) => (status.stopped_by ? ` by the ${status.stopped_by}
 
 function drawEnd(status) {
   if (status.state === "cancelled") return [html("p", { class: "outcome" }, `It was cancelled${stopperOf(status)}. To go on from its finished work: quarry submit --resume ${status.id.slice(0, 10)}`)];
+  if (status.convicted) return drawWithheld(status);
   if (status.state === "done") return [...drawValue(status, redraw), note(assuranceOf(status))];
   return [
     drawFailure(status),
@@ -118,12 +119,15 @@ function drawEnd(status) {
 
 function drawNotFinal(job) {
   const status = { ...job, ...job.not_final };
+  if (status.convicted) return drawWithheld(status);
   return [
     warning("Not final: the job's keepers cannot decide its end for now. It ends with this outcome when they can, unless it was cancelled."),
     ...("error" in status ? [drawFailure(status)] : drawValue(status, redraw)),
     note(assuranceOf(status)),
   ];
 }
+
+const drawWithheld = (status) => [note(assuranceOf(status)), note(`It is withheld. To get it anyway: quarry result --accept-convicted ${status.id.slice(0, 10)}`)];
 
 const drawFailure = (status) => html("pre", { class: "failed", tabindex: 0 }, [status.error, ...status.path].join("\n  in "));
 

@@ -45,7 +45,6 @@ function unquoted(json) {
 }
 
 export function drawValue(status, redraw) {
-  if (status.convicted) return [note(`Its value is withheld. To get it anyway: quarry result --accept-convicted ${status.id.slice(0, 10)}`)];
   const state = own(status);
   const fetchTo = (use) => async () => {
     if (state.busy) return;

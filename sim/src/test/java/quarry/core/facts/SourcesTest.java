@@ -19,18 +19,65 @@ class SourcesTest {
   private final Job audited = script.job(0, 0, 0);
 
   @Test
-  void convictsVoidTheFactThatTheyAloneSignedAndNoneAboveIt() {
+  void convictsWhoAloneSignedAFactAreFoundFromAnyAboveIt() {
     Fact top = above(fact(3, 4));
     for (int level = 0; level < 40; level++) {
-      top = above(top, fact(3, 5), fact(6, 4));
+      top = above(top, fact(3, 5), fact(6, 4), fact(5, 6, 7));
     }
 
     assertThat(FactSources.liarsBehind(script.job, fact(3, 4), are(3, 4))).hasSize(2);
     assertThat(FactSources.liarsBehind(script.job, fact(3, 4, 5), are(3, 4))).isEmpty();
     assertThat(FactSources.liarsBehind(script.job, top, are(3, 4))).isEmpty();
-    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 4)))
+    assertThat(FactSources.liarsOnAnyStep(script.job, top, are(3, 4, 7)))
         .containsOnly(name(3), name(4));
-    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 7))).isEmpty();
+    assertThat(FactSources.liarsOnAnyStep(script.job, top, are(5, 6, 7))).hasSize(3);
+    assertThat(FactSources.liarsOnAnyStep(script.job, top, are(3, 6, 7))).isEmpty();
+  }
+
+  @Test
+  void aResultIsInDoubtOnlyIfItsConvictsSignedTogether() {
+    Fact result = signedAbove(above(fact(3, 4), fact(5, 6)), false, false);
+
+    assertThat(FactSources.liarsInvolved(script.job, result, are(3, 4))).hasSize(2);
+    assertThat(FactSources.liarsInvolved(script.job, result, are(1, 3, 5))).isEmpty();
+  }
+
+  @Test
+  void norCanAGatewayMakeUpAGroup() {
+    Fact.Builder forged = signedAbove(above(fact(3, 4), fact(5, 6)), false, false).toBuilder();
+    forged.setVotersBelow(0, SignerGroups.above(List.of(fact(3, 5))));
+
+    assertThat(FactSources.liarsInvolved(script.job, forged.build(), are(3, 5))).isEmpty();
+    assertRefused(forged.build());
+  }
+
+  @Test
+  void anyTwoVotersOfAnEarlierReleasesResultMayHaveSignedTogether() {
+    List<Fact.Voter> voters = FactSources.voters(List.of(fact(3, 4), fact(5, 6)));
+    Fact unsigned = fact().toBuilder().addAllVotersBelow(voters).build();
+    Fact.Builder result = unsigned.toBuilder();
+    for (int host = 1; host <= 2; host++) {
+      var claim = Facts.Claim.of(unsigned, script.job.id(), script.id(host));
+      var notes = List.of(SignedNotes.of(unsigned).path(false));
+      result.addAllVotes(Facts.sign(List.of(claim), notes, script.signer(host)));
+    }
+
+    assertThat(FactSources.liarsInvolved(script.job, result.build(), are(3, 5))).hasSize(2);
+    assertThat(FactSources.liarsInvolved(script.job, result.build(), are(3, 7))).isEmpty();
+  }
+
+  @Test
+  void theGroupsOfAHugeJobAreCutDown() {
+    Fact.Groups.Builder many = Fact.Groups.newBuilder();
+    IntStream.range(0, 1000).forEach(many::addMembers);
+    IntStream.range(0, 9000)
+        .forEach(i -> many.addPlaces(2 * (i % 900)).addPlaces(2 * (900 + i / 90) + 1));
+    Fact.Builder huge = above(fact(5, 6)).toBuilder();
+    huge.setVotersBelow(0, SignerGroups.entryOf(many.build()));
+    Fact top = above(huge.build(), fact(3, 4));
+
+    assertThat(top.getVotersBelow(0).getSerializedSize()).isLessThan(13_000);
+    assertThat(FactSources.liarsOnAnyStep(script.job, top, are(3, 4))).hasSize(2);
   }
 
   @Test
@@ -53,10 +100,12 @@ class SourcesTest {
     Fact top = above(padded(fact(5), 200_000), fact(3));
 
     assertThat(top.getSerializedSize()).isLessThan(1_500_000);
-    assertThat(top.getVotersBelowList()).hasSize(FactSources.MAX_VOTERS);
+    assertThat(top.getVotersBelowList()).as("with the groups").hasSize(1 + FactSources.MAX_VOTERS);
     assertThat(FactSources.liarsBehind(audited, top, are(3))).isNotEmpty();
     assertThat(FactSources.liarsBehind(audited, top, are(5))).isNotEmpty();
-    assertThat(FactSources.liarsInvolved(script.job, top, are(3, 5))).isNotEmpty();
+    assertThat(FactSources.voters(List.of(top)))
+        .extracting(Fact.Voter::getMember)
+        .contains(name(3), name(5));
   }
 
   @Test
@@ -70,7 +119,7 @@ class SourcesTest {
     Fact whole = signedAbove(fact(3, 4), false, false);
     Fact stripped = whole.toBuilder().clearVotersBelow().build();
 
-    assertThat(verify(whole).fact().getVotersBelowList()).hasSize(2);
+    assertThat(verify(whole).fact().getVotersBelowList()).as("with the groups").hasSize(3);
     assertRefused(stripped);
     assertRefused(stripped.toBuilder().setVotes(0, fact(1).getVotes(0)).build());
     assertRefused(padded(whole, 1));
@@ -128,7 +177,7 @@ class SourcesTest {
   private Fact above(Fact... parts) {
     return fact(1, 2).toBuilder()
         .addAllSources(FactSources.uncheckedHosts(audited, List.of(parts)))
-        .addAllVotersBelow(FactSources.voters(List.of(parts)))
+        .addAllVotersBelow(FactSources.votersBelow(List.of(parts)))
         .build();
   }
 

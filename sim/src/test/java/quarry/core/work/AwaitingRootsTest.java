@@ -108,10 +108,5 @@ class AwaitingRootsTest {
     public Progress progress(Hash jobId) {
       return Progress.getDefaultInstance();
     }
-
-    @Override
-    public boolean isDiscredited(Job job, Fact outcome) {
-      return false;
-    }
   }
 }

@@ -23,6 +23,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.payloads.PayloadStore;
+import quarry.core.work.OutcomeGate;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.model.Malformed;
@@ -154,7 +155,15 @@ final class Station implements Program, Roots {
     membership = new Membership(env, bench.world.rosters());
     payloads = new PayloadStore(env, membership.members());
     blobs = new BlobStore(env, payloads);
-    keepers = new Keepers(env, membership.members(), blobs, payloads, this, bench.limits);
+    keepers =
+        new Keepers(
+            env,
+            membership.members(),
+            blobs,
+            payloads,
+            this,
+            new OutcomeGate(env.clock(), new BenchEvidence(bench)),
+            bench.limits);
     List<Member> contacts = new ArrayList<>();
     for (Station other : bench.up().reversed()) {
       if (!other.equals(this) && contacts.size() < 3) {
@@ -203,11 +212,6 @@ final class Station implements Program, Roots {
   @Override
   public Progress progress(Hash jobId) {
     return progress;
-  }
-
-  @Override
-  public boolean isDiscredited(Job job, Fact outcome) {
-    return bench.discredited.contains(outcome.getOutcome());
   }
 
   @Override

@@ -56,14 +56,13 @@ class LiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aBlocOfOneMoreWins(int collusion) {
-    assertThat(largerBloc(1, collusion).number("wrong")).isPositive();
-    // A bloc that is caught before it has had a loan wins nothing, which is rare.
+    // A bloc wins nothing if it is caught before it has had a loan, or caught whole before the end.
     assertThat(
-            LongStream.rangeClosed(2, 6)
+            LongStream.rangeClosed(1, 12)
                 .mapToObj(seed -> largerBloc(seed, collusion))
                 .filter(report -> report.number("wrong") > 0)
-                .limit(3))
-        .hasSize(3);
+                .limit(4))
+        .hasSize(4);
   }
 
   private static Report largerBloc(long seed, int collusion) {

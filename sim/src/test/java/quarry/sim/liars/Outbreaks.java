@@ -40,7 +40,7 @@ import quarry.wire.StepReport;
 
 /** Machines with one bug, in a job of over 16 MiB. All times are simulated. */
 abstract class Outbreaks {
-  static final String TOPIC = "specimens 6";
+  static final String TOPIC = "specimens 7";
   static final int PEERS = 20;
   static final int LEAVES = 160;
   static final JobFiles LARGE = new JobFiles(5 << 20, 12 << 20);

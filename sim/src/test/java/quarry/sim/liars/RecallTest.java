@@ -120,18 +120,37 @@ class RecallTest extends Outbreaks {
   @ParameterizedTest
   @MethodSource("seeds")
   void twoKeepersThatAreLeftStillGiveTheValue(long seed) {
+    Order order = withALiarAndFewKeepers(seed, 2);
+
+    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 900_000)).isTrue();
+    assertThat(grid.world().runUntil(order::hasNotFinalOutcome, 900_000)).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoesOneWhoseAlarmMakesNoRecall(long seed) {
+    Order order = withALiarAndFewKeepers(seed, 1);
+    assertThat(grid.world().runUntil(() -> count("lies_proven") > 0, 120_000)).isTrue();
+    grid.world().runFor(5_000);
+    // It may have a seat, and would raise the second alarm.
+    new Faults(grid).destroy(grid.hosts().getLast(), false);
+
+    assertThat(grid.world().runUntil(() -> count("checks_alarms") > 0, 900_000)).isTrue();
+    assertThat(grid.world().runUntil(order::hasNotFinalOutcome, 900_000)).isTrue();
+    assertThat(count("checks_recalls")).isZero();
+  }
+
+  private Order withALiarAndFewKeepers(long seed, int keepersLeft) {
     makeGrid(seed);
     Cast.alone(grid.hosts().getLast(), Lie.ALWAYS_WRONG, 40_000);
     Order order = grid.start().newResearcher(0).submit(JobSpec.of(Shape.BINARY, 600, 2000), 1);
     grid.world().runFor(25_000);
-    List<PeerId> left = keepers().subList(0, 2);
+    List<PeerId> left = keepers().subList(0, keepersLeft);
     List<PeerId> committee = order.chain().committee().peers();
     grid.hosts().subList(0, PEERS - 1).stream()
         .filter(it -> committee.contains(it.machine().id()) && !left.contains(it.machine().id()))
         .forEach(it -> new Faults(grid).destroy(it, false));
-
-    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 900_000)).isTrue();
-    assertThat(grid.world().runUntil(order::hasNotFinalOutcome, 900_000)).isTrue();
+    return order;
   }
 
   private Env raisingFalseAlarms(Env env, int deceived) {

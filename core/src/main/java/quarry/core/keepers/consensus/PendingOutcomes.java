@@ -10,14 +10,14 @@ import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.Statements;
 import quarry.core.keepers.storage.KeeperContext;
 import quarry.core.keepers.storage.ValuePins;
-import quarry.wire.Motion;
+import quarry.core.work.OutcomeGate.Verdict;
 import quarry.wire.Payload;
 import quarry.wire.Proposal;
 
 /**
- * Holds an outcome back from the committee's business until its value is on this keeper's disk, so
- * that the first quorum to vote for it can serve it. A keeper that cannot get the value may still
- * follow such a quorum, or its lock would stop the committee for good.
+ * Holds an outcome back from the committee's business until the gate lets it pass, and its value is
+ * on this keeper's disk, so that the first quorum to vote for it can serve it. A keeper that cannot
+ * get the value may still follow such a quorum, or its lock would stop the committee for good.
  *
  * <p>A vote binds a keeper to the value, so it casts none until a quorum says that it has the value
  * too. Until then it may give the room to another job.
@@ -27,14 +27,6 @@ final class PendingOutcomes {
 
   /** Long enough for another job's next try. */
   private static final long GIVE_WAY_MS = 3 * RETRY_MS;
-
-  /** An outcome of this age may have outlived a conviction that a whole quorum slept through. */
-  private static final long STALE_MS = 30_000;
-
-  /** Long enough for a peer that is back in the grid to pull the bulletins that it has missed. */
-  private static final long NEWS_MS = 8_000;
-
-  private static final long QUARANTINE_POLL_MS = 100;
 
   /** Takes a valid motion, and whether this keeper may vote for it as far as its outcome goes. */
   interface Admission {
@@ -56,14 +48,12 @@ final class PendingOutcomes {
   private final BitSet holders = new BitSet();
 
   /** By their senders' seats: outcomes whose value is here, and not yet with a quorum. */
-  private final Map<Integer, Proposal> quarantined = new TreeMap<>();
-
   private final Map<Integer, Proposal> waiting = new TreeMap<>();
 
-  /** By their senders' seats: stale outcomes that wait until {@link #hasNewsAtMs}. */
-  private final Map<Integer, Proposal> stale = new TreeMap<>();
+  /** By their senders' seats: outcomes on which the gate has yet to give its last word. */
+  private final Map<Integer, Proposal> atGate = new TreeMap<>();
 
-  private long hasNewsAtMs = Long.MAX_VALUE;
+  private final Runnable onVerdict = this::receiveAgain;
   private ByteString held = ByteString.EMPTY;
   private long unstoredBytes;
   private long givesWayUntilMs = Long.MIN_VALUE;
@@ -128,18 +118,27 @@ final class PendingOutcomes {
    * Admits it at once if it can. Throws {@link quarry.model.Malformed} if it is no valid motion.
    */
   void receive(int seat, Proposal proposal) {
+    if (proposal.getMotion().hasOutcome()) {
+      Motions.requireEnding(chain, proposal);
+    }
+    Verdict verdict = judge(seat, proposal);
+    if (verdict == Verdict.VOID) {
+      admission.admit(seat, proposal, false);
+    } else if (verdict != Verdict.WAIT) {
+      store(seat, proposal);
+    }
+  }
+
+  private void store(int seat, Proposal proposal) {
     List<Payload> payloads = Chain.payloadsOf(proposal.getMotion());
     if (payloads.isEmpty()) {
       admitStored(seat, proposal);
     } else if (valuePins.has(chain.id(), payloads)) {
-      Motions.requireEnding(chain, proposal);
       hold(seat, proposal);
     } else if (!fetchingFor.get(seat)) {
-      Motions.requireEnding(chain, proposal);
       fetchingFor.set(seat);
       fetch(seat, proposal);
     } else {
-      Motions.requireEnding(chain, proposal);
       nextFor.put(seat, proposal);
     }
   }
@@ -195,58 +194,32 @@ final class PendingOutcomes {
     }
   }
 
-  /** A keeper that slept through a conviction may bring an outcome that others know to be void. */
+  /** The gate may have heard more while the value was on its way. */
   private void admitStored(int seat, Proposal proposal) {
-    Motion motion = proposal.getMotion();
-    if (motion.hasOutcome() && keeperContext.roots().isInQuarantine(chain.id())) {
-      Motions.requireEnding(chain, proposal);
-      if (quarantined.isEmpty()) {
-        keeperContext.env().clock().after(QUARANTINE_POLL_MS, this::admitQuarantined);
-      }
-      quarantined.put(seat, proposal);
-      return;
+    Verdict verdict = judge(seat, proposal);
+    if (verdict != Verdict.WAIT) {
+      admission.admit(seat, proposal, verdict == Verdict.VOTE);
     }
-    boolean isDiscredited =
-        motion.hasOutcome()
-            && keeperContext.roots().isDiscredited(chain.job(), motion.getOutcome());
-    admission.admit(seat, proposal, !isDiscredited && !waitsForNews(seat, proposal));
   }
 
-  /** A seat waits only once, so that a false date cannot hold the end up for longer. */
-  private boolean waitsForNews(int seat, Proposal proposal) {
-    Motion motion = proposal.getMotion();
-    if (!motion.hasOutcome()
-        || keeperContext.wallMs() - STALE_MS < motion.getAccount().getEndedMs()
-        || keeperContext.nowMs() >= hasNewsAtMs) {
-      return false;
+  private Verdict judge(int seat, Proposal proposal) {
+    if (!proposal.getMotion().hasOutcome()) {
+      return Verdict.VOTE;
     }
-    Motions.requireEnding(chain, proposal);
-    if (stale.isEmpty()) {
-      hasNewsAtMs = keeperContext.nowMs() + NEWS_MS;
-      keeperContext.env().clock().after(NEWS_MS, this::admitStale);
+    Verdict verdict = keeperContext.gate().judge(chain.id(), proposal.getMotion(), onVerdict);
+    if (verdict == Verdict.WAIT || verdict == Verdict.SHOW) {
+      atGate.put(seat, proposal);
     }
-    stale.put(seat, proposal);
-    return true;
+    return verdict;
   }
 
-  /** Their proposers may have missed a dispute that this keeper is still waiting for. */
-  private void admitQuarantined() {
-    Map<Integer, Proposal> due = new TreeMap<>(quarantined);
-    quarantined.clear();
+  private void receiveAgain() {
+    Map<Integer, Proposal> due = new TreeMap<>(atGate);
+    atGate.clear();
     due.forEach((seat, proposal) -> {
       if (!closed) {
-        admitStored(seat, proposal);
+        receive(seat, proposal);
       }
     });
-  }
-
-  private void admitStale() {
-    hasNewsAtMs = Long.MIN_VALUE;
-    stale.forEach((seat, proposal) -> {
-      if (!closed) {
-        admitStored(seat, proposal);
-      }
-    });
-    stale.clear();
   }
 }

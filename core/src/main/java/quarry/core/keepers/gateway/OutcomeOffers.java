@@ -42,7 +42,7 @@ final class OutcomeOffers {
     }
     if (outcome == null && tell.hasUndecided()) {
       chain.requireEnding(Motion.newBuilder().setOutcome(tell.getUndecided()).build());
-      if (!orVoided && keeperContext.roots().isDiscredited(chain.job(), tell.getUndecided())) {
+      if (!orVoided && keeperContext.gate().isVoid(chain.job(), tell.getUndecided())) {
         return false;
       }
       outcome = tell.getUndecided();

@@ -261,7 +261,7 @@ public final class Chain {
     return new Chain(record, job, first, committee, signatures, Map.copyOf(verified), isWithheld);
   }
 
-  /** This chain, with an {@link #outcome} that gives no value, or else with one that does. */
+  /** This chain, with an {@link #outcome} that cannot be read, or else with one that can. */
   public Chain withheld(boolean withholds) {
     return withholds == isWithheld
         ? this
@@ -286,7 +286,7 @@ public final class Chain {
    * The value or failure; null while the job runs, and if it was cancelled. A value can be decoded
    * only if this chain {@link #isWhole}.
    *
-   * @throws IllegalStateException if it is a value that may rest on convicted members
+   * @throws IllegalStateException if it may rest on convicted members
    */
   public @Nullable Outcome outcome() {
     Motion end = record.getEnd().getMotion();
@@ -303,9 +303,9 @@ public final class Chain {
       return null;
     }
     Outcome outcome = end.getOutcome().getOutcome();
-    if (isWithheld && !outcome.hasFailure()) {
+    if (isWithheld) {
       throw new IllegalStateException(
-          "the value of %s may rest on convicted members. Submit the job again, or take it from JobStatus.accepting()"
+          "the outcome of %s may rest on convicted members. Submit the job again, or take it from JobStatus.accepting()"
               .formatted(id()));
     }
     return contents.isEmpty() ? outcome : Named.readInto(outcome, this::contentOf);

@@ -81,7 +81,7 @@ final class RunningJobs {
       stop(entry.id);
     }
     Fact own = outcomes.get(entry.id);
-    if (own != null && keeperContext.roots().isDiscredited(chain.job(), own)) {
+    if (own != null && keeperContext.gate().isVoid(chain.job(), own)) {
       stop(entry.id);
     }
     if (!entry.goesOnAlone && committeeSeat.findsNoQuorum() && mayGoOnAlone(entry, committeeSeat)) {

@@ -107,6 +107,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
   private final HandOverQueue handOvers;
   private final SeatTurns turns;
   private final Repeater ticks;
+  private Consumer<Chain> onEnd = _ -> {};
 
   /** Tells {@code changed} of each job about which there is something new to say. */
   public SeatManager(
@@ -162,6 +163,10 @@ public final class SeatManager implements CommitteeSeat.Holder {
         seat(entry.chain, recordStore.votes(entry.id), false);
       }
     }
+  }
+
+  public void onEnd(Consumer<Chain> listener) {
+    onEnd = listener;
   }
 
   public @Nullable CommitteeSeat tenure(Hash id) {
@@ -434,7 +439,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
   private void forget(Entry entry, int reached) {
     endTenure(entry.id);
     runningJobs.stop(entry.id);
-    keeperContext.roots().forget(entry.id);
+    keeperContext.gate().forget(entry.id);
     undecided.forget(entry.id);
     recordStore.remove(entry.id, reached);
     valuePins.tidy(entry.id);
@@ -539,6 +544,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
       watchDisk();
     } else {
       runningJobs.stop(chain.id());
+      keeperContext.gate().unseat(chain.id());
     }
     boolean onTrial =
         seated && chain.rank() == 1 && admission.overload(chain.job().owner(), 1) != null;
@@ -548,6 +554,9 @@ public final class SeatManager implements CommitteeSeat.Holder {
     admission.seatOffers.taken(entry.id.a());
     if (!seated) {
       changed.accept(entry.id);
+    }
+    if (chain.hasEnded()) {
+      onEnd.accept(chain);
     }
     persist(entry, source);
   }
@@ -598,6 +607,13 @@ public final class SeatManager implements CommitteeSeat.Holder {
             stored,
             fresh);
     tenures.put(chain.id(), tenure);
+    keeperContext
+        .gate()
+        .seat(
+            chain.job(),
+            chain.committee().seatedPeers(),
+            !fresh || chain.epoch() > 0,
+            tenure::isStranded);
     watchDisk();
     keeperContext.env().monitor().gauge("keepers_seats", tenures.size());
     ticks.keepGoing();

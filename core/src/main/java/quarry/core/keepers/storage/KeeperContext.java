@@ -14,6 +14,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
+import quarry.core.work.OutcomeGate;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -28,7 +29,8 @@ public record KeeperContext(
     Members members,
     BlobStore blobs,
     PayloadStore payloads,
-    Roots roots) {
+    Roots roots,
+    OutcomeGate gate) {
   /** How many of the peers closest to a job are tried, when closer ones have no room. */
   public static final int REACH = 64;
 

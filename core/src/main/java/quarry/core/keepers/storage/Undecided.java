@@ -65,8 +65,7 @@ public final class Undecided {
   public void note(Job job, Motion motion) {
     boolean provesItself =
         cancels(motion)
-            || (motion.hasOutcome()
-                && !keeperContext.roots().isDiscredited(job, motion.getOutcome()));
+            || (motion.hasOutcome() && !keeperContext.gate().isVoid(job, motion.getOutcome()));
     if (provesItself && !of(job.id()).containsKey(motion.getKindCase())) {
       Waiting waiting = waiting(motion, false);
       put(job.id(), waiting);
@@ -117,7 +116,7 @@ public final class Undecided {
     Waiting waiting = of(job.id()).get(KindCase.OUTCOME);
     if (waiting == null
         || !waiting.isOverdue()
-        || !keeperContext.roots().isDiscredited(job, waiting.motion().getOutcome())) {
+        || !keeperContext.gate().isVoid(job, waiting.motion().getOutcome())) {
       return null;
     }
     of(job.id()).remove(KindCase.OUTCOME);
