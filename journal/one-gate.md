@@ -33,3 +33,4 @@ A proposal's account says how long the job's steps are, which bounds the wait. T
 **A wrong first plan** for [a lone keeper](bugs/lone-keeper-gives-no-outcome.md) was to count only live keepers, and let the outcome pass. Eight keepers that are cut off from each other would then all pass it, and decide it when the network healed. Hence *show*.
 
 **What stays.** A quorum that never hears of a dispute or a conviction decides. A vote that was cast is not taken back when a dispute comes later.
+[The limit on repairs](../docs/protocol/facts.md#limits) is still only in memory. The plan is a signed date in each alarm, so that a stored recall gives every keeper the same limit.

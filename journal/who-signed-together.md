@@ -37,3 +37,14 @@ At first the gate voided the outcome before the roll call, and a recall then had
 
 **What it gives up.** A false value is built on until the end, so all later rounds of such a job run twice.
 Convicts count only where they are shunned. One researcher's proof alone does nothing in another's jobs, since an author might frame honest peers.
+
+## In `fleet`
+
+150 peers with three liars and six minutes of load, without `inputs`, `code`, `nat` and `wasters`. No job was wrong or lost.
+
+| Seed | Jobs | Withheld: before | Now | Redone after convictions: before | Now |
+|---|---|---|---|---|---|
+| 1 | 14 | 0 | 0 | 0.31% | 0.54% |
+| 3 | 13 | 0 | 0 | 0.63% | 1.65% |
+
+So few liars do not tell the two rules apart, and no larger fleet was run. The two builds also differ in other changes of that day. `ConvictedElsewhereTest` forces the case in which the rules differ.
