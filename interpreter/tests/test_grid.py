@@ -281,6 +281,25 @@ class GridTest(JobCase):
         with self.assertRaisesRegex(Refused, "source"):
             self.client.submit(eval("lambda: 1"))
 
+    def test_a_fix_is_replayed_only_if_the_task_fits_it(self):
+        top = "class P: pass\nA, B = P(), P()\n@task\ndef child(it):\n    return 6 // FIX\n"
+        answered = "await task(abs)(-2)\n    return 6 // FIX"
+        for main, change, expected in (
+            ("return [await child(1)]", ("", ""), "3\n"),
+            (answered, ("", ""), "3\n"),
+            (answered, ("-2", "-3"), "other calls"),
+            ("return child(B)", ("", ""), "a global object of the old code"),
+            ("return child(lambda: 1)", ("", ""), "a lambda"),
+        ):
+            with self.subTest(main, change=change):
+                source = f"{top}async def main():\n    {main}"
+                failed = self.client.submit(self.job(source.replace("FIX", "0")))
+                self.assertIn("ZeroDivisionError", str(failed.exception(PATIENCE_S)))
+                mended = self.job(source.replace("FIX", "2").replace(*change))
+                ran = quarry("replay", failed.id, "--with", mended)
+                self.assertEqual(ran.returncode, 0 if expected == "3\n" else 2, ran.stderr)
+                self.assertIn(expected, ran.stdout or ran.stderr)
+
     def test_z_a_job_outlives_a_peer(self):
         queens = ROOT / "examples/python/queens.py"
         ran = quarry("submit", queens, "--detach", "--json", "--", 13, check=True)

@@ -107,6 +107,8 @@ class JobPickler(Pickler):
         # The methods that no code has named yet, by their classes' IDs.
         self._unnamed: dict[int, tuple[type, dict[str, Any]]] = {}
         self._may_send_more = True
+        # Those that the code loads from anything but a module.
+        self._attributes: set[str] = set()
         # The names of all globals and attributes that the code loads, and its strings.
         self.words: set[str] = set()
         self.strings: set[str] = set()
@@ -116,8 +118,8 @@ class JobPickler(Pickler):
         self._essential.update(map(id, essential))
         self._later.append((variable, step))
         known = None
-        while self._later or known != len(self.words):
-            known = len(self.words)
+        while self._later or known != len(self.words) + len(self._attributes):
+            known = len(self.words) + len(self._attributes)
             self._write_all()
             self._read_late_modules()
             for kind, _ in list(self._unnamed.values()):
@@ -328,7 +330,8 @@ class JobPickler(Pickler):
                 self._require_more(f"{each.title}.{name}")
         for name in loads.imports:
             self._import(name)
-        self.words.update(loads.attributes, loads.globals)
+        self.words |= loads.words
+        self._attributes |= loads.attributes
         self.strings.update(loads.strings)
         for each, name in own:
             yield from ((*it, each.names.get(name)) for it in self._global(each, name))
@@ -409,7 +412,7 @@ class JobPickler(Pickler):
 
         def may_run(code: CodeType) -> bool:
             is_function = code.co_flags & inspect.CO_OPTIMIZED and code.co_name.isidentifier()
-            return not is_function or self._is_named(code.co_name)
+            return not is_function or self._is_named(code.co_name, self.words)
 
         count = None
         while count != (count := len(self._needs.late)):
@@ -419,10 +422,8 @@ class JobPickler(Pickler):
                     loads = Loads(compile(source, path, "exec", 0, True), names, {}, may_run)
                     self._later += (it[:2] for it in self._loaded(path, loads, None))
 
-    def _is_named(self, name: str) -> bool:
-        return (
-            name in self.words or _classes.is_special(name) or bool(self.words & _LOOK_UP_METHODS)
-        )
+    def _is_named(self, name: str, names: set[str]) -> bool:
+        return name in names or _classes.is_special(name) or bool(self.words & _LOOK_UP_METHODS)
 
     def _class(self, it: type) -> tuple[Any, ...]:
         """Its methods come before its data, which may need them."""
@@ -467,13 +468,13 @@ class JobPickler(Pickler):
                     self._early.add(id(function))
                     left += sorted(Loads.of(function).attributes - early)
                     early.update(left)
-        self.words |= early
+        self._attributes |= early
         return [step for kind, _ in kinds for _, step in self._methods(kind)]
 
     def _methods(self, kind: type, also: Container[str] = ()) -> list[tuple[str, Step]]:
         """Those that code has named since the last call. Only their globals are sent."""
         methods = self._unnamed[id(kind)][1]
-        named = [name for name in methods if self._is_named(name) or name in also]
+        named = [name for name in methods if self._is_named(name, self._attributes) or name in also]
         return [self._attribute(kind, name, methods.pop(name)) for name in named]
 
     @staticmethod

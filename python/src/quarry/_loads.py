@@ -39,8 +39,10 @@ class Loads:
         self._may_run = may_run
         self.globals: list[str] = []
         self.variables: list[tuple[ModuleType, str]] = []
-        # Of any object.
+        # Of any other object.
         self.attributes: set[str] = set()
+        # The names of all globals and attributes.
+        self.words: set[str] = set()
         self.imports: list[str] = []
         self.strings: set[str] = set()
         self._names = names
@@ -72,14 +74,14 @@ class Loads:
                 top = stored[name]
             elif op in _OF_A_GLOBAL:
                 self.globals.append(name)
+                self.words.add(name)
                 top = _modules([self._names.get(name)]) + self._global_modules[name]
             elif op in _OF_AN_ATTRIBUTE:
-                self.attributes.add(name)
+                self.attributes.update([] if top else [name])
                 top = self._attribute(top, name)
             elif op == "IMPORT_NAME":
                 top = source = self._import(name, *constants[-2:])
             elif op == "IMPORT_FROM":
-                self.attributes.add(name)
                 top = self._attribute(source, name)
                 # With no `from`, it is `import a.b.c as d`.
                 source = source if constants[-1] else top
@@ -102,6 +104,7 @@ class Loads:
             self.strings.update(word for word in words if isinstance(word, str))
 
     def _attribute(self, modules: list[ModuleType], name: str) -> list[ModuleType]:
+        self.words.add(name)
         self.variables += ((it, name) for it in modules)
         return _modules(names_of(it).get(name) for it in modules)
 

@@ -50,7 +50,9 @@ def _shown(value: Any) -> str:
 
 def order(call: tuple[str, bytes], use: str, catches: bool) -> tuple[str, bytes]:
     """The call as the host takes it."""
-    return call[0], marshal.dumps((use, catches, sys.getrecursionlimit(), call[1]), 2)
+    return call[0], marshal.dumps(
+        (use, catches, sys.getrecursionlimit(), _pickling.edition, call[1]), 2
+    )
 
 
 def join(kind: str, calls: list[tuple[str, bytes]], returns_exceptions: bool) -> Any:
@@ -58,7 +60,10 @@ def join(kind: str, calls: list[tuple[str, bytes]], returns_exceptions: bool) ->
     if not calls:
         return [] if kind == ALL else False if kind == ANY else None
     catches = kind != ANY and (is_caught or returns_exceptions or _has_handler(sys._getframe()))
-    answer = ask((kind, [order(call, kind, catches) for call in calls]))
+    mark = hash((kind, *(packed for _, packed in calls))).to_bytes(8, signed=True)
+    answered, answer = ask((kind, [("", mark), *(order(call, kind, catches) for call in calls)]))
+    if answered != mark:
+        _failures.fail_for_other_code("it has the values of other calls than it now waits for here")
     if kind == ALL:
         values = [_value(each, returns_exceptions) for each in answer]
     else:

@@ -43,6 +43,11 @@ def fail_here(message: str) -> NoReturn:
     fail("mistake", message, lines_at(sys._getframe()))
 
 
+def fail_for_other_code(message: str) -> NoReturn:
+    """Only `quarry replay --with` gives a task to other code than made it."""
+    fail("other code", message, lines_at(sys._getframe()))
+
+
 def fail_with(error: BaseException) -> NoReturn:
     message = str(error)
     if isinstance(error, SyntaxError) and error.filename and error.lineno:

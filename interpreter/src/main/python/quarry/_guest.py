@@ -7,6 +7,7 @@ import marshal
 import os
 import random
 import sys
+from collections.abc import Iterator
 from importlib.machinery import BuiltinImporter, ModuleSpec, SourceFileLoader
 from types import FrameType, ModuleType
 from typing import Any
@@ -60,7 +61,8 @@ def on_clock() -> None:
 
 
 def on_local_time() -> None:
-    if not _script.facts.get("is_in_utc", True) and not _failures.is_librarys_own(sys._getframe()):
+    is_utc = _has_still_clock or _script.facts.get("is_in_utc", True)
+    if not is_utc and not _failures.is_librarys_own(sys._getframe()):
         _failures.fail_here(
             "your computer's time zone is not sent to the grid: give one, such as timezone.utc"
         )
@@ -127,10 +129,18 @@ def _hook_imports() -> None:
     loader.exec_module = exec_module  # type: ignore[attr-defined]
 
 
+def _hashes_of_sources() -> Iterator[int]:
+    for folder, _, names in os.walk("/job"):
+        for name in (it for it in names if it.endswith(".py")):
+            with open(f"{folder}/{name}", "rb") as file:
+                yield hash((folder, name, file.read()))
+
+
 def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
     global _has_still_clock, _root, _parameters
     _has_still_clock = has_still_clock
     _watch.exempt.update(per_task)
+    _pickling.edition = hash((has_still_clock, *per_task, *_hashes_of_sources()))
     sys.path.insert(0, "/job")
     sys.argv = [file]
     # As in a new process, a module of the job's hides the library's of that name.
@@ -166,7 +176,10 @@ def _run(state: bytes | list[str], sought: str | None) -> None:
         # Only the root goes on from what the import has seeded.
         random.seed()
         _numpy.unseed()
-        use, _engine.is_caught, recursion_limit, packed = marshal.loads(state)
+        use, _engine.is_caught, recursion_limit, edition, packed = marshal.loads(state)
+        if edition != _pickling.edition:
+            # It is replayed with a fix, and its value is for the user.
+            use, _engine.is_caught = _engine.RESULT, False
         sys.setrecursionlimit(recursion_limit)
         task, args, kwargs = _pickling.loads(packed)
         _watch.add_arrived()

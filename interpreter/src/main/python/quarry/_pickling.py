@@ -14,6 +14,9 @@ from typing import Any
 
 from . import _copies, _failures, _shipped, _watch
 
+# A hash of the job's code.
+edition = 0
+
 # By their IDs and states.
 _passed_generators: dict[tuple[int, int], object] = {}
 
@@ -43,7 +46,7 @@ class _Pickler(pickle.Pickler):
         kind: Any = type(it)
         if id(it) in _watch.originals:
             self.has_originals |= not issubclass(kind, FunctionType | type | ModuleType)
-            return _watch.original, (id(it),)
+            return _original, (edition, id(it))
         if _is_generator(kind):
             self.generators.append(it)
         if kind is FunctionType and not _copies.is_under_its_name(it):
@@ -51,7 +54,7 @@ class _Pickler(pickle.Pickler):
             home = _shipped.modules.get(id(names)) or sys.modules[names["__name__"]]
             if _shipped.names_of(home) is not names:
                 raise TypeError(f"{it.__qualname__} has the globals of no module that is imported")
-            parts = marshal.dumps(it.__code__, 2), home, it.__closure__
+            parts = edition, marshal.dumps(it.__code__, 2), home, it.__closure__
             state = it.__name__, it.__qualname__, it.__defaults__, it.__kwdefaults__, vars(it)
             return _function, parts, state, None, None, _fill_function
         if kind is CellType:
@@ -79,7 +82,7 @@ class _PicklerOfNaNs(_Pickler):
         if not _copies.is_nan(it):
             return None
         is_global = id(it) in _watch.originals
-        return _copies.Step(_watch.original, id(it)) if is_global else self._nans.step(it)
+        return _copies.Step(_original, edition, id(it)) if is_global else self._nans.step(it)
 
 
 @functools.cache
@@ -125,7 +128,18 @@ def dump_call(call: object) -> tuple[bytes, bool]:
     return pickler.out.getvalue(), pickler.has_originals
 
 
-def _function(code: bytes, home: ModuleType, cells: tuple[CellType, ...] | None) -> FunctionType:
+def _require_edition(of_the_pickle: int, thing: str) -> None:
+    if of_the_pickle != edition:
+        _failures.fail_for_other_code(f"it holds {thing} of the old code: submit the job again")
+
+
+def _original(edition: int, address: int) -> Any:
+    _require_edition(edition, "a global object")
+    return _watch.originals[address]
+
+
+def _function(edition: int, code: bytes, home: ModuleType, cells: Any) -> FunctionType:
+    _require_edition(edition, "a lambda or an inner function")
     return FunctionType(marshal.loads(code), _shipped.names_of(home), None, None, cells)
 
 

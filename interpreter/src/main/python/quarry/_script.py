@@ -36,7 +36,7 @@ def begin(given: dict[str, Any]) -> None:
     facts.update(given)
     sys.setrecursionlimit(facts["recursion_limit"] + SPARE_CALLS)
     _redirect_files()
-    os.environ.__class__ = _Environment
+    os.environ.__class__ = os.environb.__class__ = _Environment
     if not facts["lacks_arguments"]:
         sys.argv = _Arguments(sys.argv)
     sys.stdin = Unsent("your script's standard input is not sent to the grid: pass an argument")
@@ -123,7 +123,8 @@ class _Environment(type(os.environ)):  # type: ignore[misc]
         frame: FrameType | None = sys._getframe()
         while frame and not _failures.is_jobs(frame.f_code):
             frame = frame.f_back
-        if (is_scripts(frame) or name in facts["packages_variables"]) and not _is_a_probe():
+        is_needed = frame is None or is_scripts(frame) or name in facts["packages_variables"]
+        if is_needed and not _is_a_probe():
             fail_here(
                 f"the environment{name and ' variable '}{name} is not sent to the grid: read it in"
                 " your script, and pass its value as an argument"

@@ -148,10 +148,6 @@ def _equals_only_itself(it: object) -> bool:
     return kind.__eq__ is object.__eq__ and is_jobs_class(kind) and not _is_exempt(kind.__module__)
 
 
-def original(address: int) -> Any:
-    return originals[address]
-
-
 def _add(name: str, value: Any, is_import: bool = False) -> None:
     if is_import and _copies.is_nan(value):
         originals[id(value)] = value

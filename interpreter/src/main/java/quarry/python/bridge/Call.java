@@ -15,7 +15,10 @@ import quarry.runtime.sandbox.support.ForeignCode;
  * @param state the packed call, or for the root its arguments
  */
 public record Call(String task, Object state) implements Task<Object> {
-  /** Its part is the value. The other kinds have the text and the state of each call. */
+  /**
+   * Its part is the value. The other kinds have the text and the state of each call. In a join, the
+   * first pair is no call: its state is a mark of the calls, which comes back with their answer.
+   */
   public static final String DONE = "done";
 
   public static final String FORWARD = "forward";
@@ -24,12 +27,12 @@ public record Call(String task, Object state) implements Task<Object> {
   public static final String FIRST = "first";
 
   /** The task runs again from its start, and this time gets an answer at one more join. */
-  private record Waiting(String task, Object state, List<Object> answers)
+  private record Waiting(String task, Object state, List<Object> answers, Object mark)
       implements Continuation<Object, Object> {
     @Override
     public Step<Object> resume(Object answer) {
       List<Object> all = new ArrayList<>(answers);
-      all.add(answer);
+      all.add(List.of(mark, answer));
       return step(task, state, all);
     }
   }
@@ -56,10 +59,11 @@ public record Call(String task, Object state) implements Task<Object> {
     if (parts[0].equals(FORWARD)) {
       return Step.forward((Task<Object>) calls.getFirst());
     }
+    Object mark = ((Call) calls.removeFirst()).state;
     Step join =
         parts[0].equals(ALL)
             ? Step.all(calls)
             : parts[0].equals(ANY) ? Step.any(calls) : Step.first(calls);
-    return join.then(new Waiting(task, state, answers));
+    return join.then(new Waiting(task, state, answers, mark));
   }
 }

@@ -17,6 +17,11 @@ import quarry.wire.Task;
 
 /** Runs a failure's task, and all that it spawns, in this process and with edited code. */
 public final class MendedRun {
+  private static final String DOES_NOT_FIT = "the failed task does not fit the mended code: ";
+
+  /** A task in Python is only bytes here, and fails with this kind if it does not fit. */
+  private static final String OF_OTHER_CODE = "other code";
+
   private MendedRun() {}
 
   /**
@@ -49,9 +54,13 @@ public final class MendedRun {
       try {
         translated = mended.setUp(() -> MendedTasks.translate(task, translation));
       } catch (Malformed | TaskFailure e) {
-        throw new RefusedJob("the failed task does not fit the mended code: " + e.getMessage());
+        throw new RefusedJob(DOES_NOT_FIT + e.getMessage());
       }
-      return SequentialRun.run(mended, translated, Limits.STANDARD, printed).outcome();
+      Outcome outcome = SequentialRun.run(mended, translated, Limits.STANDARD, printed).outcome();
+      if (outcome.getFailure().getKind().equals(OF_OTHER_CODE)) {
+        throw new RefusedJob(DOES_NOT_FIT + outcome.getFailure().getMessage());
+      }
+      return outcome;
     });
   }
 
