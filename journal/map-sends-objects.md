@@ -34,6 +34,9 @@ These were judged, and not built, so they have no figures.
 | An exception outside `Exception`, as before | A bare `except:` catches it |
 | Wrap each function that writes a file | There is always one more. The error's number is the one place that all pass |
 
+One option was tried. NumPy 1.24 has an early switch to NumPy 2's rules for promoting scalars. Of 6,204 expressions, 1,356 differ from NumPy 2 without it, and 323 with it.
+But 109 of those are right without it: `np.where` then widens its arrays, and an array of bytes divided by 300 raises `OverflowError`. So it stays off, and only a newer NumPy would close that gap.
+
 ## Wrong guesses
 
 - The first design kept stand-ins and wrapped `eval`, `exec` and `vars`. Leaving the name out, and ending the task at the `NameError`, covers all of them at no cost.
@@ -44,3 +47,13 @@ These were judged, and not built, so they have no figures.
 - Programs that look things up by name are refused, where some worked. So are a function that a compiled package has wrapped, even if its import has a fallback, and `__subclasses__()`.
 - `shared` arguments are watched like globals, so a row may no longer use one as scratch space, unless it is marked with `per_task`.
 - The first job with an installed package waits for one more import of it.
+
+These are single runs on a busy machine, in seconds of CPU time.
+
+| What | 0.6.0 | Now |
+|---|---|---|
+| Preparing 100,000 rows of numbers | 0.6 | 0.4 |
+| The same of the script's objects | 3.0 | 2.2 |
+| Preparing a global of a million floats | 0.04 | 0.2 |
+| `quarry run` of 3,000 empty tasks | 26 | 31 |
+| `quarry run` of a job that imports `mpmath` | 78 | 73 |

@@ -8,6 +8,8 @@ import random
 import textwrap
 from dataclasses import dataclass, field
 
+from jobs import CLIENT
+
 NAMES = "key data rate sum max value size scale run step base".split()
 
 # Each has a definition of {n}, a use of it through {it}, and what a script may do to it.
@@ -147,12 +149,11 @@ import subprocess, sys, threading, types, typing
 TOKEN = os.environ["LAB_SECRET"]
 """
 
-COMPARE = """\
+COMPARE = (
+    CLIENT
+    + """
 import base64, importlib.util, os, pathlib
-from quarry import Client, JobFailed, Refused
 from quarry._functions import FunctionJob
-
-client = Client(patience=300)
 
 def check(function, may_refuse):
     rows = [1, 2, 5]
@@ -179,6 +180,7 @@ def load(file):
     spec.loader.exec_module(module)
     return module
 """
+)
 
 EDITS = [
     ("            total += 1", "        total += 1"),

@@ -15,6 +15,26 @@ QUARRY = os.environ.get("QUARRY", str(ROOT / "quarry"))
 IMPORTS = "from quarry.tasks import any_of, first_of, gather, per_task, task\n"
 PATIENCE_S = 300
 
+# For scripts that run side by side. A peer starts one job at a time, and tells others to come again.
+CLIENT = f"""
+import time
+from quarry import Busy, Client, JobFailed, Refused
+
+def _again_if_busy(send):
+    def sending(self, function, *args, **settings):
+        while True:
+            try:
+                return send(self, function, *args, **settings)
+            except Busy as busy:
+                time.sleep(busy.retry_after)
+    return sending
+
+class _Client(Client):
+    map, submit = _again_if_busy(Client.map), _again_if_busy(Client.submit)
+
+client = _Client(patience={PATIENCE_S})
+"""
+
 
 def quarry(*args, **options):
     words = [QUARRY, *map(str, args)]

@@ -6,13 +6,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-from jobs import PATIENCE_S, JobCase, side_by_side
+from jobs import CLIENT, PATIENCE_S, JobCase, side_by_side
 
-COMPARISONS = f"""
-from quarry import Client, JobFailed, Refused
-
-client = Client(patience={PATIENCE_S})
-
+COMPARISONS = f"""{CLIENT}
 def same(function, rows):
     found, expected = list(client.map(function, rows)), list(map(function, rows))
     assert repr(found) == repr(expected), f"the grid gives {{found}}, and not {{expected}}"

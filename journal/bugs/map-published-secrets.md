@@ -10,6 +10,8 @@
 **Fix.** `_loads.py` follows the bytecode, and gives pairs of a module and a name. A variable is sent only if reached code loads it as its own global, or from a module that the code itself identifies.
 A view is sent as its items.
 
+A job from a file had a mistake of the same kind: the comment `# TODO: import keys` took `keys.py` along. Comments are now skipped, as `PythonTest` checks.
+
 **Cost.** `getattr(model, name)` fails with the variable's name, even if a row or a string spells it. So does an attribute of a module that arrives as an argument.
 
 **Test.** "secrets with the name of a keyword, ..." in `interpreter/tests/scripts.txt`.

@@ -26,6 +26,7 @@ final class SourceFinder {
   private static final Pattern IMPORT =
       Pattern.compile(
           "(?mU)(?:^|[:;])\\h*(?:from\\h+(\\w+)[\\w.]*\\h+import\\b|import\\h+([\\w.,\\h]+))");
+  private static final Pattern COMMENT = Pattern.compile("#.*");
   private static final Pattern MODULE = Pattern.compile("(?U)(?:^|,)\\h*(\\w+)");
   private static final Pattern COMPILED = Pattern.compile("__pycache__|.*\\.(pyc|so|pyd|dylib)");
 
@@ -92,7 +93,8 @@ final class SourceFinder {
     byte[] content = Files.readAllBytes(file);
     files.put(name, content);
     if (name.endsWith(".py")) {
-      for (Matcher line = IMPORT.matcher(new String(content, UTF_8)); line.find(); ) {
+      String code = COMMENT.matcher(new String(content, UTF_8)).replaceAll("");
+      for (Matcher line = IMPORT.matcher(code); line.find(); ) {
         String names = line.group(1) == null ? line.group(2) : line.group(1);
         for (Matcher module = MODULE.matcher(names); module.find(); ) {
           addModule(module.group(1));

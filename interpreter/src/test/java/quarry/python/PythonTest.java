@@ -47,7 +47,7 @@ class PythonTest {
   @Test
   void aFileTakesAlongOnlyWhatItImports() throws Exception {
     Path job = write("job.py", "import os, a as b\ndef f():\n  if f: from pack.x import y\n");
-    write("a.py", "import deep");
+    write("a.py", "import deep  # TODO: import keys");
     for (String name :
         List.of("deep.py", "keys.py", "pack/__init__.py", "pack/table.csv", "pack/.env")) {
       write(name, "");
