@@ -1,8 +1,9 @@
+import time
 import unittest
 from unittest import mock
 
 from quarry import Busy, NoAnswer, Refused, _inputs
-from quarry._peer import UploadLost
+from quarry._peer import Peer, UploadLost
 
 
 def submit(put, post):
@@ -28,6 +29,24 @@ class LostUploadTest(unittest.TestCase):
 
     def test_a_try_waits_while_others_send_the_same_upload(self):
         self.assertEqual(submit([Busy("changing", 1)] * 2 + [{}], [{"id": "saved"}]), "saved")
+
+    def test_the_patience_counts_from_the_last_sign_of_life(self):
+        def post(*_):
+            time.sleep(1.7)
+            raise NoAnswer("frozen")
+
+        def polls():
+            yield {"placed": 0.5}
+            while True:
+                yield NoAnswer("frozen")
+
+        for patience_s, posts in (1, 1), (9, 2):
+            peer = mock.Mock(bears=Peer(None, patience_s).bears)
+            peer.call.side_effect, peer.call_once.side_effect = post, polls()
+            with self.assertRaises(NoAnswer):
+                _inputs._save(peer, "upload", b"", "key", 100, lambda *_: None)
+            self.assertEqual(peer.call.call_count, posts)
+        self.assertGreater(peer.call.call_args.args[-1], 1)
 
     def test_a_full_drive_is_busy_only_if_the_key_has_no_job(self):
         full = Busy("no room", 60)

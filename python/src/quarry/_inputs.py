@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from stat import S_ISREG
 from threading import Thread
@@ -216,24 +217,36 @@ def _parts(files: list[_File], start: int) -> Iterator[bytes]:
 
 
 def _save(peer: Peer, upload: str, body: bytes, key: str, total: int, progress: Progress) -> str:
-    """Tries again for as long as each try gets more of the inputs to the keepers."""
-    placed = 0
+    """Tries again while each try gets more of the inputs to the keepers.
+
+    The patience counts from the peer's last sign of life.
+    """
+    placed, silent_s = 0, 0.0
     while True:
         reply: Future[dict[str, Any]] = Future()
-        Thread(target=_post, args=(peer, body, key, total, reply), daemon=True).start()
-        before = placed
+        post = partial(peer.call, "POST", "jobs", body, key, total / _SLOWEST_BYTES_PER_S, silent_s)
+        Thread(target=_settle, args=(reply, post), daemon=True).start()
+        before, alive, is_silent = placed, time.monotonic(), False
         while not wait([reply], _POLL_S).done:
-            with suppress(QuarryError):
+            try:
                 share = peer.call_once("GET", f"uploads/{upload}", deadline=0)["placed"]
-                placed = max(placed, int(share * total))
-                progress("Sending", min(placed, total - 1), total)
-        if placed == before or not isinstance(reply.exception(), NoAnswer):
+            except QuarryError as error:
+                is_silent = isinstance(error, NoAnswer)
+                continue
+            placed, alive, is_silent = max(placed, int(share * total)), time.monotonic(), False
+            progress("Sending", min(placed, total - 1), total)
+        silent_s = time.monotonic() - alive if is_silent else 0
+        if (
+            placed == before
+            or not isinstance(reply.exception(), NoAnswer)
+            or not peer.bears(silent_s)
+        ):
             progress("Sending", total, total)
             return str(reply.result()["id"])
 
 
-def _post(peer: Peer, body: bytes, key: str, total: int, reply: "Future[dict[str, Any]]") -> None:
+def _settle(reply: "Future[dict[str, Any]]", call: Callable[[], dict[str, Any]]) -> None:
     try:
-        reply.set_result(peer.call("POST", "jobs", body, key, total / _SLOWEST_BYTES_PER_S))
+        reply.set_result(call())
     except Exception as error:  # noqa: BLE001 - The waiting thread raises it.
         reply.set_exception(error)

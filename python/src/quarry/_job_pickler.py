@@ -159,6 +159,8 @@ class JobPickler(Pickler):
         if id(it) in self._needs.named:
             is_code = issubclass(type(it), FunctionType | type)
             return None if is_code and _origins.has_a_name(it) else self._needs.by_name(it)
+        if type(it) in (set, frozenset):
+            return self._sets.step(it)
         return self._nan(it) if type(it) is float and it != it else None
 
     def reducer_override(self, it: Any) -> Any:

@@ -61,9 +61,13 @@ class Peer:
         body: bytes | None = None,
         key: str | None = None,
         work_s: float = 0,
+        silent_s: float = 0,
     ) -> dict[str, Any]:
-        """Every request is safe to repeat, so silence is met with another try."""
-        deadline = time.monotonic() + self._patience_s
+        """Every request is safe to repeat, so silence is met with another try.
+
+        `silent_s` is how much of the patience has gone already.
+        """
+        deadline = time.monotonic() + self._patience_s - silent_s
         may_be_saved = False
         while True:
             try:
@@ -81,6 +85,9 @@ class Peer:
                     silence.key = key
                     raise
             time.sleep(_RETRY_PAUSE_S)
+
+    def bears(self, silent_s: float) -> bool:
+        return silent_s <= self._patience_s
 
     def call_once(
         self,
@@ -110,6 +117,8 @@ class Peer:
             raise Busy(message, reply["retry_after_s"])
         if status == 410 or (status == 400 and "size" in reply):
             raise UploadLost(message, "id" in reply)
+        if reply.get("problem") == "key_reused":
+            message += f": {reply['id']}"
         # A token is stale only while its peer restarts.
         kinds = {401: NoAnswer, 404: NotFound, 500: QuarryError, 504: NoAnswer}
         raise kinds.get(status, Refused)(message)

@@ -11,6 +11,7 @@ from typing import Any
 from . import _classes, _copies, _library, _origins, _shipped
 from ._copies import ATOMS, Copier, Step
 from ._needs import Needs
+from ._sets import Sets
 from .tasks import Task
 
 _PLAIN = ATOMS | {tuple, list, dict}
@@ -55,6 +56,7 @@ class Pickler(pickle.Pickler):
         self._common = common
         self._needs = common.needs
         self._nans = _copies.NaNs()
+        self._sets = Sets()
         # What equals only itself, by its ID.
         self.individuals: dict[int, object] = {}
 
@@ -109,6 +111,8 @@ class RowPickler(Pickler):
                 return self._nan(it) if kind is float and it != it else None
         elif id(it) in self._numbered or self._needs.by_name(it):
             return self._number(it)
+        if kind in (set, frozenset):
+            return self._sets.step(it)
         if issubclass(kind, (*CODE, Task, _library.CACHED)):
             return self._number(it) if self._common.is_definition(it) else None
         if _library.is_generator(it):
