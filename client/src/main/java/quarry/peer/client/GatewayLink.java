@@ -12,12 +12,14 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Identity;
 import quarry.peer.keys.Contact;
 import quarry.peer.keys.Profile;
 import quarry.peer.net.ClientConnection;
 import quarry.peer.net.Refused;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
+import quarry.wire.Frame.Refusal;
 
 /**
  * A client's link to one gateway. One thread dials and writes, and the requests that wait for a
@@ -36,7 +38,6 @@ final class GatewayLink {
   private static final int SHORT_REQUEST_BYTES = 16 << 10;
 
   private final AtomicInteger uploads = new AtomicInteger();
-  private final Profile profile;
   private final Contact contact;
   private final Executor thread =
       new ThreadPoolExecutor(
@@ -46,6 +47,7 @@ final class GatewayLink {
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("quarry-call").factory());
+  private volatile Profile profile;
   private @Nullable CompletableFuture<ClientConnection> dial;
   private volatile @Nullable ClientConnection connection;
   private volatile @Nullable IOException trouble;
@@ -85,7 +87,7 @@ final class GatewayLink {
       if (closed) {
         throw new IOException("the link is closed");
       }
-      ClientConnection made = ClientConnection.open(profile, contact, DIAL_TIMEOUT);
+      ClientConnection made = greet();
       connection = made;
       trouble = null;
       if (closed) {
@@ -95,6 +97,37 @@ final class GatewayLink {
     } catch (IOException e) {
       trouble = e;
       throw new CompletionException(e);
+    }
+  }
+
+  /** A client may outlast its certificate, and its member may have been renewed meanwhile. */
+  private ClientConnection greet() throws IOException {
+    try {
+      return ClientConnection.open(profile, contact, DIAL_TIMEOUT);
+    } catch (Refused refused) {
+      if (refused.code() != Refusal.Code.EXPIRED || !refused.isAboutThisSide() || !renew()) {
+        throw refused;
+      }
+      return ClientConnection.open(profile, contact, DIAL_TIMEOUT);
+    }
+  }
+
+  /** Takes a later certificate from the profile's folder, or else from the gateway. */
+  private boolean renew() {
+    Identity own = profile.identity();
+    try {
+      Profile latest = Profile.open(profile.folder());
+      if (latest.identity().expiresMs() <= own.expiresMs()) {
+        latest = latest.renew(ClientConnection.renewalAt(latest, contact, DIAL_TIMEOUT));
+      }
+      boolean isLater =
+          latest.identity().peer().equals(own.peer())
+              && latest.identity().owner().equals(own.owner())
+              && latest.identity().expiresMs() > own.expiresMs();
+      profile = isLater ? latest : profile;
+      return isLater;
+    } catch (IOException noRenewal) {
+      return false;
     }
   }
 

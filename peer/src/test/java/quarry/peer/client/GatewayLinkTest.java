@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,29 @@ class GatewayLinkTest {
         uploading.close();
         answered.close();
         dead.close();
+      }
+    }
+  }
+
+  @Test
+  void aClientThatOutlastsItsCertificateTakesTheRenewal() throws Exception {
+    TestCooperative cooperative = TestCooperative.in(folder);
+    Instant end = Instant.now().plusSeconds(3);
+    Profile profile =
+        cooperative.operator().invite("bob", "north", true, end).join(folder.resolve("bob"));
+    try (ScriptedGateway gateway = new ScriptedGateway(cooperative.join("gateway"))) {
+      GatewayLink link = new GatewayLink(profile, gateway.contact());
+      try {
+        Thread.sleep(Duration.between(Instant.now(), end).plusSeconds(1));
+        assertThat(call(link, find(1)).get()).isFalse();
+        assertThat(link.refusesThisSide()).isTrue();
+
+        var _ = profile.renew(cooperative.join("bob").identity().credential().getMember());
+        CompletableFuture<Boolean> renewed = call(link, find(1));
+        gateway.take().run();
+        assertThat(renewed.get()).isTrue();
+      } finally {
+        link.close();
       }
     }
   }
