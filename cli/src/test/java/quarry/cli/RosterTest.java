@@ -89,6 +89,39 @@ class RosterTest {
     assertThat(invite(roster.getBytes(UTF_8)).expect(Exit.USAGE).err()).contains("line 4", "sum");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Exported on 2026-10-01,",
+        "Exported on May 1, 2026",
+        "Exported,2026-10-01",
+        "Printed by Kim",
+        "Source: Registrar\nConfidential",
+        "Page 1",
+        "(2 rows)",
+        "\nConfidential,",
+        "Összesen,2",
+        "Total,\nStand 01.10.2026,"
+      })
+  void aFooterIsRefused(String footer) throws IOException {
+    String roster = "name,campus\nAnn Lee,north\nBo Ng,south\n" + footer + "\n";
+    assertThat(invite(roster.getBytes(UTF_8)).expect(Exit.USAGE).err()).contains("may be a remark");
+    assertThat(file("Ann-Lee")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Cy Tan,", "Jan de Vries,east", "Wei Zhang 2,north", "s20231,", "Di,lab 2"})
+  void aLastMemberIsNoFooter(String last) throws IOException {
+    invite(("name,campus\nAnn Lee,north\nBo Ng,south\n" + last).getBytes(UTF_8)).expect(Exit.OK);
+  }
+
+  @Test
+  void aFooterBelowOnlyNamesIsRefused() throws IOException {
+    byte[] roster = "name\nAnn Lee\nBo Ng\nExported on Monday\n".getBytes(UTF_8);
+    assertThat(invite(roster).expect(Exit.USAGE).err()).contains("line 4: it may be a remark");
+  }
+
   @Test
   void aCampusIsOneHoweverItIsSpelt() throws IOException {
     quarry(

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -25,6 +26,7 @@ import quarry.cli.Output;
 import quarry.cli.Problem;
 import quarry.cli.Spreadsheet;
 import quarry.cli.TableOptions;
+import quarry.cli.Totals;
 import quarry.cli.Units;
 import quarry.core.identity.Identity;
 import quarry.peer.keys.MemberNames;
@@ -42,18 +44,6 @@ record Roster(
       List.of("name", "campus", "researcher", "always_on", "machines", "valid");
   private static final int MAX_ROWS = 200_000;
   private static final int MAX_FILE_NAME_BYTES = 255;
-
-  /** The words that spreadsheets and people write for a sum, in common languages. */
-  private static final String TOTAL =
-      "(?:(?:grand|sub)[- ]?)?totals?|sous-total|totale|totaal|totalt|gesamt(?:summe|ergebnis)?|insgesamt|(?:zwischen)?summe|ergebnis|razem|celkem|yhteensä|toplam|итого?|всего|合计|总计|合計|総計|小计|小計|합계";
-
-  /** Those that are names too, or parts of names, count only if they stand alone. */
-  private static final String ALONE = "sum|summa|suma|soma|somme|count|average|mean|overall|all";
-
-  private static final Pattern SUMMARY =
-      Pattern.compile(
-          "(?iU)\\W*(?:(?:.*\\s)?(?:%s)(?:[\\s:(].*)?|(?:%s)(?:\\s*[:(].*|\\sof\\s.*)?|[Σ∑])\\W*"
-              .formatted(TOTAL, ALONE));
 
   /** Spreadsheets and pandas write a whole number as 128.0, 128,00 or 1,000 too. */
   private static final Pattern WHOLE = Pattern.compile("([1-9][.,'\\h]\\d{3}|\\d{1,9})(?:[.,]0+)?");
@@ -88,6 +78,14 @@ record Roster(
       } catch (IOException | TypeConversionException bad) {
         faults.put(row.line(), String.valueOf(bad.getMessage()));
       }
+    }
+    Set<Long> summing = Set.copyOf(totals);
+    List<Spreadsheet.Row> others =
+        table.rows().stream().filter(it -> !summing.contains(it.line())).toList();
+    for (Spreadsheet.Row row : new Footer(others, header).rows()) {
+      faults.putIfAbsent(
+          row.line(),
+          "it may be a remark below the table. Delete it, or move it to the top if it is a member");
     }
     if (endsWithASum(entries)) {
       faults.put(
@@ -124,12 +122,10 @@ record Roster(
   /** A row of totals has its label in any column, and may count the names. */
   private static boolean isSummary(String name, Spreadsheet.Row row) {
     Stream<String> labels = name.matches("[\\d.,]*") ? row.cells().stream() : Stream.of(name);
-    return labels
-        .map(it -> Normalizer.normalize(it, Normalizer.Form.NFKC))
-        .anyMatch(SUMMARY.asMatchPredicate());
+    return labels.anyMatch(Totals::isLabel);
   }
 
-  /** In a language that {@link #SUMMARY} lacks, the sum itself gives such a row away. */
+  /** In a language that {@link Totals} lacks, the sum itself gives such a row away. */
   private static boolean endsWithASum(List<Entry> entries) {
     if (entries.size() < 3 || entries.getLast().terms().campus() != null) {
       return false;
