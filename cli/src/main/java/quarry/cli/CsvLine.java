@@ -4,12 +4,17 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.io.Reader;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** One record of a table under some separator, with all its cells as they were written. */
-record CsvLine(long number, List<String> cells, boolean hasQuotes) {
+/**
+ * One record of a table under some separator, with all its cells as they were written.
+ *
+ * @param quoted the cells that were in quotes
+ */
+record CsvLine(long number, List<String> cells, BitSet quoted) {
   private static final Pattern OUTER_SPACES = Pattern.compile("^[\\h\\v]+|[\\h\\v]+$");
   private static final Pattern BLANK = Pattern.compile("[\\h\\v]*+");
 
@@ -21,12 +26,18 @@ record CsvLine(long number, List<String> cells, boolean hasQuotes) {
   static Stream<CsvLine> readAll(Reader text, char separator) {
     var quotes =
         new FieldModifier() {
-          long lastQuotedLine;
+          BitSet cells = new BitSet();
 
           @Override
           public String modify(long line, int index, boolean isQuoted, String cell) {
-            lastQuotedLine = isQuoted ? line : lastQuotedLine;
+            cells.set(index, isQuoted);
             return cell;
+          }
+
+          BitSet take() {
+            BitSet taken = cells;
+            cells = new BitSet();
+            return taken;
           }
         };
     return CsvReader.builder()
@@ -34,14 +45,18 @@ record CsvLine(long number, List<String> cells, boolean hasQuotes) {
         .allowExtraFields(true)
         .allowMissingFields(true)
         .skipEmptyLines(false)
-        .trimWhitespacesAroundQuotes(true)
+        .trimWhitespacesAroundQuotes(separator != ' ')
         .build(CsvRecordHandler.of(it -> it.fieldModifier(quotes)), text)
         .stream()
-        .map(it ->
-            new CsvLine(
-                it.getStartingLineNumber(),
-                it.getFields(),
-                quotes.lastQuotedLine == it.getStartingLineNumber()));
+        .map(it -> new CsvLine(it.getStartingLineNumber(), it.getFields(), quotes.take()));
+  }
+
+  boolean hasQuotes() {
+    return !quoted.isEmpty();
+  }
+
+  boolean beginsWithQuote() {
+    return quoted.get(0);
   }
 
   static String trimmed(String cell) {

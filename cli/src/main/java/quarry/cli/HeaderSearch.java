@@ -23,6 +23,9 @@ public final class HeaderSearch {
   private static final Pattern NUMBER =
       Pattern.compile("[-+]?\\d[\\d.]*+(,\\d++)?([eE][-+]?\\d++)?");
 
+  private static final Pattern SAVED_NUMBER =
+      Pattern.compile("-?(\\d[\\d.]*+(e[-+]\\d++)?|nan|inf)");
+
   /** What a reader looks for in a table. */
   public interface Columns {
     /** How many of the wanted columns these titles name. */
@@ -56,6 +59,15 @@ public final class HeaderSearch {
     for (int i = 0; i < separators.length(); i++) {
       addCandidates(separators.charAt(i));
     }
+    // A tab is never just a space in a title, even beside a blank one.
+    List<Layout> withTabs =
+        candidates.stream().filter(it -> it.separator() == '\t' && it.fields() > 1).toList();
+    candidates.removeIf(it ->
+        it.fields() == 1
+            && withTabs.stream().anyMatch(tabs -> tabs.headerLine() == it.headerLine()));
+    if (options.delimiter == null) {
+      preferSpaces();
+    }
     candidates.sort(Comparator.comparingLong(Layout::headerLine));
   }
 
@@ -67,18 +79,44 @@ public final class HeaderSearch {
           .filter(line -> given == null || line.number() == given)
           .limit(given == null ? MAX_TITLE_ROWS + 1 : 1)
           .map(line -> Spreadsheet.decoded(file, line))
-          .forEach(line -> candidates.add(new Layout(separator, line.number(), titlesOf(line))));
+          .forEach(line -> candidates.add(layoutOf(line, separator)));
     } catch (CsvParseException e) {
       // Quotes that are out of place for one separator may be right for the next.
       badQuotes = badQuotes == null ? e : badQuotes;
     }
   }
 
+  /** R's write.table and NumPy's savetxt use spaces by default. Nothing else is taken to. */
+  private void preferSpaces() throws IOException {
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), ' ')) {
+      CsvLine first = lines.findFirst().orElse(null);
+      if (first == null || first.width() == 0 || options.headerLine != null) {
+        return;
+      }
+      Layout layout = layoutOf(first, ' ');
+      boolean isNumpys =
+          first.cells().getFirst().equals("#")
+              && layout.fields() > 1
+              && hasOnly(
+                  layout,
+                  row ->
+                      row.cells().size() == layout.fields()
+                          && row.cells().stream().allMatch(SAVED_NUMBER.asMatchPredicate()));
+      if (isNumpys || hasRowNames(layout)) {
+        candidates.clear();
+        candidates.add(layout);
+      }
+    } catch (CsvParseException e) {
+      // Its quotes belong to another separator.
+    }
+  }
+
   /** NumPy's savetxt writes "# " before a header. */
-  private static List<String> titlesOf(CsvLine line) {
-    List<String> titles = new ArrayList<>(line.cells().subList(0, line.width()));
+  private static Layout layoutOf(CsvLine line, char separator) {
+    int from = separator == ' ' && line.width() > 1 && line.cells().getFirst().equals("#") ? 1 : 0;
+    List<String> titles = new ArrayList<>(line.cells().subList(from, line.width()));
     titles.set(0, titles.getFirst().replaceFirst("^# (?=\\S)", ""));
-    return titles;
+    return new Layout(separator, line.number(), titles, line.cells().size() - from);
   }
 
   /** The header is the row that names the most columns. {@code wanted} has their names. */
@@ -131,13 +169,30 @@ public final class HeaderSearch {
         throw twoReadings(chosen, other);
       }
     }
+    // One title has no separator beside it, so the rows may have any.
+    for (Layout same : onLineOf(chosen)) {
+      if (same.titles().equals(chosen.titles()) && hasRowNames(same)) {
+        List<String> all = Stream.concat(Stream.of(""), same.titles().stream()).toList();
+        return new Layout(same.separator(), same.headerLine(), all, same.fields() + 1);
+      } else if (same.titles().equals(chosen.titles()) && mayHaveRowNames(same, chosen)) {
+        throw Problem.usage(
+            "%s can be read in two ways, since each row has one cell more than line %d. Its first cell may be the row's name, as R writes it: then begin that line with a separator. Or it may be data: then %s"
+                .formatted(
+                    file,
+                    chosen.headerLine(),
+                    same.fields() == 1 && hasRow(same, row -> row.width() > 1)
+                        ? "pass a --delimiter that the table lacks, such as '|'"
+                        : "end that line with one"));
+      }
+    }
     List<String> titles = chosen.titles();
     // A spreadsheet with decimal commas has no semicolon to write if there is one column. Its
     // title may be "Dose, mg", with a space that no row has.
-    Layout whole = new Layout(';', chosen.headerLine(), List.of(String.join(",", titles)));
+    Layout whole = new Layout(';', chosen.headerLine(), List.of(String.join(",", titles)), 1);
     boolean mayBeOneTitle =
-        titles.size() == 1
-            || (titles.size() == 2
+        chosen.fields() == 1
+            || (chosen.fields() == 2
+                && titles.size() == 2
                 && titles.get(1).startsWith(" ")
                 && columns.mayBeOneColumn(titles));
     if (options.delimiter == null
@@ -151,6 +206,41 @@ public final class HeaderSearch {
       return whole;
     }
     return chosen;
+  }
+
+  /** R's write.table begins each row with its name in quotes, and writes no title for those. */
+  private boolean hasRowNames(Layout layout) throws IOException {
+    return hasOnly(
+            layout, row -> row.beginsWithQuote() && row.cells().size() == layout.fields() + 1)
+        && (layout.separator() == ' ' || hasRow(layout, row -> row.width() > layout.fields()))
+        && hasQuotedTitles(layout);
+  }
+
+  /** Whether rows that would be taken without a word may begin with their names all the same. */
+  private boolean mayHaveRowNames(Layout layout, Layout chosen) throws IOException {
+    int fields = layout.fields();
+    if (!hasOnly(layout, row -> row.cells().size() == fields + 1)) {
+      return false;
+    }
+    return layout.separator() != chosen.separator()
+        || hasOnly(layout, row -> row.width() <= fields)
+        || (fields == 1
+            && hasOnly(layout, row -> isNumbered(row, row.number() - layout.headerLine())));
+  }
+
+  /** R writes no number as 000, so that is the rest of the first. */
+  private static boolean isNumbered(CsvLine row, long number) {
+    return row.cells().getFirst().equals(Long.toString(number))
+        && !row.cells().get(1).matches("0\\d++");
+  }
+
+  private boolean hasQuotedTitles(Layout layout) throws IOException {
+    try (Stream<CsvLine> lines = CsvLine.read(text.open(), layout.separator())) {
+      return lines
+          .dropWhile(line -> line.number() < layout.headerLine())
+          .limit(1)
+          .allMatch(CsvLine::beginsWithQuote);
+    }
   }
 
   private static boolean isOneNumber(CsvLine row) {
@@ -173,8 +263,9 @@ public final class HeaderSearch {
   /** A tab beside a comma only lines the columns up. */
   private static boolean splitsATitle(Layout one, Layout other) {
     return !one.titles().equals(other.titles())
-        && other.titles().stream()
-            .anyMatch(title -> CsvLine.trimmed(title).indexOf(one.separator()) >= 0);
+        && (other.titles().getFirst().startsWith(String.valueOf(one.separator()))
+            || other.titles().stream()
+                .anyMatch(title -> CsvLine.trimmed(title).indexOf(one.separator()) >= 0));
   }
 
   private static boolean isData(CsvLine row, Layout layout, Columns columns) {
@@ -197,7 +288,7 @@ public final class HeaderSearch {
         if (line.width() > width) {
           return false;
         }
-        split += width == 1 || line.cells().size() > 1 ? 1 : 0;
+        split += layout.fields() == 1 || line.cells().size() > 1 ? 1 : 0;
       }
     } catch (CsvParseException e) {
       return false;
@@ -215,6 +306,14 @@ public final class HeaderSearch {
     int width = above.stream().mapToInt(it -> it.titles().size()).max().orElse(0);
     return above.stream().allMatch(it -> it.headerLine() <= first.headerLine())
         && !hasRow(later, row -> row.width() <= width);
+  }
+
+  private boolean hasOnly(Layout layout, Predicate<CsvLine> test) throws IOException {
+    try {
+      return !hasRow(layout, test.negate()) && hasRow(layout, _ -> true);
+    } catch (CsvParseException e) {
+      return false;
+    }
   }
 
   private boolean hasRow(Layout layout, Predicate<CsvLine> test) throws IOException {

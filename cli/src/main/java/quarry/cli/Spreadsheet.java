@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -19,11 +20,15 @@ import quarry.runtime.codec.Titles;
  */
 public record Spreadsheet(List<String> header, List<Row> rows) {
 
-  private static final String LAST_LINE = "\0the table's end";
+  private static final String LAST_LINE = "\0\1\0";
   private static final int MAX_ECHOED_CHARS = 100;
 
-  /** A row that is not empty. It may have fewer or more cells than the header. */
-  public record Row(long line, List<String> cells) {
+  /**
+   * A row that is not empty. It may have fewer or more cells than the header.
+   *
+   * @param quoted the cells that were in quotes
+   */
+  public record Row(long line, List<String> cells, BitSet quoted) {
     /** Empty if the row or the table has no such column. */
     public String cell(int column) {
       return column >= 0 && column < cells.size() ? cells.get(column) : "";
@@ -35,8 +40,13 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
     Reader open() throws IOException;
   }
 
-  /** What it takes to read a table of any size. Its titles and cells keep their spaces. */
-  public record Layout(char separator, long headerLine, List<String> titles) {
+  /**
+   * What it takes to read a table of any size. Its titles and cells keep their spaces.
+   *
+   * @param titles up to the last that is not blank
+   * @param fields how many the header's line has, with the blank ones
+   */
+  public record Layout(char separator, long headerLine, List<String> titles, int fields) {
     /** The rows below the header, and among them blank ones that have quotes. Close the stream. */
     public Stream<Row> rows(Path file, Reader text) {
       return CsvLine.read(new WithLastLine(text), separator)
@@ -47,7 +57,8 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
               new Row(
                   line.number(),
                   line.cells()
-                      .subList(0, Math.clamp(titles.size(), line.width(), line.cells().size()))));
+                      .subList(0, Math.clamp(titles.size(), line.width(), line.cells().size())),
+                  line.quoted()));
     }
 
     public String inWords() {
@@ -56,11 +67,12 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
             case ',' -> "commas";
             case ';' -> "semicolons";
             case '\t' -> "tabs";
+            case ' ' -> "spaces";
             default -> "'" + separator + "'";
           };
       return "with %s\"%s\" in line %d"
           .formatted(
-              titles.size() == 1 ? "the one title " : between + " and the titles ",
+              fields == 1 ? "the one title " : between + " and the titles ",
               Titles.clip(String.join("\" \"", titles), MAX_ECHOED_CHARS),
               headerLine);
     }
@@ -99,8 +111,11 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
       try (Stream<Row> rows = layout.rows(file, new StringReader(text))) {
         return new Spreadsheet(
             layout.titles().stream().map(Spreadsheet::key).toList(),
-            rows.map(
-                    row -> new Row(row.line(), row.cells().stream().map(CsvLine::trimmed).toList()))
+            rows.map(row ->
+                    new Row(
+                        row.line(),
+                        row.cells().stream().map(CsvLine::trimmed).toList(),
+                        row.quoted()))
                 .filter(row -> !row.cells().stream().allMatch(String::isEmpty))
                 .toList());
       }
@@ -140,7 +155,8 @@ public record Spreadsheet(List<String> header, List<Row> rows) {
 
   public static Problem badQuotes(Path file, CsvParseException cause) {
     return Problem.usage(
-        "%s is not a CSV table: check its quotes (%s)".formatted(file, cause.getMessage()));
+        "%s is not a CSV table: check its quotes (%s). R's write.table needs qmethod=\"double\""
+            .formatted(file, cause.getMessage()));
   }
 
   static CsvLine decoded(Path file, CsvLine row) {

@@ -64,7 +64,7 @@ final class SweepOutput implements AutoCloseable {
   private boolean isBlankRow;
 
   SweepOutput(Path file, SweepTable table) throws IOException {
-    rows = table.rows();
+    rows = table.copiedRows();
     columns = table.titles().size();
     this.file = file;
     bytes = new CheckedOutputStream(Files.newOutputStream(file), checksum);
@@ -135,11 +135,14 @@ final class SweepOutput implements AutoCloseable {
 
   /** Takes parts from {@link #written} on, up to the first that is missing. */
   void add(PartialResult result) throws IOException {
-    if (result.stretches().isEmpty() || result.stretches().getFirst().getFirst() != written) {
-      return;
+    if (!result.stretches().isEmpty() && result.stretches().getFirst().getFirst() == written) {
+      add(result.parts());
     }
+  }
+
+  void add(Iterable<PartialResult.Part> parts) throws IOException {
     try {
-      for (PartialResult.Part part : result.parts()) {
+      for (PartialResult.Part part : parts) {
         if (part.index() != written) {
           break;
         }

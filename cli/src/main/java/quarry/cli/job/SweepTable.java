@@ -16,8 +16,8 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.HeaderSearch;
@@ -26,6 +26,7 @@ import quarry.cli.Spreadsheet;
 import quarry.cli.TableOptions;
 import quarry.runtime.codec.ByteOrderMark;
 import quarry.runtime.job.Sweep;
+import quarry.runtime.sandbox.support.Parameter;
 
 /** A sweep's table. It is read several times, and never held. */
 final class SweepTable implements Sweep.Source, AutoCloseable {
@@ -40,6 +41,8 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   private Spreadsheet.@Nullable Layout layout;
   private @Nullable Decimals decimals;
   private List<Column> columns = List.of();
+  private Components components = new Components(List.of());
+  private List<String> defaults = List.of();
   private Stream<Spreadsheet.Row> reading = Stream.empty();
 
   /** Where an earlier sweep's value and error stand, if the new ones replace them. */
@@ -52,7 +55,7 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   private boolean takesBlankRows;
 
   /** A job's components, as the columns that its table's header names. */
-  private record Components(SequencedMap<String, Class<?>> types) implements HeaderSearch.Columns {
+  private record Components(List<Parameter> all) implements HeaderSearch.Columns {
     @Override
     public long namedBy(List<String> titles) {
       return titles.stream().map(this::named).flatMap(Optional::stream).distinct().count();
@@ -60,7 +63,9 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
 
     @Override
     public boolean mayHold(String title, String cell) {
-      return !columnUnder(title).isNumber() || NUMERIC.matcher(cell).find();
+      return !columnUnder(title).isNumber()
+          || NUMERIC.matcher(cell).find()
+          || (cell.isBlank() && isOptional(title));
     }
 
     @Override
@@ -69,15 +74,18 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
     }
 
     Column columnUnder(String title) {
-      return types.isEmpty()
-          ? Column.ARGUMENT
-          : named(title).map(types::get).map(Column::of).orElse(Column.UNREAD);
+      return all.isEmpty() ? Column.ARGUMENT : named(title).map(Column::of).orElse(Column.UNREAD);
     }
 
-    Optional<String> named(String title) {
-      return Optional.of(title.strip())
-          .filter(types::containsKey)
-          .or(() -> types.keySet().stream().filter(it -> Sweep.names(title, it)).findFirst());
+    boolean isOptional(String title) {
+      return named(title).filter(Parameter::isOptional).isPresent();
+    }
+
+    Optional<Parameter> named(String title) {
+      return all.stream()
+          .filter(it -> it.name().equals(title.strip()))
+          .findFirst()
+          .or(() -> all.stream().filter(it -> Sweep.names(title, it.name())).findFirst());
     }
   }
 
@@ -101,13 +109,13 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   }
 
   @Override
-  public Sweep.Table open(SequencedMap<String, Class<?>> types) throws IOException {
-    Components components = new Components(types);
+  public Sweep.Table open(List<Parameter> parameters) throws IOException {
+    components = new Components(parameters);
     HeaderSearch search = new HeaderSearch(name, this::text, options);
     layout =
-        types.isEmpty()
+        parameters.isEmpty()
             ? search.firstRow()
-            : search.naming(List.copyOf(types.keySet()), components);
+            : search.naming(parameters.stream().map(Parameter::name).toList(), components);
     columns = new ArrayList<>(layout.titles().stream().map(components::columnUnder).toList());
     dropsApostrophes = cellOptions.dropsApostrophes();
     int answers = earlierAnswers();
@@ -120,13 +128,50 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
         Collections.fill(columns.subList(answers, answers + 2), Column.TEXT);
       }
     }
-    takesBlankRows = titles().size() == 1 || columns.stream().allMatch(Column::mayBeBlank);
+    List<String> titles = layout.titles();
+    takesBlankRows =
+        titles().size() == 1
+            || IntStream.range(0, titles.size())
+                .allMatch(i -> columns.get(i).mayBeBlank() || components.isOptional(titles.get(i)));
     if (columns.equals(List.of(Column.TEXT))) {
       layout.requireNoLineOfSpaces(name, text());
     }
-    decimals = new Decimals(cellOptions.mark(), layout);
-    decimals.survey(columns, written().iterator());
-    return new Sweep.Table(titles(), rows(), false);
+    decimals =
+        new Decimals(cellOptions.mark(), layout, columns, answers >= 0, written().iterator());
+    return new Sweep.Table(titles(), unlessSummedUp(rows(false)), false);
+  }
+
+  @Override
+  public void takeDefaults(List<String> components) {
+    defaults = components;
+  }
+
+  /** The same rows, and a refusal in place of their end if the last may be their total. */
+  private Iterator<Sweep.Row> unlessSummedUp(Iterator<Sweep.Row> rows) {
+    SumRow sum = new SumRow(without(replaced, columns));
+    return new Iterator<>() {
+      private long line;
+
+      @Override
+      public boolean hasNext() {
+        boolean hasNext = rows.hasNext();
+        if (!hasNext && options.headerLine() == null && sum.isLast()) {
+          throw refusal(
+              line,
+              "it may be the total of the rows above. Delete it, or keep it as data with --header-line "
+                  + requireNonNull(layout).headerLine());
+        }
+        return hasNext;
+      }
+
+      @Override
+      public Sweep.Row next() {
+        Sweep.Row row = rows.next();
+        line = row.number();
+        sum.add(row.cells());
+        return row;
+      }
+    };
   }
 
   /** Where the columns value and error of a sweep's output begin, or -1. No row has both. */
@@ -137,8 +182,8 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
         : -1;
   }
 
-  private static List<String> without(int answers, List<String> cells) {
-    List<String> rest = new ArrayList<>(cells);
+  private static <T> List<T> without(int answers, List<T> cells) {
+    List<T> rest = new ArrayList<>(cells);
     if (answers >= 0) {
       rest.subList(Math.min(answers, rest.size()), Math.min(answers + 2, rest.size())).clear();
     }
@@ -147,12 +192,21 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
 
   /** How the table was read. */
   String inWords() {
-    return "Read %s %s%s.%s"
-        .formatted(
-            name,
-            requireNonNull(layout).inWords(),
-            requireNonNull(decimals).mark() == Decimals.Mark.COMMA ? ", and decimal commas" : "",
-            replaced >= 0 ? " Its value and error are an earlier sweep's, and are left out." : "");
+    List<String> titles = requireNonNull(layout).titles();
+    List<String> converted =
+        IntStream.range(0, titles.size())
+            .filter(requireNonNull(decimals)::isConverted)
+            .mapToObj(titles::get)
+            .toList();
+    return "Read %s %s%s."
+            .formatted(name, layout.inWords(), decimals.hasCommas() ? ", and decimal commas" : "")
+        + (replaced >= 0 ? " Its value and error are an earlier sweep's, and are left out." : "")
+        + listing(" These columns are copied as numbers, with decimal points: %s.", converted)
+        + listing(" These have no column, and take their defaults: %s.", defaults);
+  }
+
+  private static String listing(String sentence, List<String> names) {
+    return names.isEmpty() ? "" : sentence.replace("%s", String.join(", ", names));
   }
 
   /** Some spreadsheets need one to read UTF-8. */
@@ -166,15 +220,19 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
         .toList();
   }
 
-  /** The rows as the job gets them, from the first again. */
-  Iterator<Sweep.Row> rows() throws IOException {
+  /** The rows as the output has them, from the first again. */
+  Iterator<Sweep.Row> copiedRows() throws IOException {
+    return rows(true);
+  }
+
+  private Iterator<Sweep.Row> rows(boolean isCopy) throws IOException {
     return written()
         .filter(row -> takesBlankRows || !row.cells().stream().allMatch(String::isEmpty))
-        .map(this::meant)
+        .map(row -> meant(row, isCopy))
         .iterator();
   }
 
-  private Sweep.Row meant(Spreadsheet.Row row) {
+  private Sweep.Row meant(Spreadsheet.Row row, boolean isCopy) {
     List<String> titles = requireNonNull(layout).titles();
     if (titles.size() > 1 && options.headerLine() == null && row.cells().equals(titles)) {
       throw refusal(row, "it repeats the header. Delete it, or keep it as data with --header-line");
@@ -191,7 +249,9 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
         refuseMissing(row, titles.get(i), titles);
       }
       try {
-        cells.set(i, requireNonNull(decimals).plain(unguarded(row, i), columns.get(i)));
+        String written = unguarded(row, i);
+        String plain = requireNonNull(decimals).plain(written, i);
+        cells.set(i, isCopy && !plain.equals(written) ? Decimals.unmistakable(plain) : plain);
       } catch (Decimals.Doubt doubt) {
         throw refusal(row, String.valueOf(doubt.getMessage()));
       }
@@ -201,7 +261,8 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
 
   /** Of two titles such as t and T, the job may read only one, and the other may have gaps. */
   private void refuseMissing(Spreadsheet.Row row, String title, List<String> titles) {
-    if (titles.stream().filter(it -> Sweep.names(it, title)).count() == 1) {
+    if (!components.isOptional(title)
+        && titles.stream().filter(it -> Sweep.names(it, title)).count() == 1) {
       throw refusal(
           row,
           title.strip()
@@ -223,7 +284,11 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
   }
 
   private Problem refusal(Spreadsheet.Row row, String why) {
-    return Problem.usage(name + ", row " + row.line() + ": " + why);
+    return refusal(row.line(), why);
+  }
+
+  private Problem refusal(long line, String why) {
+    return Problem.usage(name + ", row " + line + ": " + why);
   }
 
   private Stream<Spreadsheet.Row> written() throws IOException {

@@ -7,10 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +17,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import quarry.cli.Problem;
 import quarry.cli.TableOptions;
+import quarry.runtime.sandbox.support.Parameter;
 
 /**
  * The cells that a job gets from a table. A case has the job's components, or "module", then any
@@ -29,9 +29,7 @@ class SweepTableTest {
           "int", int.class,
           "double", double.class,
           "char", char.class,
-          "String", String.class,
-          "int[]", int[].class,
-          "double[]", double[].class);
+          "String", String.class);
 
   @TempDir Path folder;
 
@@ -58,6 +56,16 @@ class SweepTableTest {
           String word --header-line=1 | word/draft/word/apple  | draft/word/apple
           String word --header-line=3 | word/draft/word/apple  | apple
           String word --delimiter=tab | word/a,b               | a,b
+          String word    | `\tword/0\thello`                  | 0 hello
+          String word    | `word\t/hello\t`                   | hello
+          int n          | "n" "note"/"1" 10 "a b"/"2" 20 ""   | `1 10 a b/2 20 `
+          String word    | "word"/"1";"a"                      | 1 a
+          int n          | "n"/"1" 10/"2" 20                   | 1 10/2 20
+          int n          | "n"\t"k"/"a"\t10\t5              | a 10 5
+          int n          | # n k/1.0e+00 nan                   | 1.0e+00 nan
+          int n          | n/1/2/3/6                           | 1/2/3/6
+          int n          | how,n/max,1/min,2/mean,4            | max 1/min 2/mean 4
+          int n --header-line=1 | a,n/x,1/y,2/Total,3          | x 1/y 2/Total 3
           module         | n,seed/10,1                         | 10 1
           module         | a;;/1;;                             | 1
           module         | ;;/a;b/1;2                          | 1 2
@@ -79,20 +87,28 @@ class SweepTableTest {
       textBlock =
           """
           double x       | x/1.234/2.345                       | 1.234/2.345
-          double x       | x/1.000/2.000/500                   | 1.000/2.000/500
-          double x       | x;n/2.500;a                         | 2.500 a
+          double x       | x/1.000/2.000/0.500                 | 1.000/2.000/0.500
+          double x       | x;n/2.500;a/0.5;b                   | 2.500 a/0.5 b
           double x       | x/2,5/1.234/7                       | 2.5/1234/7
           double x       | x;n/1,234;a                         | 1.234 a
           double x       | x,n/"2,5",a/1.234,b                 | 2.5 a/1234 b
           double x       | x,n/"1,234.5",a/"1,200",b           | 1234.5 a/1200 b
           double x       | x;n/2,5;a/0.5;b                     | 2.5 a/0.5 b
-          double x       | x,pair/1.234,"1,2"                  | 1.234 1,2
+          double x       | x;n/2,5;20.000/1;3,5                | 2.5 20000/1 3.5
+          int x          | x;n/2;1,5/1;NA                      | 2 1.5/1 NA
+          int x          | x;n/2;1,5/1;a                       | 2 1,5/1 a
+          int x          | x;n/2;6,250                         | 2 6,250
+          int x          | x;n/1,372,844;a/117,540;b           | 1372844 a/117540 b
+          int x          | x,pair/2,"1,5"                      | 2 1,5
+          double x       | x;id/2,5;"10.100"/1;"3,4"           | 2.5 10.100/1 3,4
+          double x       | x;ip/2,5;192.168.100.200            | 2.5 192.168.100.200
+          double x, int n | id;x;n/1.1;2,5;20.000              | 1.1 2.5 20000
           double x       | x;pair/0.5;1,2/1.234;3,4            | 0.5 1,2/1.234 3,4
           double x, int n | x;n/2,5;20.000/1e-3;1.000.000      | 2.5 20000/1e-3 1000000
           double x, int n | x\tn/-2,5E-3\t20.000             | -2.5E-3 20000
           double x, int n | x;n/-1\u202f234,5;20\u00a0000     | -1234.5 20000
           module         | a;b/1\u00a0234,567;1\u202f000     | 1234.567 1000
-          double x, int[] n | x;n/1.234;2,5                    | 1.234 2,5
+          double x, int[] n | x;n/0.5;2,5/1.234;1              | 0.5 2,5/1.234 1
           double x, String n | x;n/2,5;1.234                   | 2.5 1.234
           double[] x     | x,n/"2,5",a                         | 2,5 a
           module         | a;b/2,5;1.234/x;1.2.3               | 2.5 1234/x 1.2.3
@@ -102,7 +118,7 @@ class SweepTableTest {
           module --decimal=.     | a;b/2,5;1.234               | 2,5 1.234
           module --decimal=,     | a\tb/2,5\t1               | 2.5 1
           """)
-  void aPointIsDecimalUnlessTheTableHasDecimalCommas(String job, String lines, String cells)
+  void onlyTheNumbersThatTheJobReadsSettleTheDecimalMark(String job, String lines, String cells)
       throws IOException {
     assertThat(read(job, lines)).isEqualTo(cells);
   }
@@ -157,6 +173,29 @@ class SweepTableTest {
           double x       | x\ty/1.234\t2,5                   | may be 1.234 or 1234
           int n          | n;k/20.000;3                        | may be 20.000 or 20000
           double[] x     | x;note/1.234,5;a                    | may be the list 1234.5 or 1.234, 5
+          double x       | x/1.000/2.000/500                   | 1.000 may be 1.000 or 1000
+          double x       | x;n/2.534;a                         | 2.534 may be 2.534 or 2534
+          double x       | x,pair/1.234,"1,2"                  | 1.234 may be
+          double x       | id,x/1.1,"1,333"                    | 1,333 may be 1333 or 1.333
+          double x       | id\tx/1.1\t1,333                  | 1,333 may be
+          double x       | id;x/1.1;1,333                      | 1,333 may be
+          double x, int[] n | x;n/1.234;2,5                    | 1.234 may be
+          int n          | n;k/20,000;3                        | may be 20000 or 20.000
+          int n          | n\tk/20.000\t3                    | may be 20.000 or 20000
+          int n          | n;k/3;1.234                         | 1.234 may be
+          int[] n        | n,k/20.000,3                        | may be 20.000 or 20000
+          double[] x     | x;k/1.234;3                         | may be 1.234 or 1234
+          double x, int n | x,n,value,error/2.5,20.000,1,      | 20.000 may be
+          double x, double y | x,y,value,error/1.333,"2,5",1,  | 1.333 may be
+          double x       | x,/10,5/20,7                        | more cells than the header
+          int n          | "n","k","note"/"1",10,5,""          | the row's name
+          int n          | n,k,note/1,10,5,                    | the row's name
+          String word    | word/1\ta/2\tb                    | the row's name
+          double x       | x/1,10/2,20                         | the row's name
+          int n          | n,k/2,5,1000                        | more cells than the header
+          int n          | a,n/x,1/y,2/Total,3                 | row 4: it may be the total
+          double x       | a,x/p,0.333/q,0.333/,0.6666         | row 4: it may be the total
+          module         | a,b/1,10/2,10/4,10/7,30             | row 5: it may be the total
           String a       | a/'-ve                              | --apostrophes
           double x       | n,x/1,2.5/2,                        | row 3: x has no number. For a missing one, write NaN
           double x       | n;x/1;NA                            | row 2: x has no number. For a missing one, write NaN
@@ -169,11 +208,12 @@ class SweepTableTest {
 
   private String read(String job, String lines) throws IOException {
     List<String> parts = List.of(job.split(" (?=--)", -1));
-    SequencedMap<String, Class<?>> components = new LinkedHashMap<>();
+    List<Parameter> components = new ArrayList<>();
     if (!parts.getFirst().equals("module")) {
       for (String component : parts.getFirst().split(", ", -1)) {
         String[] words = component.split(" ", -1);
-        components.put(words[1], TYPES.get(words[0]));
+        Class<?> type = Objects.requireNonNull(TYPES.get(words[0].replace("[]", "")));
+        components.add(Parameter.of(words[1], type, words[0].endsWith("[]")));
       }
     }
     TableOptions layout = new TableOptions();

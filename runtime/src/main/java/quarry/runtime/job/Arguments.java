@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import quarry.api.Task;
 import quarry.runtime.codec.Titles;
+import quarry.runtime.sandbox.support.Parameter;
 import quarry.wire.WordForm;
 
 /** Makes a job's root task from the words on a command line. */
@@ -36,8 +37,6 @@ final class Arguments {
 
   /** With this many digits, 1.152921504606847e18 is more likely a double that was cut in print. */
   private static final int PRINTED_DOUBLE_DIGITS = 13;
-
-  private static final int MAX_ECHOED_CHARS = 200;
 
   private static final Pattern UNDERSCORES = Pattern.compile("(?<=\\p{XDigit})_+(?=\\p{XDigit})");
   private static final Pattern HEXADECIMAL = Pattern.compile("[-+]?0[xX]\\p{XDigit}+");
@@ -53,7 +52,12 @@ final class Arguments {
   private static final Pattern NOT_ZERO =
       Pattern.compile("[-+]?([0.]*+[1-9]|0[xX][0.]*+\\p{XDigit}).*");
 
-  private record Named(String name, Type type) {}
+  private record Named(String name, Type type) {
+    Parameter parameter() {
+      Class<?> element = Overloads.elementOf(type);
+      return Parameter.of(name, element, !element.equals(type));
+    }
+  }
 
   /** The jar's own root class. The sandbox's copy lacks the names of constructors' parameters. */
   private final ClassModel original;
@@ -87,17 +91,10 @@ final class Arguments {
     return new Arguments(main, jar).construct(args, List.of());
   }
 
-  List<String> components() {
-    return components.stream().map(RecordComponent::getName).toList();
-  }
-
-  Class<?> typeOf(int component) {
-    return components.get(component).getType();
-  }
-
-  /** That of its elements, if it is an array or a list. */
-  Class<?> elementTypeOf(int component) {
-    return Overloads.elementOf(components.get(component).getGenericType());
+  List<Parameter> components() {
+    return components.stream()
+        .map(it -> new Named(it.getName(), it.getGenericType()).parameter())
+        .toList();
   }
 
   /** Takes a word for each of the record's components, and tries no other constructor. */
@@ -146,7 +143,9 @@ final class Arguments {
             + args.size()
             + (args.size() == 1 ? " argument" : " arguments")
             + " after --"
-            + (args.isEmpty() ? "" : ": " + Titles.clip(String.join(" ", args), MAX_ECHOED_CHARS)));
+            + (args.isEmpty()
+                ? ""
+                : ": " + Titles.clip(String.join(" ", args), Words.MAX_ECHOED_CHARS)));
   }
 
   private void requireInPlace(List<String> fields, Constructor<?> chosen) throws RefusedJob {
@@ -221,7 +220,7 @@ final class Arguments {
     for (int i = 0; i < values.length; i++) {
       try {
         if (i < forms.size()) {
-          requireKind(args.get(i), forms.get(i), parameters.get(i).type);
+          Words.requireForm(args.get(i), forms.get(i), parameters.get(i).parameter());
         }
         values[i] = parse(args.get(i), parameters.get(i).type);
       } catch (RefusedJob e) {
@@ -229,32 +228,6 @@ final class Arguments {
       }
     }
     return values;
-  }
-
-  /**
-   * Nothing but text becomes text, and only a list is taken for one. Text may still spell a number
-   * or a list of them, as it does on a command line.
-   */
-  private static void requireKind(String word, WordForm form, Type type) throws RefusedJob {
-    Class<?> element = Overloads.elementOf(type);
-    boolean isList = !element.equals(type);
-    boolean isText = element == String.class || element == char.class || element == Character.class;
-    String given =
-        switch (form) {
-          case ANY_WORD, UNRECOGNIZED -> "";
-          case TEXT_WORD -> isList && isText ? "the single text \"%s\"" : "";
-          case NUMBER_WORD, DECIMAL_WORD -> isList || isText ? "the number or boolean %s" : "";
-          case TEXTS_WORD -> isList ? "" : "the list [%s]";
-          case LIST_WORD -> isList && (!isText || word.isEmpty()) ? "" : "the list [%s]";
-        };
-    if (!given.isEmpty()) {
-      String single = isText ? "text" : "a single value";
-      throw new RefusedJob(
-          "must be %s, and not %s"
-              .formatted(
-                  isList ? (isText ? "a list of texts" : "a list") : single,
-                  given.replace("%s", Titles.clip(word, MAX_ECHOED_CHARS))));
-    }
   }
 
   private static Object call(Constructor<?> constructor, Object[] values) throws RefusedJob {

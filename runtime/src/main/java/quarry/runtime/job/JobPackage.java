@@ -36,6 +36,9 @@ public record JobPackage(
     implements PreparedJob {
   public static final String RUNTIME = Runtimes.JAVA;
 
+  /** What messages call the root task of a job in another language. */
+  static final String FOREIGN_ROOT = "main";
+
   public JobPackage(byte[] jar, InputData inputs, Task root, String title, double workTotal) {
     this(jar, inputs, root, title, workTotal, jar);
   }
@@ -129,7 +132,8 @@ public record JobPackage(
 
   /** Runs job code: the classes' initialisers and the root task's constructor. */
   static JobPackage start(byte[] jar, InputData inputs, List<String> args) throws RefusedJob {
-    return OnStepThread.call(() -> withRoot(load(jar, inputs), jar, inputs, args));
+    return OnStepThread.call(
+        () -> withRoot(load(jar, inputs), jar, inputs, Words.inOrder(args, List.of())));
   }
 
   /** A refusal is the same on every peer, so the lines at which it arose are added only here. */
@@ -145,11 +149,11 @@ public record JobPackage(
 
   /** Call it within {@link Program#setUp}. */
   private static JobPackage withForeignRoot(
-      Program program, byte[] jar, InputData inputs, List<String> columns, List<String> args)
-      throws RefusedJob {
+      Program program, byte[] jar, InputData inputs, Words args) throws RefusedJob {
     ForeignCode foreign = Objects.requireNonNull(program.code().foreign());
     try {
-      List<String> bound = new ArrayList<>(foreign.bind(columns, args));
+      args.requireForms(foreign.parameters(), FOREIGN_ROOT);
+      List<String> bound = new ArrayList<>(foreign.bind(args.names(), args.texts()));
       Object root = program.code().mainClass().getConstructor(List.class).newInstance(bound);
       return new JobPackage(jar, inputs, program.root(root), foreign.title(bound), 0);
     } catch (IllegalArgumentException e) {
@@ -159,11 +163,15 @@ public record JobPackage(
     }
   }
 
-  static JobPackage withRoot(Program program, byte[] jar, InputData inputs, List<String> args)
+  static JobPackage withRoot(Program program, byte[] jar, InputData inputs, Words args)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
     return withRoot(
-        program, jar, inputs, List.of(), args, () -> Arguments.construct(main, jar, args));
+        program,
+        jar,
+        inputs,
+        args,
+        () -> new Arguments(main, jar).construct(args.texts(), args.forms()));
   }
 
   /** {@code construct} makes the root of a job in Java from the arguments, which may be cells. */
@@ -171,15 +179,14 @@ public record JobPackage(
       Program program,
       byte[] jar,
       InputData inputs,
-      List<String> columns,
-      List<String> args,
+      Words args,
       ScopedValue.CallableOp<Object, RefusedJob> construct)
       throws RefusedJob {
     Class<?> main = program.code().mainClass();
     try {
       return program.setUp(() -> {
         if (program.code().foreign() != null) {
-          return withForeignRoot(program, jar, inputs, columns, args);
+          return withForeignRoot(program, jar, inputs, args);
         }
         Object root = construct.call();
         double work = root instanceof Measured measured ? measured.work() : 0;

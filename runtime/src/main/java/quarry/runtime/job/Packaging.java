@@ -210,17 +210,9 @@ public final class Packaging {
 
   private static JobPackage startOne(byte[] jar, InputData inputs, Sweep.Row args)
       throws RefusedJob {
-    return OnStepThread.call(() -> {
-      var program = JobPackage.load(jar, inputs);
-      return JobPackage.withRoot(
-          program,
-          jar,
-          inputs,
-          List.of(),
-          args.cells(),
-          () ->
-              new Arguments(program.code().mainClass(), jar).construct(args.cells(), args.forms()));
-    });
+    Words words = Words.inOrder(args.cells(), args.forms());
+    return OnStepThread.call(
+        () -> JobPackage.withRoot(JobPackage.load(jar, inputs), jar, inputs, words));
   }
 
   private static Sweep.Table tableOf(PackagingRequest request) {

@@ -10,13 +10,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -30,6 +27,8 @@ import quarry.model.inputs.InputPacker;
 import quarry.runtime.engine.Program;
 import quarry.runtime.engine.RowTasks;
 import quarry.runtime.inputs.JobInputs;
+import quarry.runtime.sandbox.support.ForeignCode;
+import quarry.runtime.sandbox.support.Parameter;
 import quarry.wire.WordForm;
 
 /**
@@ -52,12 +51,12 @@ public final class Sweep {
    */
   public record Table(List<String> columns, Iterator<Row> rows, boolean hasTuples) {}
 
-  /**
-   * Finds a table for a root task that has these components. With none, cells are arguments in
-   * order. A list's type is given as that of an array.
-   */
+  /** Finds a table for a root task that has these components. With none, cells go in order. */
   public interface Source {
-    Table open(SequencedMap<String, Class<?>> components) throws IOException;
+    Table open(List<Parameter> components) throws IOException;
+
+    /** Is told the components that neither a column nor a shared argument gives. */
+    default void takeDefaults(List<String> components) {}
   }
 
   /** Knows the values of rows that have run before. */
@@ -77,35 +76,34 @@ public final class Sweep {
 
   private final Program program;
 
-  /** Null for a job in another language, whose arguments have no names. */
+  /** Null for a job in another language, which parses its own arguments. */
   private final @Nullable Arguments arguments;
 
-  private final List<String> components;
+  private final List<Parameter> components;
   private final Table table;
-  private final List<String> shared;
-  private final List<WordForm> sharedForms;
+  private final Row shared;
 
-  /** For each component, its column, or -1 if it is the next of the shared arguments. */
+  /** The components that get a word. It is empty if the cells go in order. */
+  private final List<Parameter> given = new ArrayList<>();
+
+  /** For each of those, its column, or -1 if it is the next of the shared arguments. */
   private final List<Integer> columnOf = new ArrayList<>();
+
+  private final List<String> givenNames;
 
   private Sweep(Program program, byte[] jar, Source source, Row shared)
       throws RefusedJob, IOException {
     this.program = program;
-    this.shared = shared.cells();
-    sharedForms = shared.forms();
-    arguments =
-        program.code().foreign() == null ? new Arguments(program.code().mainClass(), jar) : null;
-    components = arguments == null ? List.of() : arguments.components();
-    SequencedMap<String, Class<?>> types = new LinkedHashMap<>();
-    for (String component : components) {
-      Class<?> type = Objects.requireNonNull(arguments).typeOf(types.size());
-      types.put(
-          component, type == List.class ? arguments.elementTypeOf(types.size()).arrayType() : type);
-    }
-    table = source.open(types);
+    this.shared = shared;
+    ForeignCode foreign = program.code().foreign();
+    arguments = foreign == null ? new Arguments(program.code().mainClass(), jar) : null;
+    components =
+        foreign == null ? Objects.requireNonNull(arguments).components() : foreign.parameters();
+    table = source.open(components);
     if (!table.columns().isEmpty() && !components.isEmpty()) {
-      matchColumns();
+      source.takeDefaults(matchColumns());
     }
+    givenNames = components.isEmpty() ? table.columns() : namesOf(given);
     int untitled = table.columns().stream().map(String::strip).toList().indexOf("");
     if (components.isEmpty() && untitled >= 0) {
       throw new RefusedJob(
@@ -188,10 +186,8 @@ public final class Sweep {
       }
       Row row = table.rows().next();
       try {
-        List<String> words = wordsOf(row);
-        JobPackage alone =
-            JobPackage.withRoot(
-                program, jar, inputs, table.columns(), words, () -> construct(words, row));
+        Words words = wordsOf(row);
+        JobPackage alone = JobPackage.withRoot(program, jar, inputs, words, () -> construct(words));
         first = tasks.count() == 0 ? alone.title() : first;
         if (alone.root().getBody().size() > RowTasks.MAX_ROW_BYTES) {
           throw new RefusedJob("its task takes more than 4 MiB: give large data as an input");
@@ -213,33 +209,53 @@ public final class Sweep {
         jar, inputs, tasks.finish(program.codec()), title, Double.isFinite(work) ? work : 0);
   }
 
-  private void matchColumns() throws RefusedJob {
-    List<String> missing = new ArrayList<>();
-    for (String component : components) {
-      int column = find(component, String::strip);
-      // Of components such as n and N, each needs its exact name.
-      if (column < 0 && components.stream().filter(it -> names(it, component)).count() == 1) {
-        column = find(component, Sweep::loosely);
-      }
-      columnOf.add(column);
-      if (column < 0) {
+  /** Gives the components that are left to their defaults. */
+  private List<String> matchColumns() throws RefusedJob {
+    List<Integer> found = new ArrayList<>();
+    List<Parameter> missing = new ArrayList<>();
+    for (Parameter component : components) {
+      found.add(columnFor(component.name()));
+      if (found.getLast() < 0) {
         missing.add(component);
       }
     }
+    int sharedCount = shared.cells().size();
+    List<Parameter> left = missing.stream().skip(sharedCount).toList();
+    boolean lacksValues = !left.stream().allMatch(Parameter::hasDefault);
     // Nothing shows a tuple's other fields again, so none may be dropped.
-    boolean hasOtherFields = table.columns().size() > components.size() - missing.size();
-    if ((missing.size() > shared.size() || hasOtherFields)
-        && table.hasTuples()
-        && IntStream.range(0, columnOf.size())
-            .allMatch(i -> columnOf.get(i) < 0 || columnOf.get(i) == i)) {
-      columnOf.clear();
-    } else if (missing.size() != shared.size()) {
+    boolean hasOtherFields =
+        table.hasTuples() && table.columns().size() > components.size() - missing.size();
+    if ((hasOtherFields || (lacksValues && table.hasTuples()))
+        && IntStream.range(0, found.size()).allMatch(i -> found.get(i) < 0 || found.get(i) == i)) {
+      return List.of();
+    } else if (sharedCount > missing.size()
+        || lacksValues
+        || (!left.isEmpty() && (hasOtherFields || missing.size() == components.size()))) {
       throw new RefusedJob(
           missing.isEmpty()
               ? "the table has all of " + jobName() + "'s components, so it takes no arguments"
               : "the table has no column for %s's %s: add each as a column, or give each as an argument for all rows"
-                  .formatted(jobName(), String.join(", ", missing)));
+                  .formatted(jobName(), String.join(", ", namesOf(missing))));
     }
+    for (int i = 0; i < found.size(); i++) {
+      if (!left.contains(components.get(i))) {
+        given.add(components.get(i));
+        columnOf.add(found.get(i));
+      }
+    }
+    return namesOf(left);
+  }
+
+  private static List<String> namesOf(List<Parameter> components) {
+    return components.stream().map(Parameter::name).toList();
+  }
+
+  private int columnFor(String component) throws RefusedJob {
+    int column = find(component, title -> InputNames.composed(title.strip()));
+    // Of components such as n and N, each needs its exact name.
+    return column < 0 && components.stream().filter(it -> names(it.name(), component)).count() == 1
+        ? find(component, Sweep::loosely)
+        : column;
   }
 
   private int find(String component, UnaryOperator<String> form) throws RefusedJob {
@@ -251,59 +267,41 @@ public final class Sweep {
     return column;
   }
 
-  private Object construct(List<String> words, Row row) throws RefusedJob {
+  private Object construct(Words words) throws RefusedJob {
     Arguments parser = Objects.requireNonNull(arguments);
-    if (!columnOf.isEmpty()) {
-      List<WordForm> byComponent = new ArrayList<>();
-      int nextShared = 0;
-      for (int column : columnOf) {
-        byComponent.add(
-            column < 0 ? formAt(sharedForms, nextShared++) : formAt(row.forms(), column));
-      }
-      return parser.constructFromComponents(words, byComponent);
-    }
-    List<WordForm> forms = new ArrayList<>(row.forms());
-    forms.addAll(
-        Collections.nCopies(words.size() - shared.size() - forms.size(), WordForm.ANY_WORD));
-    forms.addAll(sharedForms);
-    return parser.constructFromFields(words, forms, table.columns());
+    return given.isEmpty()
+        ? parser.constructFromFields(words.texts(), words.forms(), table.columns())
+        : parser.constructFromComponents(words.texts(), words.forms());
   }
 
-  private static WordForm formAt(List<WordForm> forms, int index) {
-    return index < forms.size() ? forms.get(index) : WordForm.ANY_WORD;
-  }
-
-  private List<String> wordsOf(Row row) throws RefusedJob {
-    List<String> cells = row.cells();
-    List<String> words = new ArrayList<>();
-    int width = table.columns().isEmpty() ? cells.size() : table.columns().size();
-    if (cells.size() > width) {
+  private Words wordsOf(Row row) throws RefusedJob {
+    int width = table.columns().isEmpty() ? row.cells().size() : table.columns().size();
+    if (row.cells().size() > width) {
       throw new RefusedJob(
           "it has more cells than the header: give each column a title, and put a list in quotes");
     }
-    if (columnOf.isEmpty()) {
-      for (int i = 0; i < width; i++) {
-        words.add(i < cells.size() ? cells.get(i) : "");
-      }
-      words.addAll(shared);
+    List<String> texts = new ArrayList<>();
+    List<WordForm> forms = new ArrayList<>();
+    int count = given.isEmpty() ? width + shared.cells().size() : given.size();
+    int nextShared = 0;
+    for (int i = 0; i < count; i++) {
+      int column = !given.isEmpty() ? columnOf.get(i) : i < width ? i : -1;
+      Row from = column < 0 ? shared : row;
+      int at = column < 0 ? nextShared++ : column;
+      String text = at < from.cells().size() ? from.cells().get(at) : "";
+      texts.add(column < 0 || given.isEmpty() ? text : word(text, given.get(i)));
+      forms.add(at < from.forms().size() ? from.forms().get(at) : WordForm.ANY_WORD);
     }
-    Iterator<String> rest = shared.iterator();
-    for (int i = 0; i < columnOf.size(); i++) {
-      int column = columnOf.get(i);
-      words.add(column < 0 ? rest.next() : word(column < cells.size() ? cells.get(column) : "", i));
-    }
-    return words;
+    return new Words(givenNames, texts, forms);
   }
 
-  private String word(String cell, int component) {
-    Class<?> type = Objects.requireNonNull(arguments).typeOf(component);
-    if (type == String.class || type == char.class || type == Character.class) {
-      return cell;
-    }
-    return cell.replace('\u00a0', ' ').strip();
+  private static String word(String cell, Parameter component) {
+    return component.kind() == Parameter.Kind.TEXT && !component.isList()
+        ? cell
+        : cell.replace('\u00a0', ' ').strip();
   }
 
   private String jobName() {
-    return program.code().mainClass().getSimpleName();
+    return arguments == null ? JobPackage.FOREIGN_ROOT : program.code().mainClass().getSimpleName();
   }
 }

@@ -63,7 +63,9 @@ public final class TestJobs {
     return OnStepThread.call(() -> {
       Program program = JobPackage.load(jar, InputData.NONE);
       return action.apply(
-          program, JobPackage.withRoot(program, jar, InputData.NONE, List.of()).root());
+          program,
+          JobPackage.withRoot(program, jar, InputData.NONE, Words.inOrder(List.of(), List.of()))
+              .root());
     });
   }
 

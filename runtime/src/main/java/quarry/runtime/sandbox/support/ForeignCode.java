@@ -24,12 +24,18 @@ public interface ForeignCode {
    */
   Object[] call(String function, Object state, @Nullable Object input);
 
+  /** Those of the root task. There are none if its arguments have no names. */
+  default List<Parameter> parameters() {
+    return List.of();
+  }
+
   /**
-   * What the root task is made from. The first arguments are a sweep's cells, with those titles.
+   * What the root task is made from.
    *
+   * @param names the parameter of each argument. If there are none, they go in order
    * @throws IllegalArgumentException with a message for the user
    */
-  default List<String> bind(List<String> columns, List<String> args) {
+  default List<String> bind(List<String> names, List<String> args) {
     if (args.stream().anyMatch(arg -> arg.contains("\0"))) {
       throw new IllegalArgumentException(
           "an argument holds a NUL, which would end it in C: give such data with --input");
