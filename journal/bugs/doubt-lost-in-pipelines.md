@@ -21,5 +21,5 @@ So keepers need not judge: a stage starts when its inputs have ended, on which a
 **Cost.** Reading such a result takes one more round trip for each level of its pipeline. A stage on a doubted input now runs, and its result is withheld.
 A source that has expired or does not answer casts no doubt, since silence must not keep a right result from its owner.
 
-**Tests.** `ConvictedResultTest.theDoubtPassesToStagesAndToRowsThatAreUsedAgain` and `AwaitingRootsTest.aKeeperThatRestartsRunsItThoughAnInputsVotersAreConvictedSince`.
+**Tests.** `ConvictedResultTest.theDoubtPassesToStagesAndToRowsThatAreUsedAgain` and `StagesTest.aRestartedKeeperKnowsThatTheInputHasEnded`.
 The second replaces a test that such a stage does not start.

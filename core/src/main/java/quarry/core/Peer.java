@@ -24,8 +24,6 @@ import quarry.core.operator.UsageSurvey;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Stealing;
-import quarry.core.work.AwaitingRoots;
-import quarry.core.work.Roots;
 import quarry.core.work.Work;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
@@ -75,12 +73,9 @@ public final class Peer {
     work =
         new Work(joined, membership.coworkers(), membership.bulletins(), blobs, payloads, defences);
     stealing = new Stealing(joined, membership.coworkers(), work.workload());
-    Roots roots =
-        new AwaitingRoots(
-            work.roots(), env.clock(), (request, reply) -> serve(env.self(), request, reply));
     keepers =
         new Keepers(
-            joined, membership.members(), blobs, payloads, roots, work.gate(), keeperLimits);
+            joined, membership.members(), blobs, payloads, work.roots(), work.gate(), keeperLimits);
     keepers.onEnd(new Acquittals(joined, membership.bulletins(), work.lies())::ended);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
@@ -93,7 +88,7 @@ public final class Peer {
 
   private Stream<KeptJob> keptJobs() {
     return keepers.seats().stream()
-        .map(job -> UsageSurvey.describe(job.record().getCard(), work.roots().progress(job.id())));
+        .map(job -> UsageSurvey.describe(job.record().getCard(), keepers.progress(job.id())));
   }
 
   /** Joins the grid through the contacts, and through any peers that the disk remembers. */

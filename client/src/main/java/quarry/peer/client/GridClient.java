@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -208,20 +209,21 @@ public final class GridClient implements AutoCloseable {
   /** A {@linkplain #resumption resumption} of a job that may still run, for its owner to cancel. */
   public Draft successor(JobStatus ancestor, Draft same) throws IOException {
     Submission.Body body = Resumption.successorOf(ancestor, self);
+    requireAwaited(body, deadlineToSave());
     Resumption.requireSame(body, same.body());
     return new Draft(body, same.chunks(), same.inputs());
   }
 
   /** Takes any text that {@link #resolve} does. All its questions share a submission's limit. */
   Draft resumption(String ancestor, @Nullable Draft same) throws IOException {
-    long limitMs = loop.<Long>await(done -> done.accept(client.saveLimitMs()));
-    Deadline forFinding = new Deadline(loop, connections, loop.nowMs() + limitMs);
+    Deadline forFinding = deadlineToSave();
     String late = "the keepers of the job to resume have not answered in time";
     Consumer<Consumer<Answer<Hash>>> resolve = done -> client.resolve(ancestor, done);
     Hash id = answer(forFinding.limit(new Answer.Unknown<>(late), resolve));
     Consumer<Consumer<Answer<JobStatus>>> find = done -> client.status(id, done);
     JobStatus status = answer(forFinding.limit(new Answer.Unknown<>(late), find));
     Submission.Body body = Resumption.of(status, self);
+    requireAwaited(body, forFinding);
     if (same != null) {
       Resumption.requireSame(body, same.body());
       return new Draft(body, same.chunks(), same.inputs());
@@ -233,6 +235,41 @@ public final class GridClient implements AutoCloseable {
         body,
         chunks(job, fetch -> deadline.limit(new Answer.Unknown<>(late), fetch)),
         inputsToSend(job));
+  }
+
+  private Deadline deadlineToSave() throws IOException {
+    long limitMs = loop.<Long>await(done -> done.accept(client.saveLimitMs()));
+    return new Deadline(loop, connections, loop.nowMs() + limitMs);
+  }
+
+  /** A stage is not signed again unless the grid still has each job that it reads. */
+  private void requireAwaited(Submission.Body body, Deadline deadline) throws IOException {
+    Set<Hash> unfound = new LinkedHashSet<>(AwaitedJobs.of(body));
+    if (unfound.isEmpty()) {
+      return;
+    }
+    Consumer<Consumer<List<Hash>>> findAll =
+        done ->
+            List.copyOf(unfound)
+                .forEach(id ->
+                    client.status(
+                        id,
+                        answer -> {
+                          if (answer instanceof Answer.Got
+                              && unfound.remove(id)
+                              && unfound.isEmpty()) {
+                            done.accept(List.of());
+                          }
+                        }));
+    Consumer<Consumer<List<Hash>>> inTime =
+        done ->
+            deadline.limit(List.<Hash>of(), findAll).accept(_ -> done.accept(List.copyOf(unfound)));
+    List<Hash> missing = loop.await(inTime);
+    if (!missing.isEmpty()) {
+      throw new GridException.Refused(
+          "that job reads the result of job %s, which no peer in reach holds. If its retention is over, submit both again"
+              .formatted(missing.getFirst()));
+    }
   }
 
   /**

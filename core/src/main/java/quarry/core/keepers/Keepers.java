@@ -21,7 +21,10 @@ import quarry.core.keepers.gateway.RevocationReport;
 import quarry.core.keepers.gateway.ValueDelivery;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.seats.AntiEntropy;
+import quarry.core.keepers.seats.AwaitedEnds;
 import quarry.core.keepers.seats.Departure;
+import quarry.core.keepers.seats.EndFollowers;
+import quarry.core.keepers.seats.EndWatch;
 import quarry.core.keepers.seats.GatewayReplies;
 import quarry.core.keepers.seats.LeaveHandOver;
 import quarry.core.keepers.seats.ReplicaRepair;
@@ -52,6 +55,7 @@ import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage;
 import quarry.wire.Motion;
+import quarry.wire.Progress;
 import quarry.wire.SegmentMessage;
 import quarry.wire.Stand;
 
@@ -89,6 +93,8 @@ public final class Keepers implements KeeperRecords {
   private final RevocationReport revocationReport;
   private final Gateway gateway;
   private final EndProbes endProbes;
+  private final AwaitedEnds awaitedEnds;
+  private final EndFollowers endFollowers;
 
   /** Who waits for the bequest that is under way. */
   private @Nullable IntConsumer testator;
@@ -114,6 +120,8 @@ public final class Keepers implements KeeperRecords {
     inputs = new InputShares(keeperContext, recordStore, valuePins);
     admission = new Admission(keeperContext, recordStore, valuePins, inputs, tokens, keeperLimits);
     Undecided undecided = new Undecided(keeperContext, recordStore, valuePins);
+    awaitedEnds = new AwaitedEnds(keeperContext, recordStore, new ForWatches());
+    endFollowers = new EndFollowers(keeperContext, recordStore);
     seatManager =
         new SeatManager(
             keeperContext,
@@ -121,6 +129,7 @@ public final class Keepers implements KeeperRecords {
             valuePins,
             inputs,
             undecided,
+            awaitedEnds,
             tokens,
             admission,
             this::changed);
@@ -215,6 +224,8 @@ public final class Keepers implements KeeperRecords {
       case LISTING -> antiEntropy.receive(peer, message.getListing());
       case VALUE_SOUGHT -> valueDelivery.sought(peer, Hash.from(message.getValueSought()));
       case VALUE_HELD -> valueDelivery.held(peer, Hash.from(message.getValueHeld()));
+      case FOLLOW -> endFollowers.receive(peer, message.getFollow());
+      case MOVED_ON -> awaitedEnds.movedOn(peer, Hash.from(message.getMovedOn()));
       case VALUE_PARTS -> valueDelivery.receive(from, message.getValueParts());
       case KIND_NOT_SET -> keeperContext.env().monitor().count("keepers_messages_unknown", 1);
     }
@@ -360,7 +371,13 @@ public final class Keepers implements KeeperRecords {
     return seatManager.tenures().stream().map(CommitteeSeat::chain).toList();
   }
 
+  public Progress progress(Hash id) {
+    return seatManager.progress(id);
+  }
+
   private void changed(Hash id) {
+    awaitedEnds.changed(id);
+    endFollowers.changed(id);
     gatewayReplies.changed(id);
     replicaRepair.changed(id);
   }
@@ -442,5 +459,22 @@ public final class Keepers implements KeeperRecords {
   private @Nullable CommitteeSeat tenure(ByteString jobId, int epoch) {
     CommitteeSeat tenure = seatManager.tenure(Hash.from(jobId));
     return tenure != null && tenure.chain().epoch() == epoch ? tenure : null;
+  }
+
+  private final class ForWatches implements EndWatch.Grid {
+    @Override
+    public void find(ClientRequest request, Consumer<ClientReply> reply) {
+      serve(keeperContext.env().self(), request, reply);
+    }
+
+    @Override
+    public void learn(JobRecord record, long endedMs) {
+      seatManager.learn(record, keeperContext.self(), endedMs);
+    }
+
+    @Override
+    public void spread(Hash id) {
+      replicaRepair.changed(id);
+    }
   }
 }

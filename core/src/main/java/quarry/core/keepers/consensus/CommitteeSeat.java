@@ -19,6 +19,7 @@ import quarry.core.job.Runtimes;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.Committee;
 import quarry.core.keepers.record.FaultTolerance;
+import quarry.core.keepers.record.LostInput;
 import quarry.core.keepers.record.NoRoom;
 import quarry.core.keepers.record.Retirement;
 import quarry.core.keepers.record.Revocation;
@@ -68,6 +69,9 @@ public final class CommitteeSeat {
     void stirred(CommitteeSeat seat);
 
     void decided(Chain chain, Decision decision);
+
+    /** The results that the job reads, and that this keeper has given up on. */
+    List<Hash> lostInputs(Chain chain);
   }
 
   private record Sent(int seat, ByteString motion) {}
@@ -172,7 +176,8 @@ public final class CommitteeSeat {
             keeperContext.env().trust(),
             reconfiguration,
             keeperFailureDetector,
-            () -> entry.noRoom.isDue(keeperContext.charter()));
+            () -> entry.noRoom.isDue(keeperContext.charter()),
+            () -> holder.lostInputs(chain));
     boolean loose = fresh || (stored != null && stored.getValueIsLoose());
     pendingOutcomes = new PendingOutcomes(keeperContext, valuePins, chain, loose, this::consider);
     CatchUp catchUp =
@@ -535,6 +540,8 @@ public final class CommitteeSeat {
         move(Retirement.MOTION);
       } else if (entry.noRoom.isDue(keeperContext.charter())) {
         move(NoRoom.MOTION);
+      } else {
+        holder.lostInputs(chain).stream().findFirst().map(LostInput::motion).ifPresent(this::move);
       }
     }
     advance();

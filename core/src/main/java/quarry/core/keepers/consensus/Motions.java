@@ -1,8 +1,10 @@
 package quarry.core.keepers.consensus;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Trust;
 import quarry.core.keepers.record.Chain;
@@ -41,6 +43,7 @@ public final class Motions implements ConsensusReplica.Agenda {
   private final Reconfiguration reconfiguration;
   private final KeeperFailureDetector keeperFailureDetector;
   private final BooleanSupplier lacksRoom;
+  private final Supplier<List<Hash>> lostInputs;
   private final Map<Hash, Tabled> entries = new TreeMap<>();
   private long added;
 
@@ -49,7 +52,9 @@ public final class Motions implements ConsensusReplica.Agenda {
       Trust trust,
       Reconfiguration reconfiguration,
       KeeperFailureDetector keeperFailureDetector,
-      BooleanSupplier lacksRoom) {
+      BooleanSupplier lacksRoom,
+      Supplier<List<Hash>> lostInputs) {
+    this.lostInputs = lostInputs;
     this.lacksRoom = lacksRoom;
     this.trust = trust;
     this.chain = chain;
@@ -156,6 +161,8 @@ public final class Motions implements ConsensusReplica.Agenda {
             || Revocation.appliesTo(chain.job(), trust))
         && (!entry.proposal().getMotion().hasRetirement() || Retirement.isDue(chain.job(), trust))
         && (!entry.proposal().getMotion().hasNoRoom() || lacksRoom.getAsBoolean())
+        && (!entry.proposal().getMotion().hasLostInput()
+            || lostInputs.get().contains(Hash.from(entry.proposal().getMotion().getLostInput())))
         && (entry.successor() == null || reconfiguration.isFair(entry.successor()));
   }
 

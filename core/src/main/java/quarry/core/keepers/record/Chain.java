@@ -11,6 +11,7 @@ import quarry.core.facts.Facts;
 import quarry.core.identity.Additions;
 import quarry.core.identity.Signatures;
 import quarry.core.identity.Signer;
+import quarry.core.job.AwaitedJobs;
 import quarry.core.job.Electorate;
 import quarry.core.job.Job;
 import quarry.model.Hash;
@@ -150,7 +151,7 @@ public final class Chain {
 
   /**
    * Throws {@link Malformed} unless it is a certified outcome, the owner's cancellation, or a
-   * retirement, revocation or lack of room. Only their voters can judge those.
+   * retirement, revocation, lack of room or lost input. Only their voters can judge those.
    */
   public void requireEnding(Motion motion) {
     requireEnding(motion, job.electorate());
@@ -172,6 +173,12 @@ public final class Chain {
       Malformed.unless(
           Retirement.appliesTo(job) || !job.runtime().isEmpty(),
           "the job's runtime is still in use");
+      return;
+    }
+    if (motion.hasLostInput()) {
+      Malformed.unless(
+          AwaitedJobs.of(job.body()).contains(Hash.from(motion.getLostInput())),
+          "the job does not read that result");
       return;
     }
     if (motion.hasRevocation() || motion.hasNoRoom()) {
@@ -299,6 +306,9 @@ public final class Chain {
     if (end.hasNoRoom()) {
       return NoRoom.OUTCOME;
     }
+    if (end.hasLostInput()) {
+      return LostInput.outcome(end);
+    }
     if (!end.hasOutcome()) {
       return null;
     }
@@ -356,6 +366,7 @@ public final class Chain {
     if (end.hasRetirement()
         || end.hasRevocation()
         || end.hasNoRoom()
+        || end.hasLostInput()
         || end.getOutcome().getOutcome().hasFailure()) {
       return JobListing.State.FAILED;
     } else if (end.hasOutcome()) {

@@ -52,6 +52,7 @@ public final class Statements {
       case RETIREMENT -> Hasher.of("retired 1").hash();
       case REVOCATION -> Hasher.of("revoked 1").hash();
       case NO_ROOM -> Hasher.of("no room 1").hash();
+      case LOST_INPUT -> Hasher.of("lost input 1").add(motion.getLostInput()).hash();
       case SUCCESSOR -> seating(motion.getSuccessor());
       case KIND_NOT_SET -> throw new Malformed("a motion is empty");
     };

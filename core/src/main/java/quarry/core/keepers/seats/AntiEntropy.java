@@ -282,10 +282,7 @@ public final class AntiEntropy {
         || entry.holders.saying(Holding.WHOLE::equals).size() < keeperContext.survivors()) {
       return false;
     }
-    entry.sinceMs = endedMs;
-    entry.expirers = Set.of();
-    entry.holders.clear();
-    recordStore.writeNote(entry, _ -> {});
+    recordStore.redate(entry, endedMs);
     declined.accept(entry.id);
     return true;
   }

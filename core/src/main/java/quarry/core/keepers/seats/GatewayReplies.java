@@ -126,7 +126,7 @@ public final class GatewayReplies {
       tell.setSaved(keeperContext.sign(Statements.saved(id)));
     }
     if (seatManager.isRunning(id)) {
-      tell.setProgress(keeperContext.roots().progress(id));
+      tell.setProgress(seatManager.progress(id));
       if (entry != null && tell.getProgress().getCpuMicros() > entry.shown.getCpuMicros()) {
         entry.shown = tell.getProgress();
       }

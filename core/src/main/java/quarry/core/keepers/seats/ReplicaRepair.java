@@ -221,7 +221,11 @@ public final class ReplicaRepair {
     CommitteeSeat tenure = seatManager.tenure(entry.id);
     boolean serves = tenure != null && tenure.status() != Stand.Status.BLANK;
     long wallMs = keeperContext.wallMs();
-    boolean mayForget = !serves && nowMs >= entry.pinnedUntilMs && wallMs >= entry.owedUntilMs;
+    boolean mayForget =
+        !serves
+            && !seatManager.isRead(entry.id)
+            && nowMs >= entry.pinnedUntilMs
+            && wallMs >= entry.owedUntilMs;
     if (mayBeAwaited(entry)) {
       entry.awaitedUntilMs = seatTokens.horizonMs();
     }

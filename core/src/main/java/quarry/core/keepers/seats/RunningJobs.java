@@ -26,6 +26,7 @@ final class RunningJobs {
   private final KeeperContext keeperContext;
   private final RecordStore recordStore;
   private final Undecided undecided;
+  private final AwaitedEnds awaitedEnds;
   private final BiConsumer<Hash, Fact> certified;
   private final Consumer<Hash> changed;
   private final Set<Hash> running = new HashSet<>();
@@ -37,11 +38,13 @@ final class RunningJobs {
       KeeperContext keeperContext,
       RecordStore recordStore,
       Undecided undecided,
+      AwaitedEnds awaitedEnds,
       BiConsumer<Hash, Fact> certified,
       Consumer<Hash> changed) {
     this.keeperContext = keeperContext;
     this.recordStore = recordStore;
     this.undecided = undecided;
+    this.awaitedEnds = awaitedEnds;
     this.certified = certified;
     this.changed = changed;
   }
@@ -55,7 +58,12 @@ final class RunningJobs {
     Hash id = chain.id();
     if (!Retirement.appliesTo(chain.job()) && !undecided.isCancelling(id)) {
       running.add(id);
-      keeperContext.roots().keep(chain.job(), lenders, resumed, fact -> finished(id, fact));
+      awaitedEnds.whenEnded(
+          chain.job(),
+          () ->
+              keeperContext
+                  .roots()
+                  .keep(chain.job(), lenders, resumed, fact -> finished(id, fact)));
       changed.accept(id);
     }
   }
@@ -68,6 +76,7 @@ final class RunningJobs {
   void stop(Hash id) {
     outcomes.remove(id);
     if (running.remove(id)) {
+      awaitedEnds.cancel(id);
       keeperContext.roots().drop(id);
     }
   }

@@ -44,6 +44,7 @@ import quarry.wire.JobRecord;
 import quarry.wire.KeepersMessage.Holding;
 import quarry.wire.Motion;
 import quarry.wire.Payload;
+import quarry.wire.Progress;
 import quarry.wire.Signature;
 import quarry.wire.Votes;
 
@@ -83,6 +84,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
   private final InputShares inputs;
   private final Scrubber scrubber;
   private final Undecided undecided;
+  private final AwaitedEnds awaitedEnds;
   private final RunningJobs runningJobs;
   private final StandIn standIn;
   private final SeatTokens seatTokens;
@@ -116,6 +118,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
       ValuePins valuePins,
       InputShares inputs,
       Undecided undecided,
+      AwaitedEnds awaitedEnds,
       SeatTokens seatTokens,
       Admission admission,
       Consumer<Hash> changed) {
@@ -127,6 +130,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
     this.admission = admission;
     this.changed = changed;
     this.undecided = undecided;
+    this.awaitedEnds = awaitedEnds;
     fellows = new Fellows(keeperContext, budget);
     handOvers = new HandOverQueue(keeperContext.env().clock());
     turns = new SeatTurns(keeperContext, budget, handOvers, this::tick);
@@ -138,7 +142,9 @@ public final class SeatManager implements CommitteeSeat.Holder {
             () -> !tenures.isEmpty(),
             this::tick);
     scrubber = new Scrubber(keeperContext, valuePins, changed);
-    runningJobs = new RunningJobs(keeperContext, recordStore, undecided, this::certified, changed);
+    runningJobs =
+        new RunningJobs(
+            keeperContext, recordStore, undecided, awaitedEnds, this::certified, changed);
     standIn =
         new StandIn(
             keeperContext, recordStore, valuePins, undecided, runningJobs, this::releaseBlobs);
@@ -160,6 +166,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
     keeperContext.blobs().keepOnly(this::needsBlobs);
     for (Entry entry : List.copyOf(recordStore.entries().values())) {
       if (entry.chain != null && seatIn(entry.chain) >= 0) {
+        awaitedEnds.changed(entry.id);
         seat(entry.chain, recordStore.votes(entry.id), false);
       }
     }
@@ -207,6 +214,18 @@ public final class SeatManager implements CommitteeSeat.Holder {
   /** It stays true through a hand-over in which this peer keeps its seat. */
   public boolean isRunning(Hash id) {
     return runningJobs.has(id);
+  }
+
+  public Progress progress(Hash id) {
+    return awaitedEnds
+        .waitReason(id)
+        .map(reason -> Progress.newBuilder().setWaitReason(reason).build())
+        .orElseGet(() -> keeperContext.roots().progress(id));
+  }
+
+  /** Whether a stage needs this peer's copy of the result. */
+  boolean isRead(Hash id) {
+    return awaitedEnds.isRead(id);
   }
 
   /** Whether this peer runs the job with no seat in it, or has an ending of it to show. */
@@ -442,6 +461,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
     keeperContext.gate().forget(entry.id);
     undecided.forget(entry.id);
     recordStore.remove(entry.id, reached);
+    awaitedEnds.changed(entry.id);
     valuePins.tidy(entry.id);
     keeperContext.blobs().keepOnly(this::needsBlobs);
     inputs.tidy(entry.id);
@@ -485,6 +505,11 @@ public final class SeatManager implements CommitteeSeat.Holder {
     boolean handover = decision.getMotion().hasSuccessor();
     keeperContext.env().monitor().count(handover ? "keepers_handovers" : "keepers_ends", 1);
     adopt(chain.then(decision), keeperContext.self(), keeperContext.wallMs());
+  }
+
+  @Override
+  public List<Hash> lostInputs(Chain chain) {
+    return awaitedEnds.lostInputs(chain.id());
   }
 
   private void certified(Hash id, Fact outcome) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -306,6 +307,14 @@ public final class RecordStore {
           }
           done.accept(written);
         });
+  }
+
+  /** Counts an end's retention from that later date. All its holders are to be asked again. */
+  public void redate(Entry entry, long sinceMs) {
+    entry.sinceMs = sinceMs;
+    entry.expirers = Set.of();
+    entry.holders.clear();
+    writeNote(entry, _ -> {});
   }
 
   public void writeNote(Entry entry, Consumer<Boolean> done) {
