@@ -99,6 +99,7 @@ public final class Peer {
     work.start(stealing, keepers, slots);
     stealing.start();
     keepers.start();
+    keepers.watchExpiry(() -> membership.setGoing(isStopping || keepers.isLeaving()));
   }
 
   public void receive(Identity from, Message message) {
@@ -213,7 +214,7 @@ public final class Peer {
 
   private void stay() {
     if (keepers.stay()) {
-      membership.setGoing(false);
+      membership.setGoing(keepers.isLeaving());
     }
   }
 

@@ -26,6 +26,7 @@ import quarry.core.keepers.seats.Departure;
 import quarry.core.keepers.seats.EndFollowers;
 import quarry.core.keepers.seats.EndWatch;
 import quarry.core.keepers.seats.GatewayReplies;
+import quarry.core.keepers.seats.LastHour;
 import quarry.core.keepers.seats.LeaveHandOver;
 import quarry.core.keepers.seats.ReplicaRepair;
 import quarry.core.keepers.seats.ReturnedEnds;
@@ -95,6 +96,10 @@ public final class Keepers implements KeeperRecords {
   private final EndProbes endProbes;
   private final AwaitedEnds awaitedEnds;
   private final EndFollowers endFollowers;
+  private final LastHour lastHour;
+
+  /** It has been told to {@link #leave} or to {@link #bequeath}, and not yet to stay. */
+  private boolean isDeparting;
 
   /** Who waits for the bequest that is under way. */
   private @Nullable IntConsumer testator;
@@ -121,6 +126,7 @@ public final class Keepers implements KeeperRecords {
     admission = new Admission(keeperContext, recordStore, valuePins, inputs, tokens, keeperLimits);
     Undecided undecided = new Undecided(keeperContext, recordStore, valuePins);
     awaitedEnds = new AwaitedEnds(keeperContext, recordStore, new ForWatches());
+    lastHour = new LastHour(keeperContext);
     endFollowers = new EndFollowers(keeperContext, recordStore);
     seatManager =
         new SeatManager(
@@ -169,6 +175,19 @@ public final class Keepers implements KeeperRecords {
     seatManager.start();
     replicaRepair.start();
     keeperContext.env().clock().after(JOINING_MS, this::greet);
+  }
+
+  /** After the start. The listener hears each time that {@link #isLeaving} may have changed so. */
+  public void watchExpiry(Runnable changed) {
+    lastHour.watch(() -> {
+      setLeaving(isDeparting, admission.isLeavingForGood());
+      changed.run();
+    });
+  }
+
+  /** Whether it is handing its seats over, for whatever reason. */
+  public boolean isLeaving() {
+    return admission.isLeaving();
   }
 
   public void readSpareTrafficFrom(LongSupplier bytes) {
@@ -352,7 +371,10 @@ public final class Keepers implements KeeperRecords {
     return stays;
   }
 
-  private void setLeaving(boolean leaving, boolean forGood) {
+  private void setLeaving(boolean departs, boolean forGood) {
+    isDeparting = departs;
+    boolean leaving = departs || lastHour.stance() != LastHour.Stance.STAYS;
+    admission.setFillsCommittees(!departs && lastHour.stance() == LastHour.Stance.YIELDS);
     admission.setLeaving(leaving, forGood);
     seatManager.tenures().forEach(tenure -> tenure.setLeaving(leaving, admission.challenge()));
   }

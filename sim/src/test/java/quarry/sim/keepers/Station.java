@@ -173,6 +173,7 @@ final class Station implements Program, Roots {
     payloads.start();
     membership.start(machine.member().presence(), contacts);
     keepers.start();
+    keepers.watchExpiry(() -> membership.setGoing(keepers.isLeaving()));
     return this;
   }
 

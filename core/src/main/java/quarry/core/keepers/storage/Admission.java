@@ -41,6 +41,7 @@ public final class Admission {
 
   private BooleanSupplier isBehind = () -> false;
   private boolean leaving;
+  private boolean fillsCommittees;
   private long challenge;
 
   public Admission(
@@ -96,6 +97,11 @@ public final class Admission {
     } else if (challenge == 0) {
       challenge = keeperContext.env().random().nextLong() | 1;
     }
+  }
+
+  /** Whether it takes first seats although it is leaving, as too few others are there. */
+  public void setFillsCommittees(boolean fillsCommittees) {
+    this.fillsCommittees = fillsCommittees;
   }
 
   public void receive(Identity gateway, KeepersMessage.Probe probe) {
@@ -202,7 +208,7 @@ public final class Admission {
   }
 
   private @Nullable Busy overload(OwnerId researcher, int times, boolean isSmall) {
-    if (leaving) {
+    if (leaving && !fillsCommittees) {
       return busy(Busy.Cause.TOO_FEW_PEERS, "keepers are shutting down");
     }
     Load mine = recordStore.loadOf(researcher);
