@@ -81,6 +81,7 @@ final class Branches implements Join.Listener {
   // While it takes the place of another graph: the tasks that have nodes in that one.
   private @Nullable TaskIds earlierIds;
   private Set<ByteString> earlierBodies = Set.of();
+  private final Map<Node, Edge> retracted = new HashMap<>(0);
 
   private final Graph graph;
   private final @Nullable Edge[] edges;
@@ -152,6 +153,18 @@ final class Branches implements Join.Listener {
         old == null
             ? Set.of()
             : old.edges().stream().map(it -> it.child.task.getBody()).collect(Collectors.toSet());
+    retracted.clear();
+    // The same graph is opened again only to be rid of what it was told.
+    if (old != null && !old.spawn.equals(spawn)) {
+      old.edges().stream()
+          .filter(edge -> edge.told != null && edge.child.outcome == null)
+          .forEach(edge -> retracted.put(edge.child, edge));
+    }
+  }
+
+  /** Its edge in the graph that this one replaces, if it has told that an outcome and lost it. */
+  @Nullable Edge retractedEdgeTo(Node child) {
+    return retracted.get(child);
   }
 
   @Nullable Hash knownId(Task task) {
