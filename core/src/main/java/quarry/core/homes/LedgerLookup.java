@@ -72,6 +72,9 @@ public final class LedgerLookup {
     /** Some host has cut the task so. The store keeps only one of its graphs. */
     default void heardGraph(Graph graph) {}
 
+    /** The same with its certificate, however late it comes and whatever the store prefers. */
+    default void heardSpawn(Certified spawn) {}
+
     default void heardSpan(long task, long micros) {}
 
     default void heardLeads(PeerId shownBy, PeerId writer, List<Lead> leads) {}
@@ -372,8 +375,11 @@ public final class LedgerLookup {
       }
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);
-      if (fact.fact().hasGraph() && fact.taskId().equals(taskId) && !over && !lastIsFromHolder) {
-        listener.heardGraph(fact.fact().getGraph());
+      if (fact.fact().hasGraph() && fact.taskId().equals(taskId)) {
+        listener.heardSpawn(fact);
+        if (!over && !lastIsFromHolder) {
+          listener.heardGraph(fact.fact().getGraph());
+        }
       }
     } else if (entry.hasCut()) {
       store.addCut(entry.getTask(), entry.getCut(), rank);

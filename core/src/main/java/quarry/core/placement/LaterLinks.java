@@ -1,10 +1,14 @@
 package quarry.core.placement;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Facts;
+import quarry.core.facts.RemainingGraph;
 import quarry.core.graph.Chains;
 import quarry.core.graph.Node;
 import quarry.core.graph.TaskGraph;
@@ -21,10 +25,32 @@ final class LaterLinks {
   private final TaskGraph graph;
   private final BiPredicate<Node, Graph> mayOpen;
 
+  /**
+   * The deepest graph that each reading has shown. A holder that had begun again is believed before
+   * any home, and would hide it.
+   */
+  private final Map<Node, Certified> deepest = new LinkedHashMap<>(0);
+
   LaterLinks(JobContext jobContext, TaskGraph graph, BiPredicate<Node, Graph> mayOpen) {
     this.jobContext = jobContext;
     this.graph = graph;
     this.mayOpen = mayOpen;
+  }
+
+  void note(Node node, Certified spawn) {
+    if (Chains.isPastFirstLink(node, spawn.fact().getGraph()) && jobContext.store().isUsable(spawn)) {
+      deepest.merge(node, spawn, (old, _) -> depthOf(spawn) > depthOf(old) ? spawn : old);
+    }
+  }
+
+  /** Offers each once what was believed has shown how far it leads, so that no rival cut wins. */
+  void review(Predicate<Node> awaitsCut) {
+    deepest.keySet().removeIf(node -> node.isDropped() || node.outcome() != null);
+    for (Node node : List.copyOf(deepest.keySet())) {
+      if (node.isOpen() && !awaitsCut.test(node)) {
+        offer(node, deepest.remove(node));
+      }
+    }
   }
 
   /**
@@ -59,5 +85,9 @@ final class LaterLinks {
     return !node.isDropped()
         && jobContext.store().isUsable(fact)
         && (node.isOpen() ? Chains.isFurther(later, node) : mayOpen.test(node, later));
+  }
+
+  private static int depthOf(Certified spawn) {
+    return RemainingGraph.leastDepth(spawn.fact().getGraph());
   }
 }
