@@ -354,8 +354,9 @@ public final class Batcher implements Prover {
     overtaken.remove(node);
     Node lastLink = lastLinks.remove(node);
     if (node.isRoot() && ownEvidence.fact().hasOutcome()) {
-      cost.getWaitsBuilder()
-          .setCheckMs(env.clock().nowMs() - Math.min(askedMs, node.path().endMs()));
+      // A holder that has only joined others' facts has no path of its own.
+      long doneMs = Math.max(node.path().endMs(), node.root().sinceMs());
+      cost.getWaitsBuilder().setCheckMs(env.clock().nowMs() - Math.min(askedMs, doneMs));
       node.spent(cost, env.clock().nowMs());
     } else {
       node.charge(cost, env.clock().nowMs());

@@ -38,7 +38,8 @@ final class LaterLinks {
   }
 
   void note(Node node, Certified spawn) {
-    if (Chains.isPastFirstLink(node, spawn.fact().getGraph()) && jobContext.store().isUsable(spawn)) {
+    if (Chains.isPastFirstLink(node, spawn.fact().getGraph())
+        && jobContext.store().isUsable(spawn)) {
       deepest.merge(node, spawn, (old, _) -> depthOf(spawn) > depthOf(old) ? spawn : old);
     }
   }

@@ -48,13 +48,17 @@ class LateLedgersTest {
     finish();
   }
 
-  /** Its ledger has only the cut of a first step, and is the one that the next holder is told of. */
+  /**
+   * Its ledger has only the cut of a first step, and is the one that the next holder is told of.
+   */
   @ParameterizedTest
   @CsvSource({"WIDE_ROUNDS, 1", "ROUNDS, 1", "ROUNDS, 2"})
   void aHolderThatBeganAgainDoesNotHideItFromTheNext(Shape shape, int seed) {
     loseTheHolder(shape, seed);
     int written = writers.size();
-    grid.world().network().filter((_, _, message) -> !isAnswer(message) || writers.size() > written);
+    grid.world()
+        .network()
+        .filter((_, _, message) -> !isAnswer(message) || writers.size() > written);
     assertThat(grid.world().runUntil(() -> writers.size() > written, 15_000)).isTrue();
     new Faults(grid).withdrawCores(grid.hostOf(writers.getLast()), 0, 15_000);
     finish();

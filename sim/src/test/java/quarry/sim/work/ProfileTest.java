@@ -162,6 +162,31 @@ class ProfileTest {
     assertThat(read(grid, order, others.getFirst()).progress().getRecoveries()).isEqualTo(1);
   }
 
+  /** The root's first holder is lost while only the check of the root's outcome is left. */
+  @Test
+  void aHolderThatRunsNoStepCountsItsWaitFromWhenItCame() {
+    Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
+    JobSpec spec = JobSpec.of(Shape.FIRST, 2, 20_000);
+    Order order = grid.newResearcher(0).submit(spec, 1);
+    grid.world().runFor(15_000);
+    List<Host> holders = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          boolean isOfRoot =
+              message.getWork().getCheck().getRequest().getEntriesList().stream()
+                  .anyMatch(it -> it.getItem().getTask().equals(spec.root()));
+          if (isOfRoot && holders.isEmpty()) {
+            holders.add(grid.hostOf(from));
+          }
+          return !isOfRoot || !holders.contains(grid.hostOf(from));
+        });
+    assertThat(grid.world().runUntil(() -> !holders.isEmpty(), 120_000)).isTrue();
+    grid.world().runFor(7_000);
+    new Faults(grid).destroy(holders.getFirst(), true);
+    assertThat(finish(grid, order).getWaits().getCheckMs()).isBetween(0L, order.tookMs());
+  }
+
   @Test
   void aStepThatHasGivenUpItsCoreIsNotRunning() {
     Grid grid = new Grid(1, Fleet.uniform(PEERS)).start();
