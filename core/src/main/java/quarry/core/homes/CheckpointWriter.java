@@ -10,6 +10,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Members;
 import quarry.model.Hash;
@@ -26,6 +27,7 @@ public final class CheckpointWriter {
   private static final int COPIES = 2;
 
   private static final int REMEMBERED = 1024;
+  private static final long REMEMBERED_MS = 600_000;
 
   /**
    * A chain that has had less time, or less for each byte, is cheaper to run again than to copy.
@@ -53,11 +55,18 @@ public final class CheckpointWriter {
   private final Lru<Key, Sent> sent = new Lru<>(REMEMBERED);
   private final Map<Key, Awaited> awaited = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>(0);
+  private final Repeater sweeps;
   private long serial;
 
   public CheckpointWriter(Env env, Members members) {
     this.env = env;
     this.members = members;
+    sweeps =
+        new Repeater(
+            env.clock(),
+            () -> REMEMBERED_MS,
+            () -> !sent.isEmpty(),
+            () -> sent.values().removeIf(it -> env.clock().nowMs() - it.atMs() >= REMEMBERED_MS));
   }
 
   /**
@@ -131,6 +140,7 @@ public final class CheckpointWriter {
       replaced.timer().cancel();
     }
     sent.put(key, new Sent(Set.copyOf(checkpoint.getStateList()), nowMs));
+    sweeps.keepGoing();
     var message =
         HomeMessage.Checkpoint.newBuilder()
             .setTaskId(key.head().bytes())

@@ -16,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.ByteQuota;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Repeater;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Leases;
@@ -40,6 +41,9 @@ final class Sponsor {
   /** One member's allowance takes a quarter of a minute to push the others' out. */
   private static final int MAX_PASSED = 1 << 14;
 
+  /** The largest trail has come by then. */
+  private static final long PASSED_MS = 60_000;
+
   /** What one member can make this peer send in a second, with a signature at so many bytes. */
   private static final long MAX_BYTES_PER_OWNER = 4 << 20;
 
@@ -48,7 +52,7 @@ final class Sponsor {
   /**
    * A demand that has gone up, as it came and as it went. The answer says only which one it is for.
    */
-  private record Passed(LoanMessage.Demand below, long ticketAbove) {}
+  private record Passed(LoanMessage.Demand below, long ticketAbove, long sinceMs) {}
 
   private final Env env;
   private final Lender lender;
@@ -57,6 +61,7 @@ final class Sponsor {
   private final Supplier<KeeperRecords> keepers;
   private final ByteQuota quota;
   private final Lru<Long, Passed> passed = new Lru<>(MAX_PASSED);
+  private final Repeater sweeps;
   private long lastNumber;
 
   Sponsor(
@@ -71,6 +76,12 @@ final class Sponsor {
     this.lender = lender;
     this.holdings = holdings;
     quota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
+    sweeps =
+        new Repeater(
+            env.clock(),
+            () -> PASSED_MS,
+            () -> !passed.isEmpty(),
+            () -> passed.values().removeIf(it -> env.clock().nowMs() - it.sinceMs() >= PASSED_MS));
   }
 
   void demanded(Identity from, LoanMessage.Demand demand) {
@@ -149,7 +160,8 @@ final class Sponsor {
     sponsors.sort(Comparator.comparing(it -> it.identity().person().equals(env.self().person())));
     if (!sponsors.isEmpty() && demand.getHops() < MAX_HOPS) {
       Leases.Claim sponsor = sponsors.get(Math.floorMod(demand.getAttempt(), sponsors.size()));
-      passed.put(++lastNumber, new Passed(demand, sponsor.ticket()));
+      passed.put(++lastNumber, new Passed(demand, sponsor.ticket(), env.clock().nowMs()));
+      sweeps.keepGoing();
       var next =
           demand.toBuilder()
               .setTicket(sponsor.ticket())
