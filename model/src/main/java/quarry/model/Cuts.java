@@ -35,6 +35,12 @@ public final class Cuts {
    */
   public static final int FAN_OUT = 8;
 
+  /**
+   * Has a step run its own task and nothing that this spawns. It means that in every job, also in
+   * one with shared tasks, whose other cuts count no calls.
+   */
+  public static final ByteString SPLIT_ONLY = after(1);
+
   /** A checker allows this stake whatever is claimed. It is twice what one task may use. */
   private static final long FREE_STAKE = 300 * MAX_FUEL;
 

@@ -48,7 +48,7 @@ public final class LastTries extends ForwardingWorkers {
     if (!order.getCut().startsWith(MARK)) {
       return workers.run(job, order, done);
     }
-    StepOrder alone = order.toBuilder().setCut(Cuts.after(1)).clearAdvice().clearLeads().build();
+    StepOrder alone = order.toBuilder().setCut(Cuts.SPLIT_ONLY).clearAdvice().clearLeads().build();
     long startMs = clock.nowMs();
     return workers.run(job, alone, report -> done.accept(judge(job, order, report, startMs)));
   }

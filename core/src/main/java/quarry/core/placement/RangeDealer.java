@@ -72,7 +72,7 @@ final class RangeDealer {
     boolean areLong = jobContext.times().longestMs() >= Cuts.GRAIN_MS;
     if (jobContext.job().hasLargeInputs() && node.joinWidth() <= Locality.MAX_CHOICES && areLong) {
       // Only a lender that has all the tasks can give each thief the one whose inputs it has.
-      return Cuts.after(1);
+      return Cuts.SPLIT_ONLY;
     } else if (idlePeers == 0
         || ((areLong || node.width() <= 2 * share)
             && share > jobContext.services().scheduler().slots().count())) {
@@ -86,6 +86,6 @@ final class RangeDealer {
             && node.width() <= Cuts.FAN_OUT
             && jobContext.times().hasSeenOutcome()
             && share * jobContext.times().longestMs() < Tiler.WHOLE_TILE_MS;
-    return tiles ? new Tiling(1, (int) share).before(Cuts.after(1)) : Cuts.after(1);
+    return tiles ? new Tiling(1, (int) share).before(Cuts.SPLIT_ONLY) : Cuts.SPLIT_ONLY;
   }
 }

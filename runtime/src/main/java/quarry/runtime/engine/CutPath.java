@@ -2,6 +2,7 @@ package quarry.runtime.engine;
 
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import quarry.model.Cuts;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.runtime.search.Paths;
 
@@ -29,6 +30,9 @@ final class CutPath {
   private final OpenSharedTasks sharing;
   private int[] given = {};
 
+  /** The given line is the one that ends before the step's second call. */
+  private boolean isSplitOnly;
+
   /** How many nodes at the bottom of the stack are at the given inputs. */
   private int followed;
 
@@ -44,12 +48,13 @@ final class CutPath {
   /** Bytes that name no line ask for the outcome. */
   void follow(ByteString cut) {
     given = Paths.parse(cut, MAX_FRAMES);
+    isSplitOnly = cut.equals(Cuts.SPLIT_ONLY);
     followed = 0;
     crowdedFrames = Integer.MAX_VALUE;
   }
 
   boolean isGiven() {
-    return given.length > 0;
+    return given.length > 0 || isSplitOnly;
   }
 
   /** Whether the next call, with so many nodes on the stack, is on the given line. */
@@ -59,6 +64,9 @@ final class CutPath {
 
   /** Precedes each input of the top node, and says whether the given line ends there. */
   boolean endsAt(Node top, int frames) {
+    if (isSplitOnly) {
+      return !(top.inputs[top.next] instanceof Node);
+    }
     int level = frames - 1;
     followed = Math.min(followed, level);
     if (followed == level && level < given.length && given[level] == top.next) {
