@@ -203,11 +203,12 @@ public final class Scheduler {
     return queuedStep;
   }
 
-  /** Starts a queued turn whose step the worker has begun, unless its memory is another's. */
+  /** Starts a queued turn whose step the worker has begun, if it has a core and its memory. */
   public void carryOn(QueuedStep queuedStep) {
     if (queuedStep.jobQueue.queue.contains(queuedStep)
         && !lacksPayloads(queuedStep)
-        && !heapBudget.isKeptFrom(queuedStep.jobQueue)) {
+        && !heapBudget.isKeptFrom(queuedStep.jobQueue)
+        && hasCore(queuedStep, slots.free() > 0, slots.yieldsTo(queuedStep.jobQueue))) {
       queuedStep.jobQueue.queue.remove(queuedStep);
       start(queuedStep);
     }
@@ -262,13 +263,6 @@ public final class Scheduler {
       if (lacksPayloads(next)) {
         fetch(next);
       } else {
-        if (slots.free() == 0) {
-          next.express = fitsExpress(next);
-          next.favoured = next.kind == QueuedStep.Kind.CHECK || slots.outranksAny(next.jobQueue);
-          if (!next.express && next.errand.isAwaited()) {
-            slots.pauseCheckOf(next.jobQueue);
-          }
-        }
         start(next);
       }
     }
@@ -319,23 +313,33 @@ public final class Scheduler {
               && (!hasSlot || isThrottled.test(jobQueue)))) {
         break;
       }
-      boolean hasCore =
-          free
-              || (queuedStep.errand.isAwaited() && slots.checksYieldingTo(jobQueue) > 0)
-              || (queuedStep.errand.overtakes()
-                  && slots.yieldsTo(new CoreClaim.OfNeededTask(jobQueue.serial)))
-              || (fitsExpress(queuedStep) && queuedStep.errand.mayRunBeside())
-              || ((hasSlot
-                      || (queuedStep.kind == QueuedStep.Kind.CHECK
-                          && slots.yieldsToCheck(queuedStep.expectedMicros)))
-                  && (queuedStep.spare || queuedStep.errand.mayDisplace()));
       // Or one idle core would draw all of a job's tasks, and their payloads, to this peer.
       boolean mayFetch = jobQueue.fetching < slots.count() && !heapBudget.isCramped(jobQueue);
-      if (hasCore && queuedStep.errand.mayStart() && (mayFetch || !lacksPayloads(queuedStep))) {
+      if (hasCore(queuedStep, free, hasSlot)
+          && queuedStep.errand.mayStart()
+          && (mayFetch || !lacksPayloads(queuedStep))) {
         return queuedStep;
       }
     }
     return null;
+  }
+
+  /**
+   * The one test that every start passes.
+   *
+   * @param hasSlot whether a running step would pause for the job
+   */
+  private boolean hasCore(QueuedStep step, boolean free, boolean hasSlot) {
+    if (free || (step.kind == QueuedStep.Kind.ORDINARY && !hasSlot)) {
+      return free;
+    }
+    return (step.errand.isAwaited() && slots.checksYieldingTo(step.jobQueue) > 0)
+        || (step.errand.overtakes()
+            && slots.yieldsTo(new CoreClaim.OfNeededTask(step.jobQueue.serial)))
+        || (fitsExpress(step) && step.errand.mayRunBeside())
+        || ((hasSlot
+                || (step.kind == QueuedStep.Kind.CHECK && slots.yieldsToCheck(step.expectedMicros)))
+            && (step.spare || step.errand.mayDisplace()));
   }
 
   private boolean wantsCore(JobQueue jobQueue) {
@@ -400,6 +404,14 @@ public final class Scheduler {
   }
 
   private void start(QueuedStep queuedStep) {
+    if (slots.free() == 0) {
+      queuedStep.express = fitsExpress(queuedStep);
+      queuedStep.favoured =
+          queuedStep.kind == QueuedStep.Kind.CHECK || slots.outranksAny(queuedStep.jobQueue);
+      if (!queuedStep.express && queuedStep.errand.isAwaited()) {
+        slots.pauseCheckOf(queuedStep.jobQueue);
+      }
+    }
     Job job = queuedStep.jobQueue.job;
     if (queuedStep.hold == null && !queuedStep.payloads.isEmpty()) {
       queuedStep.hold = payloads.hold(job, queuedStep.payloads);

@@ -57,6 +57,22 @@ class SchedulerTest {
     assertThat(scheduler.slots().free()).isZero();
   }
 
+  /** A task that has started can no longer be stolen. */
+  @Test
+  void aTaskThatAnExpressStepHasBegunStillNeedsASlot() {
+    queue(large, "long", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    fill();
+    queue(large, "express", QueuedStep.Kind.URGENT, 1);
+    fill();
+    end("express");
+    QueuedStep begun = queue(large, "begun", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
+    scheduler.carryOn(begun);
+    assertThat(begun.isRunning()).isFalse();
+
+    end("long");
+    assertThat(log).containsExactly("long", "express", "begun");
+  }
+
   @Test
   void urgentStepsGoFirstThenChecksThenTheRest() {
     queue(large, "ordinary", QueuedStep.Kind.ORDINARY, Long.MAX_VALUE);
