@@ -1,5 +1,7 @@
 """Where a job might differ from CPython on a 64-bit machine, it is the same or fails at the line."""
 
+from unittest import expectedFailure
+
 from jobs import JobCase
 
 PARENT = "\nasync def main():\n    return await child.map(range(2))\n"
@@ -27,6 +29,16 @@ class DifferencesTest(JobCase):
                     int((np.argsort(big) ** 3).max()), int((np.bincount([1] * 3000) << 40)[1]),
                 ]
         """)
+
+    @expectedFailure
+    def test_scalars_are_promoted_as_in_numpy_2(self):
+        job = self.job("import numpy as np\ndef main():\n    return int(np.uint8(200) + 100)")
+        self.assertEqual(self.value(job), 44)
+
+    @expectedFailure
+    def test_a_generator_that_a_cached_function_makes_is_not_shared_in_silence(self):
+        top = "import functools, random\n@functools.cache\ndef own(): return random.Random(1)"
+        self.assert_fail_at_their_lines([("mistake", in_child(top, "own().random()  # here"))])
 
     def test_seeded_generators_give_the_native_numbers(self):
         self.assert_as_native("""
