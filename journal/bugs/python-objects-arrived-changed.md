@@ -8,8 +8,8 @@ A `Counter` came back as a dictionary, a `np.matrix` as an array, and two enums'
 
 **Cause.** Pickle calls constructors and drops what they do not set. Results were converted by their base classes. The rest were one missing case each.
 
-**Fix.** `_copies.py` rebuilds an object from its base's contents and its attributes, everywhere. A result's type is matched exactly, or refused. `Inputs.bytes` looks at a file's first bytes, whatever its name.
+**Fix.** `_copies.py` rebuilds an object from its base's contents and its attributes, everywhere. A result's type is matched exactly, or refused. The client marks a `.npy` file by its first bytes, whatever its name. A first fix had `Inputs.bytes` look at them, which fetched a chunk more for each file, as `ProcessWorkersTest` showed.
 
-**Cost.** Reading ranges of a file also fetches its first chunk. A result of another subclass of a built-in type fails, and says what to return.
+**Cost.** A result of another subclass of a built-in type fails, and says what to return.
 
 **Tests.** "objects arrive with their contents", "results come back as themselves" and "the library as on Linux" in `scripts.txt`, `test_arguments_and_exceptions_arrive_as_they_are`, and `JobInputsTest.anNpyFileHasItsByteOrderUnderAnyName`.

@@ -1,5 +1,6 @@
 package quarry.model.inputs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -51,6 +52,9 @@ public final class InputPacker {
    */
   public static final int MAX_SOURCE_JOBS = 62;
 
+  /** How a .npy file begins, in ISO 8859-1. */
+  public static final String NPY_MAGIC = (char) 0x93 + "NUMPY";
+
   /** Smaller files share chunks, since each chunk costs a keeper a file and a sync. */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -76,6 +80,9 @@ public final class InputPacker {
 
   /** By name, what appends each input. A resumed job needs the same tree from any client. */
   private final SortedMap<String, Runnable> unplaced = new TreeMap<>();
+
+  /** By name, the first bytes of each file that is yet to be looked at. */
+  private final Map<String, Slice> starts = new HashMap<>();
 
   private final Map<Payload, Piece> onGrid = new HashMap<>();
   private final Set<ByteString> sourceJobs = new LinkedHashSet<>();
@@ -155,6 +162,9 @@ public final class InputPacker {
   private InputPacker add(String given, Slice whole) {
     String name = list(given, whole.getSize(), false);
     unplaced.put(name, () -> appendFile(name, whole));
+    if (whole.getSize() >= NPY_MAGIC.length()) {
+      starts.put(name, part(whole, 0, NPY_MAGIC.length()));
+    }
     return this;
   }
 
@@ -230,6 +240,9 @@ public final class InputPacker {
     endSharedChunk();
     try {
       hashChunks(progress);
+      markNpyFiles();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     } finally {
       // Also the true cause of a file that has shrunk or gone.
       stamps.requireUnchanged();
@@ -311,18 +324,24 @@ public final class InputPacker {
     }
   }
 
-  private void hashChunks(Progress progress) throws IOException {
+  private void hashChunks(Progress progress) {
     AtomicLong doneBytes = new AtomicLong();
-    try {
-      IntStream.range(0, chunks.size())
-          .parallel()
-          .forEach(i -> {
-            chunks.set(i, hashed(chunks.get(i)));
-            progress.at(doneBytes.addAndGet(chunks.get(i).getPayload().getSize()), streamBytes);
-          });
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    IntStream.range(0, chunks.size())
+        .parallel()
+        .forEach(i -> {
+          chunks.set(i, hashed(chunks.get(i)));
+          progress.at(doneBytes.addAndGet(chunks.get(i).getPayload().getSize()), streamBytes);
+        });
+  }
+
+  private void markNpyFiles() {
+    starts.entrySet().parallelStream()
+        .filter(it -> InputData.join(List.of(it.getValue())).toString(ISO_8859_1).equals(NPY_MAGIC))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(
+            name -> files.computeIfPresent(name, (_, it) -> it.toBuilder().setIsNpy(true).build()));
+    starts.clear();
   }
 
   private void addSegments(InputRoot.Builder root, LocalInputs.Builder local) {

@@ -192,6 +192,10 @@ public final class JobInputs implements Inputs.Source {
   }
 
   private ByteOrder orderOf(InputFile file) {
+    // Inputs that 0.6.0 has packed have only their names to go by.
+    if (!file.getIsNpy() && file.getDtype().isEmpty() && !file.getName().endsWith(".npy")) {
+      return ByteOrder.BIG_ENDIAN;
+    }
     try {
       StoredArray array = arrayIn(file);
       return array == null ? ByteOrder.BIG_ENDIAN : array.type().order();

@@ -1,6 +1,7 @@
 package quarry.runtime.inputs;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static quarry.model.inputs.InputPacker.NPY_MAGIC;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -21,7 +22,6 @@ import quarry.wire.InputFile;
  * @param isByColumns whether the first index changes fastest, as in Fortran
  */
 record StoredArray(ElementType type, List<Long> shape, long offset, boolean isByColumns) {
-  private static final String NPY_MAGIC = (char) 0x93 + "NUMPY";
 
   /** The magic, two bytes of version, and two or four with the length of the header. */
   private static final int NPY_START_BYTES = 12;
