@@ -34,6 +34,9 @@ One run each, on cores that other work also used: the peers and their workers go
 
 In the first three runs the lost peers vanished, which takes about 4 s to notice. In the last two they were killed. In the one with all rules, about 1,000 jobs had lost two keepers, and so could not outlast two more.
 
+The audit's `backlog` then ran once with all rules, while the machine had about five runnable threads for each core. It failed: 144 jobs were stranded, and 663 had no end after three minutes. No answer took over 3.3 s.
+The first find's script, with 1,000 jobs on eight peers, ended them all in 87 s under that load.
+
 A hand-over costs each keeper 6 to 10 ms: a quarter for 18 signatures, a fifth on the disk's threads, and the rest mostly for messages and the collector.
 In the simulator, `BacklogTest` charges half a core 180 µs for a message, 120 to sign and 220 to verify. All 1,900 hand-overs then take 16 s from the loss.
 
@@ -54,4 +57,3 @@ With `StarvedRoots` it stayed at 1.5 against 2.0, and no keeper was replaced.
   To be much faster, one signature would have to cover many jobs, and 0.6.0 cannot verify such a record.
 - A holder's events still walk the jobs that it holds. `StarvedRoots` bounds those only for each researcher's like jobs.
 - A keeper that leaves, or wakes from a sleep, still sends something for each of its jobs.
-- The last rule to be added keeps waiting roots out of the run queue. Until it is in, the table's last row holds.

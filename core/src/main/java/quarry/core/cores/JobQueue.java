@@ -1,6 +1,7 @@
 package quarry.core.cores;
 
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
@@ -36,6 +37,7 @@ public final class JobQueue {
   /** How many more loans must end in one step here, before the next is expected to be brief. */
   int briefLoansOwed;
 
+  Consumer<Boolean> shelving = _ -> {};
   LongSupplier graphBytes = () -> 0;
   LongSupplier heapBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
@@ -76,6 +78,11 @@ public final class JobQueue {
   public void weighBy(LongSupplier graphBytes, LongSupplier heapBytes) {
     this.heapBytes = heapBytes;
     this.graphBytes = graphBytes;
+  }
+
+  /** Has one of its users cost events nothing for a while. End that before the user closes it. */
+  public void setShelved(boolean isShelved) {
+    shelving.accept(isShelved);
   }
 
   public SearchBounds leads() {

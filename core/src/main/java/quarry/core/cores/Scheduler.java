@@ -2,6 +2,7 @@ package quarry.core.cores;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ public final class Scheduler {
   private final TroubledTasks troubled;
   private final Standoffs standoffs;
   private final Map<Hash, JobQueue> jobQueues = new LinkedHashMap<>();
+
+  /** Each has a user that no event need look at, and is in {@link #jobQueues} only for others. */
+  private final Map<Hash, JobQueue> shelf = new HashMap<>();
+
+  private final Map<OwnerId, Integer> shelvedByOwner = new HashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<JobQueue> isThrottled = _ -> false;
   private InputFetcher inputFetcher;
@@ -104,7 +110,10 @@ public final class Scheduler {
   }
 
   private JobQueue newJobQueue(Job job) {
-    JobQueue jobQueue = new JobQueue(job, serial++, env.clock());
+    JobQueue jobQueue =
+        Objects.requireNonNullElseGet(
+            shelf.get(job.id()), () -> new JobQueue(job, serial++, env.clock()));
+    jobQueue.shelving = isShelved -> setShelved(jobQueue, isShelved);
     for (JobQueue other : jobQueues.values()) {
       if (other.job.owner().equals(job.owner())) {
         jobQueue.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
@@ -121,10 +130,25 @@ public final class Scheduler {
     }
   }
 
+  private void setShelved(JobQueue jobQueue, boolean isShelved) {
+    Job job = jobQueue.job;
+    if (isShelved == shelf.containsKey(job.id())) {
+      return;
+    } else if (isShelved) {
+      shelf.put(job.id(), jobQueue);
+      close(jobQueue);
+    } else {
+      open(job);
+      shelf.remove(job.id());
+    }
+    shelvedByOwner.merge(job.owner(), isShelved ? 1 : -1, (a, b) -> a + b == 0 ? null : a + b);
+  }
+
   /** Whether another job of the same researcher is run, checked or kept here. */
   public boolean hasSibling(Job job) {
-    return jobQueues.values().stream()
-        .anyMatch(it -> it.job.owner().equals(job.owner()) && !it.job.id().equals(job.id()));
+    return shelvedByOwner.getOrDefault(job.owner(), 0) > (shelf.containsKey(job.id()) ? 1 : 0)
+        || jobQueues.values().stream()
+            .anyMatch(it -> it.job.owner().equals(job.owner()) && !it.job.id().equals(job.id()));
   }
 
   /** The free slots that no turn is fetching payloads for. */

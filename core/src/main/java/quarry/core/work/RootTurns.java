@@ -17,6 +17,9 @@ final class RootTurns {
   /** For those that an earlier keeper should lend. It may be silent, or lie. */
   private static final int OTHERS_PLACES = 8;
 
+  /** The run queue knows of so many, which tells it whose workers will be needed again. */
+  private static final int MAX_LISTED = 64;
+
   private static final Comparator<KeptRoot> OLDEST_FIRST =
       Comparator.comparingLong(root -> root.jobQueue().serial());
 
@@ -39,6 +42,7 @@ final class RootTurns {
     starved.set(root, false);
     ticking.remove(root);
     offering.remove(root);
+    root.jobQueue().setShelved(false);
   }
 
   /** Those that may have something to lend. */
@@ -85,6 +89,7 @@ final class RootTurns {
     starved.set(root, root.isStarved());
     set(offering, root, isOffering);
     set(ticking, root, isOffering || !isVacant);
+    root.jobQueue().setShelved(!isOffering && (isVacant || ticking.size() > MAX_LISTED));
   }
 
   private static void set(Set<KeptRoot> roots, KeptRoot root, boolean isIn) {
