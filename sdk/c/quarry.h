@@ -187,9 +187,10 @@ size_t quarry_offset_(quarry_step (*)(quarry_value, Taken *), State *state) {
 #else
 // The size of a variable-length array would evaluate the state again.
 #define QUARRY_SIZE_(state) \
-  ((void)sizeof(struct { \
+  (__extension__({ \
      _Static_assert(__builtin_constant_p(sizeof(state)), "a state must have a fixed size"); \
-     QUARRY_CLOSED_(__typeof__(*state)) \
+     typedef __typeof__(*state) quarry_type_; \
+     (void)sizeof(struct { QUARRY_CLOSED_(quarry_type_) }); \
    }), \
    QUARRY_IS_ARRAY_(state) ? sizeof(state) : sizeof(*state))
 #define QUARRY_IS_ARRAY_(state) !__builtin_types_compatible_p(__typeof__(state), __typeof__(&*state))

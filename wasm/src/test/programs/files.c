@@ -4,7 +4,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
 
 static void say(const char *what, int result) { printf("%s: %s\n", what, result ? "fails" : "works"); }
@@ -61,6 +63,12 @@ int main(int argc, char **argv) {
   struct stat status;
   stat("out/log.txt", &status);
   printf("%d files; %d bytes\n", count, (int)status.st_size);
+
+  // What follows a mapped file in its page is zero.
+  free(memset(malloc(9999), 'x', 9999));
+  char *mapped = mmap(NULL, 15, PROT_READ, MAP_PRIVATE, fileno(data), 0);
+  printf("%s%ld ticks\n", mapped, CLOCKS_PER_SEC);
+  say("unmapping", munmap(mapped, 15));
 
   freopen("data.txt", "r", stdin);
   printf("again %s", fgets(line, sizeof line, stdin));

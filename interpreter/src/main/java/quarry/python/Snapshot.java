@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import quarry.wasm.files.OpenFile;
 import quarry.wasm.machine.Instance.State;
 
 /**
@@ -14,7 +15,7 @@ import quarry.wasm.machine.Instance.State;
  *
  * @param stackPointer the module's one global
  */
-record Snapshot(List<byte[]> blocks, long stackPointer, Map<Integer, Wasi.OpenFile> files) {
+record Snapshot(List<byte[]> blocks, long stackPointer, Map<Integer, OpenFile> files) {
   static final Snapshot EMPTY = new Snapshot(List.of(), 0, Map.of());
 
   private static final int BLOCK_BYTES = 4 << 10;
@@ -31,7 +32,7 @@ record Snapshot(List<byte[]> blocks, long stackPointer, Map<Integer, Wasi.OpenFi
   }
 
   /** One of so many bytes of that memory, with this one's blocks where they are the same. */
-  Snapshot changedTo(byte[] memory, int bytes, long pointer, Map<Integer, Wasi.OpenFile> open) {
+  Snapshot changedTo(byte[] memory, int bytes, long pointer, Map<Integer, OpenFile> open) {
     List<byte[]> all = new ArrayList<>();
     for (int at = 0; at < bytes; at += BLOCK_BYTES) {
       byte[] old = all.size() < blocks.size() ? blocks.get(all.size()) : ZEROS;

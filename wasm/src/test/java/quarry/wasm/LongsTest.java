@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A computation with longs gives what gcc gives on 64 bits. */
 class LongsTest {
@@ -26,6 +28,21 @@ class LongsTest {
   @TestFactory
   List<DynamicTest> unsigned() throws Exception {
     return casesOf("unsigned-longs.c", "gcc");
+  }
+
+  @Test
+  @ExpectedToFail(value = "Rust's usize has 32 bits", withExceptions = AssertionError.class)
+  void aSizeInRustKeepsItsBitsOrFails() throws Exception {
+    String job = "quarry::main!(|args| quarry::done(((args.len() as u64 + 5) << 32) as usize));";
+    assertThat(Tools.endOf(Files.writeString(folder.resolve("job.rs"), job))).isNotEqualTo("0");
+  }
+
+  @Test
+  @ExpectedToFail(value = "it has 128 bits, and 80 on x86", withExceptions = AssertionError.class)
+  void aLongDoubleHasTheDigitsOfLinuxOrIsRefused() throws Exception {
+    String job = "#include <stdio.h>\nint main(int c, char **v) { printf(\"%.22Lf\", c / 3.0L); }";
+    assertThat(Tools.endOf(Files.writeString(folder.resolve("job.c"), job)))
+        .doesNotContain("0.3333333333333333333333");
   }
 
   private List<DynamicTest> casesOf(String file, String compiler) throws Exception {

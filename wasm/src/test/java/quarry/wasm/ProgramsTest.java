@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,14 +12,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.runtime.job.JobFlags;
 import quarry.runtime.job.SequentialRun;
-import tools.jackson.databind.json.JsonMapper;
 
 /** A program with a {@code main} does what it does natively, or fails and says why. */
 class ProgramsTest {
   private static final Path PROGRAMS = Tools.ROOT.resolve("wasm/src/test/programs");
   private static final List<String> ARGS = List.of("", "two words", "-é");
   private static final String HEADERS =
-      "#include <assert.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <time.h>\n#include <unistd.h>\n";
+      "#include <assert.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <sys/mman.h>\n#include <time.h>\n#include <unistd.h>\n";
 
   @TempDir Path folder;
 
@@ -38,6 +33,21 @@ class ProgramsTest {
   @EnabledIfEnvironmentVariable(named = "QUARRY_RUSTC", matches = "/usr/bin/rustc")
   void soIsThatOfOneInRust() throws Exception {
     assertLikeNative("/usr/bin/rustc", PROGRAMS.resolve("words.rs"));
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "QUARRY_RUSTC", matches = "/usr/bin/rustc")
+  void aCargoFolderRunsItsMainInRust() throws Exception {
+    String manifest = "[package]\nname = \"model\"\nversion = \"1.0.0\"\ndefault-run = \"%s\"\n";
+    Files.createDirectories(folder.resolve("src/bin"));
+    write("Cargo.toml", manifest.formatted("model"));
+    write("src/main.rs", "fn main() { print!(\"main\") }");
+    assertThat(Tools.endOf(folder)).startsWith("{\"stdout\":\"main\"");
+    // Cargo reports what it has just compiled last.
+    write("src/bin/plot.rs", "fn main() { print!(\"plot\") }");
+    assertThat(Tools.endOf(folder)).startsWith("{\"stdout\":\"main\"");
+    write("Cargo.toml", manifest.formatted("plot"));
+    assertThat(Tools.endOf(folder)).contains("Cargo.toml chooses another");
   }
 
   @ParameterizedTest
@@ -58,6 +68,13 @@ class ProgramsTest {
           a.c   | long n = 100000L * c; printf("%ld", n * n);        | "stdout":"10000000000"
           a.c   | fgetc(fopen("absent.txt", "r"));                   | by a null or wild pointer
           a.c   | for (;;) v[0] = malloc(1 << 29), puts(v[0]);       | at most 1 GiB of memory
+          a.c   | printf("%.1f%, done", 95.5);                       | write %% for a percent sign
+          a.c   | sscanf("1", "%y", &c);                             | format of scanf has an unknown
+          a.c   | strptime("1", "%q", &(struct tm){0});              | format of strptime has an unknown
+          a.c   | strftime(v[0], 1, "%q", &(struct tm){0});          | format of strftime has an unknown
+          a.c   | fopen("M\\xfcller.txt", "w");                       | is not UTF-8
+          a.c   | for (;;) fopen("data.txt", "r");                   | 1,024 files open
+          a.c   | mmap(0, 9, PROT_WRITE, MAP_SHARED, 0, 0);          | cannot write a file through mmap
           a.c   | for (;;) printf("%999999d", c);                    | may take 120 MiB
           a.c   | ftruncate(fileno(tmpfile()), 1LL << 40);           | may take 120 MiB
           a.c   | for (;;) fclose(tmpfile());                        | may make 100,000 files
@@ -88,6 +105,13 @@ class ProgramsTest {
   }
 
   @Test
+  void asASeedItDiffersBetweenRows() throws Exception {
+    Path job = program("a.c", "srand(clock()); printf(\"%d\", rand());");
+    assertThat(run(job, List.of("1"), JobFlags.NONE))
+        .isNotEqualTo(run(job, List.of("2"), JobFlags.NONE));
+  }
+
+  @Test
   void sourcesWithNoEntryAreRefused() throws Exception {
     assertThat(Tools.endOf(write("a.c", "int f(void) { return 1; }"))).contains("has no main");
   }
@@ -111,44 +135,6 @@ class ProgramsTest {
   }
 
   private void assertLikeNative(String compiler, Path source) throws Exception {
-    Path home = Files.createDirectory(folder.resolve("home"));
-    Path data = write("home/data.txt", "first line\nend\n");
-    Path input = write("stdin", "to be or\nnot to be\n");
-    String value = run(source, ARGS, JobFlags.NONE, data, input);
-
-    String program = folder.resolve("native").toString();
-    Process build = new ProcessBuilder(compiler, source + "", "-o", program).inheritIO().start();
-    assertThat(build.waitFor()).isZero();
-    List<String> command = new ArrayList<>(ARGS);
-    command.addFirst(program);
-    Path output = folder.resolve("stdout");
-    Path errors = folder.resolve("stderr");
-    int status =
-        new ProcessBuilder(command)
-            .directory(home.toFile())
-            .redirectInput(input.toFile())
-            .redirectOutput(output.toFile())
-            .redirectError(errors.toFile())
-            .start()
-            .waitFor();
-    Files.delete(data);
-    Map<String, String> files = new TreeMap<>();
-    try (Stream<Path> all = Files.walk(home)) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        files.put(home.relativize(file).toString(), Files.readString(file));
-      }
-    }
-    assertThat(value).startsWith("{");
-    assertThat(JsonMapper.shared().readValue(value, Object.class))
-        .isEqualTo(
-            Map.of(
-                "stdout",
-                Files.readString(output),
-                "stderr",
-                Files.readString(errors),
-                "status",
-                status,
-                "files",
-                files));
+    NativeProgram.build(compiler, source, folder).assertSameEnd(ARGS);
   }
 }

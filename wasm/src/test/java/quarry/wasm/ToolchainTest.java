@@ -73,6 +73,45 @@ class ToolchainTest {
     assertThat(Tools.endOf(job)).startsWith("failed: größe, b.c:2: rand would give every task");
   }
 
+  @Test
+  void anEngineThatIsEachTasksOwnNeedsASeed() throws Exception {
+    write(
+        "job.cpp",
+        """
+        #include <quarry.h>
+        #include <random>
+        struct { int n; std::minstd_rand engine; } noise;
+        quarry_step quarry_main(int c, char **) { return quarry_done(quarry_int(noise.engine())); }
+        """);
+    assertThat(Tools.endOf(job, new JobFlags(List.of("noise"), false)))
+        .contains("would give every task the same numbers");
+  }
+
+  @Test
+  void aCallFitsItsFunctionAsOnLinux() throws Exception {
+    write(
+        "parts.c",
+        """
+        long total;
+        void add(long n) { total += n; }
+        int half(int n, char by) { return n / by; }
+        long large(void) { return 1L << 32 | 7; }
+        """);
+    write(
+        "main.c",
+        """
+        extern char *malloc(), *strncpy();
+        extern int add(), large(), printf(const char *, ...);
+        extern long total, half(long, long, long);
+        static int twice(n) long n; { return 2 * n; }
+        int main() {
+          add(twice(20));
+          printf("%ld %ld %d %s", total, half(9, 2, 0), large(), strncpy(malloc(9), "text", 9));
+        }
+        """);
+    assertThat(Tools.endOf(job)).startsWith("{\"stdout\":\"40 4 7 text\"");
+  }
+
   private void writeCrates(String helper) throws Exception {
     write(
         "Cargo.toml",

@@ -167,6 +167,12 @@ public final class JobInputs implements Inputs.Source {
     return names;
   }
 
+  /** Unlike {@link #names}, it costs little for the name of a large folder. */
+  public boolean has(String name) {
+    charge(FUEL_PER_CALL);
+    return !name.equals(LARGE_ROOT) && sound(() -> reader.find(InputNames.composed(name)) != null);
+  }
+
   @Override
   public long size(String name) {
     return findFile(name).getSize();

@@ -12,6 +12,7 @@ import quarry.wasm.binary.BadModule;
 import quarry.wasm.binary.Signature;
 import quarry.wasm.binary.WasmModule;
 import quarry.wasm.bridge.Call;
+import quarry.wasm.machine.Caller;
 
 /** All that a module may import. {@code quarry.h} says what each of the grid's functions does. */
 final class Imports {
@@ -25,7 +26,7 @@ final class Imports {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Args(long[] bits) {
     int i32(int index) {
-      return Run.narrow(bits[index]);
+      return Caller.narrow(bits[index]);
     }
   }
 

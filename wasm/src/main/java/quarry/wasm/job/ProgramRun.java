@@ -9,13 +9,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import quarry.model.Hasher;
 import quarry.runtime.codec.TaskFailure;
+import quarry.runtime.sandbox.support.Meter;
+import quarry.wasm.files.FileCalls;
 import quarry.wasm.machine.Instance;
 
 /** One run of a program, from its arguments to its output, its exit status and its files. */
 final class ProgramRun extends Run {
   /** Of standard error, in a failure. */
   private static final int LAST_WORDS_BYTES = 400;
+
+  private static final long MAX_START_NANOS = 4_000_000;
 
   /** Unwinds the program. */
   private static final class Exit extends RuntimeException {
@@ -27,11 +32,13 @@ final class ProgramRun extends Run {
   }
 
   final ProgramFiles files = new ProgramFiles(this);
+  final FileCalls fileCalls = new FileCalls(this, files, files.openStreams());
 
   /** With the program's name first, and each with its zero byte. */
   final List<byte[]> args;
 
   private final LoadedProgram program;
+  private final long startNanos;
   private int status;
 
   ProgramRun(LoadedProgram program, List<String> args) {
@@ -41,6 +48,9 @@ final class ProgramRun extends Run {
         Stream.concat(Stream.of(program.module.name.replaceFirst("\\.wasm$", "")), args.stream())
             .map(it -> (it + "\0").getBytes(UTF_8))
             .toList();
+    Hasher hasher = Hasher.of("start of a program");
+    this.args.stream().skip(1).forEach(hasher::add);
+    startNanos = Math.floorMod(hasher.hash().a(), MAX_START_NANOS);
   }
 
   Map<String, Object> run() {
@@ -98,6 +108,14 @@ final class ProgramRun extends Run {
     throw new Exit();
   }
 
+  /**
+   * It follows the count of instructions. Programs take seeds from it too, so as on Linux it starts
+   * from a few milliseconds, which here differ with the arguments.
+   */
+  long cpuNanos() {
+    return startNanos + usedFuel() * 1_000_000 / Meter.FUEL_PER_MILLI;
+  }
+
   boolean hasStillClock() {
     return program.module.hasStillClock;
   }
@@ -111,10 +129,6 @@ final class ProgramRun extends Run {
   @Override
   public long callHost(int function, long[] args) {
     spend(FUEL_PER_IMPORT);
-    try {
-      return program.imports.get(function).call(this, new Imports.Args(args));
-    } catch (Errno error) {
-      return error.number;
-    }
+    return program.imports.get(function).call(this, new Imports.Args(args));
   }
 }

@@ -7,12 +7,13 @@ import quarry.runtime.codec.TaskFailure;
 import quarry.runtime.sandbox.support.Meter;
 import quarry.wasm.binary.Type;
 import quarry.wasm.binary.WasmModule;
+import quarry.wasm.machine.Caller;
 import quarry.wasm.machine.Instance;
 import quarry.wasm.machine.Trap;
 import quarry.wasm.translate.Translation;
 
 /** One run of a module's code on the thread's meter, in which a trap is a task's failure. */
-abstract class Run extends Instance {
+abstract class Run extends Instance implements Caller {
   static final int FUEL_PER_IMPORT = 200;
 
   /** The JVM cuts a trace off at 1,024 frames, and how many of those are its own may vary. */
@@ -85,32 +86,13 @@ abstract class Run extends Instance {
     return burnt;
   }
 
-  /** The bytes of an address, a size or a handle in the memory. */
-  final long wordBytes() {
+  @Override
+  public final long wordBytes() {
     return module.address == Type.I64 ? Long.BYTES : Integer.BYTES;
   }
 
-  final int getWord(ByteBuffer from) {
-    return module.address == Type.I64 ? narrow(from.getLong()) : from.getInt();
-  }
-
-  /** Writes them in a row. */
-  final void putWords(int address, int... words) {
-    ByteBuffer to = range(address, wordBytes() * words.length);
-    for (int word : words) {
-      var _ = module.address == Type.I64 ? to.putLong(word) : to.putInt(word);
-    }
-  }
-
-  static int narrow(long word) {
-    if (word != (int) word) {
-      throw new Trap("an address, a size, an index or a handle is far out of range");
-    }
-    return (int) word;
-  }
-
-  /** A part of the memory, paid for. It traps if that lies outside. */
-  final ByteBuffer range(int address, long bytes) {
+  @Override
+  public final ByteBuffer range(int address, long bytes) {
     final ByteBuffer range =
         ByteBuffer.wrap(memory).slice(address, (int) Math.clamp(bytes, -1, Integer.MAX_VALUE));
     charge(bytes);

@@ -2,6 +2,7 @@ package quarry.wasm.job;
 
 import java.nio.ByteBuffer;
 import quarry.runtime.codec.TaskFailure;
+import quarry.wasm.files.Errno;
 import quarry.wasm.job.Imports.Args;
 import quarry.wasm.machine.Trap;
 
@@ -12,7 +13,6 @@ final class Wasi {
   /** Without a folder, the library would make {@code fopen} fail in silence, and ask nothing. */
   private static final int FOLDER = 3;
 
-  private static final int BAD_DESCRIPTOR = 8;
   private static final int CHARACTER_DEVICE = 2;
   private static final int DIRECTORY = 3;
   private static final long RIGHT_TO_WRITE = 1 << 6;
@@ -62,7 +62,7 @@ final class Wasi {
   /** The standard streams are a terminal, so each line is printed as it ends. */
   static long describeFile(TaskRun run, Args a) {
     if (a.i32(0) < 0 || a.i32(0) > FOLDER) {
-      return BAD_DESCRIPTOR;
+      return Errno.BAD_DESCRIPTOR;
     }
     boolean isFolder = a.i32(0) == FOLDER;
     long rights = isFolder ? -1 : RIGHT_TO_WRITE;
@@ -75,7 +75,7 @@ final class Wasi {
 
   static long describeFolder(TaskRun run, Args a) {
     if (a.i32(0) != FOLDER) {
-      return BAD_DESCRIPTOR;
+      return Errno.BAD_DESCRIPTOR;
     }
     run.putWords(a.i32(1), 0, 1);
     return 0;

@@ -14,8 +14,7 @@ final class CallChecks {
           "rand srand random srandom initstate drand48 lrand48 mrand48 srand48 seed48 lcong48"
               + " _ZNSt3__28__rs_getEv");
 
-  private static final Pattern CALL =
-      Pattern.compile("  [^@]*call [^@]*@([\\w.]+)\\((?:ptr [^%@]*([%@][\\w.]+))?.*");
+  private static final Pattern CALL = Pattern.compile("  [^@]*call [^@]*@([\\w.]+)\\((.*)");
 
   private static final Pattern MAY_FAIL =
       Pattern.compile(
@@ -24,24 +23,13 @@ final class CallChecks {
   private static final String OF_ENGINE = "_ZNSt3__\\w\\d+[a-z_]+_engineI.*";
   private static final Pattern SEEDS = Pattern.compile(OF_ENGINE + "E4seed[BEI].*");
   private static final Pattern DRAWS = Pattern.compile(OF_ENGINE + "Ecl(B\\w+)?Ev");
-  private static final Pattern THREAD_LOCAL = Pattern.compile("(?!external)[\\w ]*thread_local");
 
   final Places places = new Places();
 
-  /** Only such a job pays for each draw of an engine. */
-  private final boolean hasThreadLocals;
-
-  CallChecks(List<LlvmFile> files) {
-    hasThreadLocals =
-        files.stream()
-            .flatMap(it -> it.definitions.values().stream())
-            .anyMatch(it -> THREAD_LOCAL.matcher(it).lookingAt());
-  }
-
-  /** Gives the file's lines. */
-  List<String> addTo(LlvmFile file) {
+  /** Takes and gives the file's lines. */
+  List<String> addTo(List<String> before, LlvmFile file) {
     List<String> lines = new ArrayList<>();
-    for (String line : file.text.lines().toList()) {
+    for (String line : before) {
       Matcher call = CALL.matcher(line);
       String callee = call.matches() ? call.group(1) : "";
       Place place = MAY_FAIL.matcher(callee).matches() ? file.placeOf(line) : new Place("", 0);
@@ -49,9 +37,9 @@ final class CallChecks {
         lines.add("store i32 " + places.numberOf(place) + ", ptr @quarry_place_");
       }
       if (!place.isInLibrary() && SEEDS.matcher(callee).matches()) {
-        lines.add("call void @quarry_seeds_engine_()");
-      } else if (hasThreadLocals && DRAWS.matcher(callee).matches()) {
-        lines.add("call void @quarry_draws_from_(ptr " + call.group(2) + ")");
+        lines.add("call void @quarry_seeds_engine_(" + firstArgument(call) + ")");
+      } else if (DRAWS.matcher(callee).matches()) {
+        lines.add("call void @quarry_draws_from_(" + firstArgument(call) + ")");
       }
       lines.add(line);
       if (!place.isInLibrary()) {
@@ -61,9 +49,13 @@ final class CallChecks {
     lines.add(
         """
         @quarry_place_ = external global i32
-        declare void @quarry_seeds_engine_()
+        declare void @quarry_seeds_engine_(ptr)
         declare void @quarry_draws_from_(ptr)
         """);
     return lines;
+  }
+
+  private static String firstArgument(Matcher call) {
+    return VariadicCalls.argumentsIn(call.group(2)).getFirst();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import quarry.runtime.sandbox.classes.Refusal;
+import quarry.wasm.binary.Region.Rule;
 
 /** Builds C and C++: from the sources to LLVM text, and with checks added to that, to a module. */
 final class Clang {
@@ -29,9 +30,9 @@ final class Clang {
       "-fno-exceptions -Wl,-z,stack-size=1048576,--wrap="
           + String.join(",--wrap=", CallChecks.OF_RANDOMNESS);
 
-  /** Linux's stack, and what gcc allows in older sources with a warning. */
+  /** Linux's stack and errno, and what gcc allows in older sources with a warning. */
   private static final String OF_A_PROGRAM =
-      "-fexceptions -fignore-exceptions -Wl,-z,stack-size=8388608 -Wno-error=implicit-int"
+      "-fexceptions -fignore-exceptions -fmath-errno -Wl,-z,stack-size=8388608 -Wno-error=implicit-int"
           + " -Wno-deprecated-non-prototype"
           + " -Wno-error=c++11-narrowing -Wno-error=register -Wno-reserved-user-defined-literal"
           + " -D_WASI_EMULATED_SIGNAL -D_WASI_EMULATED_PROCESS_CLOCKS -D_WASI_EMULATED_MMAN"
@@ -58,6 +59,9 @@ final class Clang {
 
   private static final String ALL_SOURCES =
       "Every source in the job's folder and its subfolders is compiled. Move other programs and build folders out, or begin their names with a dot. The sources are: ";
+
+  /** The name of the file that the build adds, and the beginning of its object file's. */
+  private static final String SUPPORT = "quarry_checks_";
 
   /** A job includes it, and a program does not. */
   private static final Pattern SDK = Pattern.compile("[ /\\\\]quarry\\.h\\s");
@@ -95,9 +99,12 @@ final class Clang {
     if (isProgram && files.stream().noneMatch(it -> MAIN.matcher(it.text).find())) {
       throw new Refusal("it has no main, and does not include quarry.h");
     }
-    CallChecks calls = new CallChecks(files);
+    CallChecks calls = new CallChecks();
+    Prototypes prototypes =
+        new Prototypes(Files.readAllLines(libraries.resolve("prototypes.ll")), files);
     for (LlvmFile file : files) {
-      String text = VariadicCalls.widen(isProgram ? file.text.lines().toList() : calls.addTo(file));
+      List<String> lines = prototypes.fit(file);
+      String text = VariadicCalls.widen(isProgram ? lines : calls.addTo(lines, file));
       clang.add(Files.writeString(shop.scratch.resolve(file.name + ".ll"), text).toString());
     }
 
@@ -107,7 +114,7 @@ final class Clang {
     // The user's flags, such as -std, must fit the language of the checks.
     String checks = isProgram ? "" : PointerChecks.source(files, optimised) + calls.places.source();
     String support = isProgram ? "program.c" : "checks.c";
-    clang.add(shop.unpack(support, hasCpp ? "checks.cpp" : "checks.c", checks));
+    clang.add(shop.unpack(support, SUPPORT + (hasCpp ? ".cpp" : ".c"), checks));
     clang.addAll(plus(flags, words(hasCpp ? "-lc++ -lc++abi " + LINK : LINK)));
     clang.add(isProgram ? "-mexec-model=command" : "-mexec-model=reactor");
     clang.addAll(List.of("-o", shop.module.toString(), "-Xlinker", "-Map=" + shop.map));
@@ -120,7 +127,21 @@ final class Clang {
       }
       throw e;
     }
-    return LinkerMap.addGlobals(shop.module, shop.map, files);
+    return LinkerMap.addGlobals(shop.module, shop.map, it -> ruleOf(it, libraries, files));
+  }
+
+  /** A library's data is in its archive, or in a job's file that includes its definition. */
+  private static Rule ruleOf(LinkerMap.Datum datum, Path libraries, List<LlvmFile> files) {
+    for (LlvmFile file : files) {
+      if (datum.file().contains(file.name)) {
+        return file.isOfLibrary(datum.symbol())
+            ? Rule.PER_TASK
+            : file.isThreadLocal(datum.symbol()) ? Rule.THREAD_LOCAL : Rule.FROZEN;
+      }
+    }
+    return datum.file().startsWith(libraries.toString()) || datum.file().contains(SUPPORT)
+        ? Rule.PER_TASK
+        : Rule.FROZEN;
   }
 
   private static String find(Workshop shop) throws Refusal, IOException {

@@ -56,6 +56,13 @@ final class LlvmFile {
     return definitionOf("@" + symbol).matches("[\\w ]*\\bthread_local\\b.*");
   }
 
+  /** Whether a library's header defines that global, or the one that it is the guard of. */
+  boolean isOfLibrary(String symbol) {
+    Matcher found = LOCATION.matcher(definitionOf("@" + symbol.replaceFirst("^_ZGV", "_Z")));
+    String file = found.find() ? pathOf(get(get(found.group(1), "var"), "file")) : "";
+    return symbol.equals("__tls_guard") || (!file.isEmpty() && new Place(file, 0).isInLibrary());
+  }
+
   /** A field of a node, or nothing. */
   String get(String node, String key) {
     for (Matcher field = FIELD.matcher(definitionOf(node)); field.find(); ) {

@@ -10,10 +10,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.wasm.binary.Region;
+import quarry.wasm.binary.Region.Rule;
 
 /**
  * Builds a job in Rust twice: with nothing inlined, to see what it can call, and then for speed. A
@@ -42,7 +47,13 @@ final class Rust {
               + "|path::Path>?::(exists|try_exists|is_file|is_dir|is_symlink|metadata|read_dir)).*)");
 
   private static final String USES_SDK = "(?sm).*(^\\s*|dependencies\\.)quarry\\s*[=.\\]].*";
-  private static final Pattern ARTIFACT = Pattern.compile("(?s).*\"([^\"]*\\.wasm)\".*");
+  private static final Pattern IN_LIBRARY = Pattern.compile("rustlib\\W+wasm32[\\w-]*\\W+lib\\W");
+  private static final Pattern DEFAULT_RUN =
+      Pattern.compile("(?m)^[^#\n]*\\bdefault-run *= *[\"']([^\"']*)");
+
+  /** A target's name, its source and its module, in a line of Cargo's JSON. */
+  private static final Pattern ARTIFACT =
+      Pattern.compile("\"name\":\"([^\"]*)\",\"src_path\":\"([^\"]*)\".*\"([^\"\n]*\\.wasm)\"");
 
   private Rust() {}
 
@@ -67,31 +78,58 @@ final class Rust {
     job = plus(job, List.of("-Clink-arg=-Map=" + shop.map, "-o", shop.module.toString()));
     shop.run(job, Map.of(), ADVICE);
     refuseSystemCalls(shop.map);
+    Function<LinkerMap.Datum, Rule> rules = rulesFrom(shop.map);
     shop.run(plus(job, words("-Copt-level=3 -Clto")), Map.of(), ADVICE);
-    return LinkerMap.addGlobals(shop.module, shop.map, List.of());
+    return LinkerMap.addGlobals(shop.module, shop.map, rules);
   }
 
   static byte[] buildCrate(Workshop shop) throws Refusal, IOException {
     if (Files.exists(shop.folder.resolve("src/main.rs"))
         && !Workshop.textOf(shop.folder.resolve("Cargo.toml")).matches(USES_SDK)) {
       Path target = shop.folder.resolve("target/quarry/program");
-      return markedAsBuilt(cargo(shop, target, List.of("build", wasiTarget(shop)), "", "false"));
+      List<String> build = List.of("build", wasiTarget(shop));
+      return markedAsBuilt(builtFromMain(shop, cargo(shop, target, build, "", "false")));
     }
     // Cargo links nothing if nothing has changed, so each map stays with its module.
     Path survey = shop.folder.resolve("target", "quarry", "survey", "linked.map");
     Path map = shop.folder.resolve("target", "quarry", "job", "linked.map");
     cargo(shop, survey, "-Copt-level=0");
     refuseSystemCalls(survey);
-    return LinkerMap.addGlobals(cargo(shop, map, ""), map, List.of());
+    return LinkerMap.addGlobals(cargo(shop, map, ""), map, rulesFrom(survey));
+  }
+
+  /** The fast build merges all crates into one file, so the survey says which are the library's. */
+  private static Function<LinkerMap.Datum, Rule> rulesFrom(Path survey) throws IOException {
+    Set<String> ofLibrary =
+        LinkerMap.dataIn(survey)
+            .filter(it -> IN_LIBRARY.matcher(it.file()).find())
+            .map(LinkerMap.Datum::symbol)
+            .collect(Collectors.toSet());
+    return it -> ofLibrary.contains(it.symbol()) ? Rule.PER_TASK : Rule.FROZEN;
+  }
+
+  /** Cargo builds every program of the folder, and reports them in any order. */
+  private static Path builtFromMain(Workshop shop, List<MatchResult> built)
+      throws Refusal, IOException {
+    Matcher preferred = DEFAULT_RUN.matcher(Workshop.textOf(shop.folder.resolve("Cargo.toml")));
+    for (MatchResult it : built) {
+      if (Files.isSameFile(Path.of(it.group(2)), shop.folder.resolve("src/main.rs"))
+          && (!preferred.find(0) || preferred.group(1).equals(it.group(1)))) {
+        return Path.of(it.group(3));
+      }
+    }
+    throw new Refusal("Quarry runs the program in src/main.rs, and Cargo.toml chooses another");
   }
 
   private static Path cargo(Workshop shop, Path map, String flags) throws Refusal, IOException {
     List<String> command =
         List.of("rustc", TARGET, "--lib", "--crate-type=cdylib", "--", "-Clink-arg=-Map=" + map);
-    return cargo(shop, map.resolveSibling(""), command, flags, String.valueOf(flags.isEmpty()));
+    String lto = String.valueOf(flags.isEmpty());
+    return Path.of(cargo(shop, map.resolveSibling(""), command, flags, lto).getLast().group(3));
   }
 
-  private static Path cargo(
+  /** Gives each module that it has built, as an {@link #ARTIFACT}. */
+  private static List<MatchResult> cargo(
       Workshop shop, Path target, List<String> command, String flags, String lto)
       throws Refusal, IOException {
     List<String> rustFlags =
@@ -108,7 +146,7 @@ final class Rust {
             "CARGO_PROFILE_RELEASE_LTO", lto,
             "CARGO_ENCODED_RUSTFLAGS", String.join("\u001f", rustFlags));
     String advice = command.contains(TARGET) ? ADVICE : PROGRAM_ADVICE;
-    return Path.of(ARTIFACT.matcher(shop.run(whole, settings, advice)).replaceFirst("$1"));
+    return ARTIFACT.matcher(shop.run(whole, settings, advice)).results().toList();
   }
 
   /** Rust 1.78 gave it a new name. */
@@ -119,7 +157,7 @@ final class Rust {
 
   /** A program is one task, so none of its memory is frozen. */
   private static byte[] markedAsBuilt(Path module) throws Refusal, IOException {
-    return Region.addTo(Workshop.read(module), List.of(new Region(0, Region.Rule.PER_TASK, "")));
+    return Region.addTo(Workshop.read(module), List.of(new Region(0, Rule.PER_TASK, "")));
   }
 
   private static String rustc() {

@@ -75,7 +75,7 @@ final class VariadicCalls {
   }
 
   /** Those before the bracket that closes the list. */
-  private static List<String> argumentsIn(String list) {
+  static List<String> argumentsIn(String list) {
     List<String> args = new ArrayList<>();
     int start = 0;
     int depth = 0;

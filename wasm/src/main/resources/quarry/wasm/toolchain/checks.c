@@ -43,6 +43,9 @@ __attribute__((constructor)) static void seal_heap(void) {
   quarry_freeze_(&__heap_base, quarry_heap_ = block);
 }
 
+// No task's thread ever ends, so the destructor of a thread_local never runs.
+int __cxa_thread_atexit(void (*destructor)(void *), void *object, void *module) { return 0; }
+
 // ---- Pointers in states and values, behind which the next task must find the same.
 
 typedef struct {
@@ -123,12 +126,26 @@ void __wrap__ZNSt3__28__rs_getEv(void *generator) {
           "Call std::shuffle, with an engine that has a seed from the task's state", "");
 }
 
-void quarry_seeds_engine_(void) { quarry_seeded_ |= ENGINE_; }
+// The engines among the globals that this task has seeded.
+static const char **quarry_engines_;
+static size_t quarry_engine_count_;
 
 // A local engine starts anew in a sequential program too.
+static bool lacks_seed(const char *engine) {
+  if (engine < &__global_base || engine >= &__heap_base || quarry_seeded_ & ENGINE_) return false;
+  for (size_t i = quarry_engine_count_; i--;)
+    if (quarry_engines_[i] == engine) return false;
+  return true;
+}
+
+void quarry_seeds_engine_(const char *engine) {
+  if (!lacks_seed(engine)) return;
+  quarry_engines_ = (const char **)realloc(quarry_engines_, ++quarry_engine_count_ * sizeof engine);
+  quarry_engines_[quarry_engine_count_ - 1] = engine;
+}
+
 void quarry_draws_from_(const char *engine) {
-  if (engine >= &__global_base && engine < &__heap_base)
-    need_seed(ENGINE_, "a global or thread_local engine", "its seed()");
+  if (lacks_seed(engine)) need_seed(ENGINE_, "a global or thread_local engine", "its seed()");
 }
 
 #ifdef __cplusplus

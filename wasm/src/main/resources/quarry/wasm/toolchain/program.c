@@ -64,14 +64,14 @@ WEAK char *initstate(unsigned seed, char *state, size_t size) {
 WEAK clock_t clock(void) {
   __wasi_timestamp_t nanoseconds = 0;
   __wasi_clock_time_get(__WASI_CLOCKID_PROCESS_CPUTIME_ID, 1, &nanoseconds);
-  return nanoseconds;
+  return nanoseconds / 1000;
 }
 
 WEAK int getrusage(int who, struct rusage *usage) {
   clock_t now = who == RUSAGE_SELF ? clock() : 0;
   memset(usage, 0, sizeof *usage);
   usage->ru_utime.tv_sec = now / CLOCKS_PER_SEC;
-  usage->ru_utime.tv_usec = now % CLOCKS_PER_SEC / 1000;
+  usage->ru_utime.tv_usec = now % CLOCKS_PER_SEC;
   return 0;
 }
 
@@ -83,6 +83,13 @@ WEAK int getrlimit(int resource, struct rlimit *limit) {
 WEAK int setrlimit(int resource, const struct rlimit *limit) {
   errno = EPERM;
   return -1;
+}
+
+// ---- The one thread ends with the program.
+
+int __cxa_atexit(void (*destructor)(void *), void *object, void *module);
+int __cxa_thread_atexit(void (*destructor)(void *), void *object, void *module) {
+  return __cxa_atexit(destructor, object, module);
 }
 
 // ---- What many programs can reach, and few runs do.

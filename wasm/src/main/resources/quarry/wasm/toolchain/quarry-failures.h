@@ -18,9 +18,6 @@ static void fail_at(const char *place, ...) {
   quarry_fail(message);
 }
 
-// No task's thread ever ends, so the destructor of a thread_local never runs.
-int __cxa_thread_atexit(void (*destructor)(void *), void *object, void *module) { return 0; }
-
 #ifdef __cplusplus
 }
 #endif
