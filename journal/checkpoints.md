@@ -35,5 +35,7 @@ By that alone, a state of 250 MB would be copied every 40 minutes, so the gap is
 ## What went wrong on the way
 
 At first a late graph was taken at once if it was further. With no copy left, each new holder then jumped to the dead end that the old ledgers still show: 17 failed fetches, and 172 s for the rest.
-A late link is now taken only once its state has come, which left 10. Those are paid by holders that have no work of their own yet, or that reach an old holder's links. Each costs a failed fetch, and no finished link.
+A late link is now taken only once its state has come, which left 10. Those are paid by holders that have no work of their own yet, or that reach an old holder's links. Each costs a failed fetch.
 The strikes are each holder's own. Passing them on would let one liar strike out the graphs of a whole subtree.
+
+That is not always free. In one run of 16 in which the homes' checkpoint was 26 links behind the dead end, a later holder met the dead links a third time, and 76 s ran again in place of 50 to 56. Why it lost those ten links was not traced.
