@@ -3,7 +3,7 @@
 import enum
 import functools
 import inspect
-import re
+import math
 import typing
 from collections.abc import Callable
 from decimal import Decimal
@@ -12,16 +12,15 @@ from pathlib import Path
 from types import NoneType, UnionType
 from typing import Any
 
-_FROM_TEXT = (str, float, complex, Decimal, Fraction, Path)
+_TEXTS = (str, Path)
+_FRACTIONS = (float, complex, Decimal, Fraction)
+# With this many digits, 1.152921504606847e18 is more likely a float that was cut in print.
+_PRINTED_DOUBLE_DIGITS = 13
 _TYPES = "int, float, str, bool, Fraction, Decimal, Path, an enum, a Literal, or a list of one"
 
 
 class BadArgument(Exception):
     """Its message is all that the user needs."""
-
-
-def _loosely(name: str) -> str:
-    return re.sub(r"[\s_-]+", "", name.lower())
 
 
 def _whole(word: str) -> int:
@@ -31,7 +30,36 @@ def _whole(word: str) -> int:
         number = Fraction(word)
         if number.denominator != 1:
             raise
-        return number.numerator
+    _, digits, exponent = Decimal(number.numerator if "/" in word else word).as_tuple()
+    if len(digits) >= _PRINTED_DOUBLE_DIGITS and int(exponent) > 0 and float(word) != number:
+        raise BadArgument(f"write {word} in full, as {number} or {int(float(word))}")
+    return number.numerator
+
+
+def _real(word: str) -> float:
+    number = float(word)
+    if (number == 0 or math.isinf(number)) and Decimal(word) != Decimal(number):
+        raise OverflowError
+    return number
+
+
+def _optional(kind: Any) -> Any:
+    """X, if the type is X | None."""
+    parts = typing.get_args(kind)
+    is_union = typing.get_origin(kind) in (typing.Union, UnionType)
+    return (
+        parts[parts[0] is NoneType] if is_union and len(parts) == 2 and NoneType in parts else None
+    )
+
+
+def _item(kind: Any) -> Any:
+    """X, if the type is list[X] or tuple[X, ...]."""
+    origin, parts = typing.get_origin(kind), typing.get_args(kind)
+    return (
+        parts[0]
+        if parts and (origin is list or (origin is tuple and parts[1:] == (...,)))
+        else None
+    )
 
 
 def _parser(kind: Any) -> Callable[[str], Any]:
@@ -39,7 +67,9 @@ def _parser(kind: Any) -> Callable[[str], Any]:
     choices: dict[str, Any]
     if kind is int:
         return _whole
-    elif kind in _FROM_TEXT:
+    elif kind is float:
+        return _real
+    elif kind in _TEXTS + _FRACTIONS:
         return typing.cast(Callable[[str], Any], kind)
     elif kind is bool:
         return lambda word: {"true": True, "false": False}[word.strip().lower()]
@@ -47,11 +77,11 @@ def _parser(kind: Any) -> Callable[[str], Any]:
         choices = dict(kind.__members__)
     elif origin is typing.Literal:
         choices = {str(each): each for each in parts}
-    elif origin in (typing.Union, UnionType) and len(parts) == 2 and NoneType in parts:
-        some = _parser(parts[parts[0] is NoneType])
+    elif _optional(kind):
+        some = _parser(_optional(kind))
         return lambda word: some(word) if word else None
-    elif origin is list or (origin is tuple and parts[1:] == (...,)):
-        item = _parser(parts[0])
+    elif _item(kind):
+        item = _parser(_item(kind))
         return lambda word: origin(item(it.strip()) for it in word.split(",") if word)
     else:
         raise BadArgument(f"the root task's parameters can be {_TYPES}, and not {_name(kind)}")
@@ -82,28 +112,30 @@ class Parameters:
         # One with a default may be of any type, as long as nobody gives it.
         self._parser_of = functools.cache(lambda name: _parser(self._types[name]))
 
-    def bind(self, columns: list[str], words: list[str]) -> list[str]:
-        """Each as NAME=WORD. The first words are cells, which go by their columns' titles."""
-        given = {}
-        for name in self._all:
-            found = [i for i, title in enumerate(columns) if title.strip() == name]
-            if not found and sum(_loosely(it) == _loosely(name) for it in self._all) == 1:
-                found = [i for i, title in enumerate(columns) if _loosely(title) == _loosely(name)]
-            if len(found) > 1:
-                raise BadArgument(f"the table has two columns for {name}")
-            if found:
-                given[name] = words[found[0]]
-        if columns and not given:
-            raise BadArgument(f"the table has no column for any of {self._usage()}")
-        rest, others = words[len(columns) :], [name for name in self._all if name not in given]
-        given.update(zip(others, rest, strict=False))
+    def described(self) -> list[tuple[str, str, bool, bool, bool]]:
+        """Each as Java's Parameter has it, by which tables are read in every language."""
+        described = []
+        for name, whole in self._types.items():
+            some = _optional(whole) or whole
+            item = _item(some) or some
+            item = _optional(item) or item
+            kind = "WHOLE" if item is int else "FRACTION" if item in _FRACTIONS else "CHOICE"
+            kind = "TEXT" if item in _TEXTS else kind
+            has_default = self._all[name].default is not inspect.Parameter.empty
+            described.append((name, kind, bool(_item(some)), some is not whole, has_default))
+        return described
+
+    def bind(self, names: list[str], words: list[str]) -> list[str]:
+        """Each as NAME=WORD. If there are no names, the words go in order."""
+        names = names or list(self._all)
+        given = dict(zip(names, words, strict=False))
         missing = [
-            it for it in others[len(rest) :] if self._all[it].default is inspect.Parameter.empty
+            name for name, it in self._all.items() if name not in given and it.default is it.empty
         ]
         if missing:
             raise BadArgument(f"{self._usage()} lacks a value for {', '.join(missing)}")
-        if len(rest) > len(others):
-            raise BadArgument(f"{self._usage()} has no parameter for {rest[len(others)]!r}")
+        if len(words) > len(names):
+            raise BadArgument(f"{self._usage()} has no parameter for {words[len(names)]!r}")
         bound = [f"{name}={given[name]}" for name in self._all if name in given]
         self.parse(bound)
         return bound

@@ -136,7 +136,8 @@ def _hashes_of_sources() -> Iterator[int]:
                 yield hash((folder, name, file.read()))
 
 
-def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
+def _load(file: str, has_still_clock: bool, per_task: list[str]) -> list[Any]:
+    """Gives the root task's parameters."""
     global _has_still_clock, _root, _parameters
     _has_still_clock = has_still_clock
     _watch.exempt.update(per_task)
@@ -163,10 +164,11 @@ def _load(file: str, has_still_clock: bool, per_task: list[str]) -> None:
     _engine.first_settings = _watch.settings()
     gc.collect()
     gc.freeze()
+    return _parameters.described()
 
 
-def _bind(columns: list[str], words: list[str]) -> list[str]:
-    return _parameters.bind(columns, words)
+def _bind(names: list[str], words: list[str]) -> list[str]:
+    return _parameters.bind(names, words)
 
 
 def _run(state: bytes | list[str], sought: str | None) -> None:

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.python.bridge.Call;
 import quarry.runtime.codec.TaskFailure;
@@ -16,6 +17,7 @@ import quarry.runtime.sandbox.JobCode;
 import quarry.runtime.sandbox.classes.Refusal;
 import quarry.runtime.sandbox.support.ForeignCode;
 import quarry.runtime.sandbox.support.Meter;
+import quarry.runtime.sandbox.support.Parameter;
 
 /** The interpreter once it has imported a job's main module. Each run of a task starts from it. */
 final class LoadedJob implements ForeignCode {
@@ -31,15 +33,18 @@ final class LoadedJob implements ForeignCode {
   private final String main;
   private final Folders folders;
   private final Snapshot imported;
+  private final List<Parameter> parameters;
 
   /** Only a client parses arguments, on one thread, and a sweep may have millions of rows. */
   private @Nullable Guest parser;
 
-  private LoadedJob(Image image, String main, Folders folders, Snapshot imported) {
+  private LoadedJob(
+      Image image, String main, Folders folders, Snapshot imported, List<Parameter> parameters) {
     this.image = image;
     this.main = main;
     this.folders = folders;
     this.imported = imported;
+    this.parameters = parameters;
   }
 
   /** Call it on a step thread, whose meter it replaces. */
@@ -54,17 +59,30 @@ final class LoadedJob implements ForeignCode {
     meter.begin(0);
     try (Guest guest = new Guest(image, start, folders, meter::charge, SILENT)) {
       var flags = sources.flags();
-      reply(
-          guest, List.of("load", sources.main(), flags.stillClock(), List.copyOf(flags.perTask())));
+      Parts loaded =
+          reply(
+              guest,
+              List.of("load", sources.main(), flags.stillClock(), List.copyOf(flags.perTask())));
       Snapshot imported = guest.snapshot();
       if (imported.bytes() > MAX_IMPORTED_BYTES) {
         throw new Refusal("importing the job takes more than 256 MiB: read its data in the tasks");
       }
-      return new LoadedJob(image, sources.main(), folders, imported);
+      List<Parameter> parameters =
+          loaded.list(1).each().stream().map(LoadedJob::parameter).toList();
+      return new LoadedJob(image, sources.main(), folders, imported, parameters);
     } catch (TaskFailure e) {
       throw new Refusal(
           sources.main() + " cannot be imported: " + e.kind() + ": " + e.getMessage());
     }
+  }
+
+  private static Parameter parameter(Parts it) {
+    Parameter.Kind kind =
+        Stream.of(Parameter.Kind.values())
+            .filter(each -> each.name().equals(it.text(1)))
+            .findFirst()
+            .orElseThrow(Marshal::malformed);
+    return new Parameter(it.text(0), kind, it.isTrue(2), it.isTrue(3), it.isTrue(4));
   }
 
   private static long allowance(long usedFuel, Runnable checkpoint) {
@@ -84,14 +102,19 @@ final class LoadedJob implements ForeignCode {
   }
 
   @Override
-  public List<String> bind(List<String> columns, List<String> args) {
+  public List<Parameter> parameters() {
+    return parameters;
+  }
+
+  @Override
+  public List<String> bind(List<String> names, List<String> args) {
     Guest guest = parser;
     if (guest == null) {
       guest = new Guest(image, imported, folders, used -> Meter.current().charge(used), SILENT);
     }
     parser = null;
     try {
-      List<String> bound = reply(guest, List.of("bind", columns, args)).list(1).texts();
+      List<String> bound = reply(guest, List.of("bind", names, args)).list(1).texts();
       parser = guest;
       return bound;
     } catch (TaskFailure e) {

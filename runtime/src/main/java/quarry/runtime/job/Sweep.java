@@ -103,7 +103,7 @@ public final class Sweep {
     if (!table.columns().isEmpty() && !components.isEmpty()) {
       source.takeDefaults(matchColumns());
     }
-    givenNames = components.isEmpty() ? table.columns() : namesOf(given);
+    givenNames = namesOf(given);
     int untitled = table.columns().stream().map(String::strip).toList().indexOf("");
     if (components.isEmpty() && untitled >= 0) {
       throw new RefusedJob(
