@@ -8,4 +8,4 @@
 
 **Fix.** [Copied columns of numbers get points too](../reading-tables.md#the-output). In an output each column settles only its own mark, so the mixed outputs of 0.6.0 are refused where they are in doubt.
 
-**Test.** `SweepTest.anOutputHasOnlyDecimalPoints`, and the second stage of `GeneratedTablesTest`.
+**Test.** `SweepAgainTest.anOutputHasOnlyDecimalPoints`, and the second stage of `GeneratedTablesTest`.

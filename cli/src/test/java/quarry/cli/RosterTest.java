@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Invitation;
 import quarry.peer.keys.Terms;
@@ -114,6 +115,12 @@ class RosterTest {
       strings = {"Cy Tan,", "Jan de Vries,east", "Wei Zhang 2,north", "s20231,", "Di,lab 2"})
   void aLastMemberIsNoFooter(String last) throws IOException {
     invite(("name,campus\nAnn Lee,north\nBo Ng,south\n" + last).getBytes(UTF_8)).expect(Exit.OK);
+  }
+
+  @Test
+  @ExpectedToFail("a footer of one word looks like a newcomer's name")
+  void aFooterOfOneWordIsRefused() throws IOException {
+    invite("name,campus\nAnn Lee,north\nConfidential,\n".getBytes(UTF_8)).expect(Exit.USAGE);
   }
 
   @Test

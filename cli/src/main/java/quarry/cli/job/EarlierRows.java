@@ -50,6 +50,7 @@ final class EarlierRows implements Sweep.Memory {
   private final Map<Hash, Integer> indexes = new HashMap<>();
   private final Map<Integer, ByteString> values = new HashMap<>();
   private final ByteArrayOutputStream rows = new ByteArrayOutputStream();
+  private final Hasher sweep = Hasher.of("whole sweep 1");
 
   /** Null if there is none, and once it has been read. */
   private @Nullable Hash unread;
@@ -64,13 +65,17 @@ final class EarlierRows implements Sweep.Memory {
     this.collusion = collusion;
     this.client = client;
     this.output = output;
-    byte[] kept = Files.isRegularFile(outputFile) ? cache.get(name) : null;
-    if (kept != null) {
+    byte[] kept = cache.get(name);
+    if (kept != null && kept.length > 0 && !Files.isRegularFile(outputFile)) {
+      // This command makes the output anew, and the next must not take it for the deleted one.
+      cache.put(name, new byte[0]);
+    } else if (kept != null && kept.length > 0) {
       int count = kept.length / Hash.BYTES - 1;
       for (int i = 0; i < count; i++) {
         indexes.put(hashAt(kept, i), i);
       }
       unread = hashAt(kept, count);
+      sweep.add(unread);
     }
   }
 
@@ -81,6 +86,7 @@ final class EarlierRows implements Sweep.Memory {
   @Override
   public @Nullable ByteString valueOf(Hash task) throws IOException {
     Hash row = Hasher.of("row with inputs 1").add(task).add(inputs).hash();
+    sweep.add(row);
     if (rows.size() < MAX_ROWS * Hash.BYTES) {
       rows.writeBytes(row.toArray());
     }
@@ -92,6 +98,14 @@ final class EarlierRows implements Sweep.Memory {
     ByteString value = values.get(index);
     found += value == null ? 0 : 1;
     return value;
+  }
+
+  /**
+   * Stands for all rows, their code and their inputs, and for the last sweep, but not for which of
+   * its values were to be had. Call it once, when all rows have been asked for.
+   */
+  Hash wholeSweep() {
+    return sweep.add(collusion).hash();
   }
 
   /** Call it once all rows have been asked for. */

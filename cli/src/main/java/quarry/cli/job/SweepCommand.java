@@ -103,7 +103,10 @@ public final class SweepCommand implements Callable<Integer> {
       earlier.tell();
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
-        Hash id = save(options.draft(job, client).withSources(earlier.sources()), folder, client);
+        Hash sweep = earlier.wholeSweep();
+        Hash id =
+            save(options.draft(job, client).withSources(earlier.sources()), sweep, folder, client);
+        folder.markSaved(sweep);
         output.note("Saved as " + id.hex());
         return follow(
             id, new Failures.Code(job.jar(), job.inputs()), table, folder, earlier, client);
@@ -150,13 +153,23 @@ public final class SweepCommand implements Callable<Integer> {
   }
 
   /** Takes up the job of an earlier command if it is the same, and resumes one that broke off. */
-  private Hash save(Draft draft, SweepFolder folder, GridClient client) throws IOException {
+  private Hash save(Draft draft, Hash sweep, SweepFolder folder, GridClient client)
+      throws IOException {
     JobRecord earlier = folder.signed();
     if (earlier == null) {
       return saveNew(draft, folder, client);
     }
     Hash id = Job.idOf(earlier.getSubmission().getBody());
-    if (!hasSameTasks(earlier.getSubmission().getBody(), draft.body())) {
+    Submission.Body had = earlier.getSubmission().getBody();
+    if (!had.getOwnerKey().equals(grid.profile(output).identity().owner().bytes())) {
+      output.note("The last sweep, " + id + ", is another member's, so this is a new one.");
+      return saveNew(draft, folder, client);
+    } else if (!hasSameTasks(had, draft.body())) {
+      // Known values are part of a job, and others may be to be had by now.
+      if (folder.isSaved(sweep) && hasSameSettings(had, draft.body()) && goesOn(id, client)) {
+        output.note("Going on with the sweep " + id);
+        return id;
+      }
       output.note(
           "The job, the table or the release has changed, so this is a new sweep. To stop the last: quarry cancel "
               + id);
@@ -171,7 +184,6 @@ public final class SweepCommand implements Callable<Integer> {
     output.note("Going on with the sweep " + id);
     cancelReplaced(folder, client);
     JobStatus status = client.status(id);
-    Submission.Body had = earlier.getSubmission().getBody();
     Draft wanted = draft.body().getName().isEmpty() ? draft.withName(had.getName()) : draft;
     Submission.Body asked = wanted.body();
     boolean isRenamed = !asked.getName().equals(had.getName());
@@ -180,9 +192,7 @@ public final class SweepCommand implements Callable<Integer> {
       return isRenamed ? saveNew(wanted, folder, client) : id;
     }
     if (!status.chain().hasEnded()) {
-      if (!isRenamed
-          && asked.getPriority() == had.getPriority()
-          && asked.getMemoryMib() == had.getMemoryMib()) {
+      if (hasSameSettings(had, asked)) {
         return id;
       }
       output.note(
@@ -212,6 +222,21 @@ public final class SweepCommand implements Callable<Integer> {
           "The job that this one replaces may still run (%s). To stop it: quarry cancel %s"
               .formatted(e.getMessage(), Hash.from(replaced)));
     }
+  }
+
+  private static boolean goesOn(Hash id, GridClient client) throws IOException {
+    try {
+      JobStatus status = client.status(id);
+      return status.hasValue() || !status.chain().hasEnded();
+    } catch (GridException forgotten) {
+      return false;
+    }
+  }
+
+  private static boolean hasSameSettings(Submission.Body had, Submission.Body asked) {
+    return (asked.getName().isEmpty() || asked.getName().equals(had.getName()))
+        && asked.getPriority() == had.getPriority()
+        && asked.getMemoryMib() == had.getMemoryMib();
   }
 
   private static boolean hasSameTasks(Submission.Body one, Submission.Body other) {
@@ -273,6 +298,15 @@ public final class SweepCommand implements Callable<Integer> {
       }
     }
     if (isWhole && !file.equals(outputFile)) {
+      if (written.errors() > 0) {
+        folder
+            .saveLostValues()
+            .ifPresent(copy ->
+                output.note(
+                    "Rows have failed that had not before, so the earlier output is kept as "
+                        + copy
+                        + "."));
+      }
       folder.publishRows();
       file = outputFile;
     }

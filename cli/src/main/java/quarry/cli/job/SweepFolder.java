@@ -9,8 +9,11 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quarry.cli.Problem;
 import quarry.core.job.AwaitedJobs;
@@ -22,8 +25,8 @@ import quarry.wire.JobRecord;
 import quarry.wire.Submission;
 
 /**
- * What an unfinished sweep keeps beside its output. Only its signed job, the IDs of the results
- * that it reads, and rows that are in no output outlast the command.
+ * What an unfinished sweep keeps beside its output. Only its signed job, what that was made from,
+ * and rows that are in no output outlast the command.
  */
 final class SweepFolder implements AutoCloseable {
   /** A copy, since the user may edit the table while its sweep runs. */
@@ -38,6 +41,7 @@ final class SweepFolder implements AutoCloseable {
   private final Path folder;
   private final Path job;
   private final Path results;
+  private final Path saved;
   private final Properties resultIds = new Properties();
   private final Path lockFile;
   private final FileChannel lock;
@@ -50,6 +54,7 @@ final class SweepFolder implements AutoCloseable {
     rows = folder.resolve("rows.csv");
     job = folder.resolve("job");
     results = folder.resolve("results");
+    saved = folder.resolve("saved");
     lockFile = folder.resolve("lock");
     lock = FileChannel.open(lockFile, CREATE, WRITE);
     if (lock.tryLock() == null) {
@@ -108,16 +113,41 @@ final class SweepFolder implements AutoCloseable {
       if (!resultIds.isEmpty()) {
         WholeFiles.write(results, out -> resultIds.store(out, null));
       }
+      Files.deleteIfExists(saved);
       WholeFiles.write(job, signed::writeTo);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** The grid has saved the job, which is the sweep that this hash stands for. */
+  void markSaved(Hash sweep) throws IOException {
+    WholeFiles.write(saved, out -> out.write(sweep.toArray()));
+  }
+
+  boolean isSaved(Hash sweep) throws IOException {
+    return Presence.exists(saved) && Arrays.equals(Files.readAllBytes(saved), sweep.toArray());
+  }
+
   /** Where to write rows as they come. An output that has anything in it is not touched yet. */
   Path rowsSoFar() throws IOException {
     Files.deleteIfExists(rows);
     return Files.isRegularFile(output) && Files.size(output) > 0 ? rows : output;
+  }
+
+  /** Copies the output if the new rows have errors in place of its values, and says where to. */
+  Optional<Path> saveLostValues() throws IOException {
+    if (!Files.isRegularFile(output) || !LostValues.between(output, rows)) {
+      return Optional.empty();
+    }
+    Path copy =
+        IntStream.iterate(1, it -> it + 1)
+            .mapToObj(it -> folder.resolve("earlier-" + it + ".csv"))
+            .filter(it -> !Files.exists(it))
+            .findFirst()
+            .orElseThrow();
+    WholeFiles.write(copy, out -> Files.copy(output, out));
+    return Optional.of(copy);
   }
 
   /** Replaces the output in one step. */
@@ -127,6 +157,7 @@ final class SweepFolder implements AutoCloseable {
   }
 
   void forget() throws IOException {
+    Files.deleteIfExists(saved);
     Files.deleteIfExists(job);
     Files.deleteIfExists(results);
   }

@@ -579,6 +579,9 @@ public final class Client {
     Chain chain;
     try {
       chain = Chain.verify(record, trust.signatures());
+      // Gateways say so too, but a save believes only receipts, and would end with no answer.
+      Malformed.unless(
+          chain.job().owner().equals(signer.identity().owner()), "only its owner can submit a job");
     } catch (Malformed e) {
       refuse(e, done);
       return;
