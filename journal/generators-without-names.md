@@ -24,7 +24,7 @@ A store **assigns** a number if the new value does not depend on the old. It **s
 A count that is scrambled on its way out counts too, and so does the index of a buffer that scrambling fills. The numbers may be in fields, arrays or atomics.
 **A task fails if it scrambles what a marked initialiser left, before it has assigned it.** The JDK's generators keep their own rule, since `setSeed` there is a fact.
 
-Code that runs only while a marked flag is unset, and sets it, runs once in plain Java. So a seed from there does not count.
+Code that runs only while a marked flag is unset, and sets it, runs once in plain Java. So a seed from there counts only until that code ends.
 
 Only a job with marks gets checks, and only at those stores. The code is in `classes/Updates`, `classes/GeneratorCode` and `rewrite/GeneratorChecks`.
 
@@ -41,8 +41,21 @@ All 54 generators of Commons RNG that need only a seed, and four of Commons Math
 The first examples of 20 libraries end as before, also with a marked field added. The analysis took up to 32 ms for them without marks, where it only words a refusal, and up to 234 ms with.
 
 **It still judges by resemblance,** though of arithmetic and not of names. It misses a generator that reads its numbers from a digest or a fixed table, since that only counts.
-If such a class has a method `nextInt`, 0.6.0 caught it. A generator that a marked map makes on first use looks like a memo's entry, and was never caught.
+A generator that a marked map makes on first use looks like a memo's entry, and was never caught.
 It refuses a marked `power *= 31` that the task has not first assigned, which is a generator in all but purpose.
+So it refuses a memo of powers that keeps its last one in a field.
+
+## Why names stay beside it
+
+For a while this rule stood alone, and generators that 0.6.0 had refused gave wrong values. Three ways to catch them were weighed.
+
+| Option | Verdict |
+|---|---|
+| A count that picks an element of a table is a draw | Rejected on paper. That is every stack and queue in a scratch array, and it still misses a digest |
+| An object that changes itself in a method that returns a number is a generator | Rejected on paper. So does every memo and every source of ids |
+| **Both rules, each with its own seeds** | Built. One list of seeded objects would let an assignment inside `nextLong` excuse a draw that 0.6.0 refused |
+
+The cost is that an object with `nextInt` needs a seed that the names show, as in 0.6.0. The names are in `classes/GeneratorNames`.
 
 ## For C and Python
 

@@ -7,6 +7,6 @@ One whose draw is called `next`, a scrambled `long` and a constant seed behind a
 
 **Cause.** Draws and seeds were known by their methods' names.
 
-**Fix.** They are now [known by what the code does](../generators-without-names.md). That entry says what is still missed.
+**Fix.** They are now also [known by what the code does](../generators-without-names.md). That entry says what is still missed.
 
 **Test.** `GeneratorsTest`, in which two such cases are expected to fail.

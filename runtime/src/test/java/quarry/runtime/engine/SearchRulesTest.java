@@ -3,10 +3,14 @@ package quarry.runtime.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.api.Minimax;
 import quarry.runtime.job.JobPackage;
+import quarry.runtime.job.SequentialRun;
 import quarry.runtime.job.TestJobs;
 import quarry.wire.Outcome;
 
@@ -45,6 +49,32 @@ class SearchRulesTest {
     assertThat(TestJobs.answerOf(job))
         .isEqualTo(
             List.of("[Node[one=[0]], Node[one=[1]], Node[one=[3]], Node[one=[7]]]", "-2 [2]"));
+  }
+
+  @ExpectedToFail("the limit counts as no bound, so the search must rule out a higher score")
+  @Test
+  void aWinOfTheHighestScoreEndsTheSearch() throws Exception {
+    assertThat(fuelOfAWinAtOnce(Minimax.MAX_SCORE))
+        .isLessThan(2 * fuelOfAWinAtOnce(Minimax.MAX_SCORE - 1));
+  }
+
+  /** The first move wins, and the second begins a long game. */
+  private static long fuelOfAWinAtOnce(int win) throws Exception {
+    JobPackage job =
+        TestJobs.source(
+            """
+            public record Job(int win) implements Task<Integer>, Minimax<Integer> {
+              public List<Integer> moves(Integer at) { return at == 1 || at > 1 << 28 ? List.of() : List.of(2 * at + 1, 2 * at + 2); }
+              public int score(Integer at) { return at == 1 ? -win : 0; }
+              public int atMost(Integer at) { return win; }
+              public Step<Integer> run() { return Step.score(this, 0); }
+            }
+            """,
+            "" + win);
+    Program program = TestJobs.load(job);
+    return TestJobs.with(
+        program,
+        _ -> SequentialRun.run(program, job.root(), Limits.STANDARD, TestJobs.SILENT).fuel());
   }
 
   /** The root has two moves, to positions with these scores. One with 13 throws. */

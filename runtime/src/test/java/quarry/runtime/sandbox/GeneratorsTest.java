@@ -70,6 +70,20 @@ class GeneratorsTest {
           @PerTask static Random r = new Random(0); @PerTask static boolean done | if (!done) { r.setSeed(42); done = true; } return r.nextLong()
           @PerTask static Random r; @PerTask static boolean done; static void once() { if (done) return; done = true; r = new Random(1); } | once(); return r.nextLong()
           @PerTask static long x | if (x == 0) x = 42; return x = mix(x)
+          @PerTask static Words r = new Words() | return r.nextInt()
+          static class Stock { long[] all = {3, 4}; int at = 1; void refill() { all[0] ^= all[1] << 3; } long take() { if (at < 0) { refill(); at = 1; } return all[at--]; } } @PerTask static Stock r = new Stock() | return r.take()
+          @PerTask static long x = 1; static long after(long n) { return n * 48271 % 65537; } | return x = after(x)
+          static class Guarded { long s; long next() { if (s == 0) s = 5; return s ^= s << 13; } } @PerTask static Guarded r = new Guarded() | return r.next()
+          @PerTask static Hashed r = new Hashed() | return r.nextLong()
+          @PerTask static Hashed r | if (r == null) r = new Hashed(); return r.nextLong()
+          static class Guarded { long s; long nextLong() { if (s == 0) s = 5; return s ^= s << 13; } } @PerTask static Guarded r = new Guarded() | return r.nextLong()
+          static class Tuned { long s = 1, a = 48271; long nextLong() { return s = s * a % 65537; } } @PerTask static Tuned r = new Tuned() | return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static boolean has; @PerTask static long spare | if (has) { has = false; return spare; } spare = r.nextLong(); has = true; return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static long left, bits | if (left == 0) { bits = r.nextLong(); left = 1; } left--; return bits
+          @PerTask static long x = 42, left, bits | if (left == 0) { bits = x = mix(x); left = 1; } left--; return bits
+          @PerTask static Random r; @PerTask static long left, bits | if (left == 0) { if (r == null) r = new Random(1); bits = r.nextLong(); left = 1; } left--; return bits
+          @PerTask static Random r = new Random(0); @PerTask static boolean done | if (!done) done = true; else i++; return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static boolean done | if (done) i++; else { r.setSeed(7); done = true; } return r.nextLong()
           """)
   void aMarkedOneFailsAtTheDraw(String field, String draw) throws IOException {
     Runs runs = run(field, draw);
@@ -98,6 +112,12 @@ class GeneratorsTest {
           @PerTask static RandomGenerator r = new MersenneTwister(3) | r.setSeed(i); return r.nextLong()
           @PerTask static RandomGenerator r = new ISAACRandom(3) | r.setSeed(i); return r.nextLong()
           @PerTask static Random r = new Random(0); @PerTask static boolean done | if (!done) { done = true; } r.setSeed(i); return r.nextLong()
+          @PerTask static Hashed r = new Hashed() | r.setSeed(i); return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static boolean done; static void seed(int i) { if (!done) done = true; else i++; r.setSeed(i); } | seed(i); return r.nextLong()
+          @PerTask static Random r = new Random(0); @PerTask static long key | if (key == 0) { r.setSeed(42); key = r.nextLong(); } return key + i
+          @PerTask static Random r; @PerTask static long key | if (key == 0) { r = new Random(42); key = r.nextLong(); } return key + i
+          @PerTask static long x, key | if (key == 0) { x = 42; key = x = mix(x); } return key + i
+          static class Guarded { long s; long next() { if (s == 0) s = 5; return s ^= s << 13; } } @PerTask static Guarded r = new Guarded() | r.s = i + 1; return r.next()
           static int unused | return Marked.FIRST + new Random(i).nextLong()
           """)
   void unlessItsTaskHasSeededIt(String field, String draw) throws IOException {
@@ -118,6 +138,9 @@ class GeneratorsTest {
           @PerTask static long[] fib = {0, 1, 0, 0}; @PerTask static int n = 2 : for (; n < 4; n++) fib[n] = fib[n - 1] + fib[n - 2]; return fib[3] + i
           @PerTask static long[] seen = new long[1] : return seen[0] |= 1L << i
           @PerTask static long last = 1, n : while (n < 5) last *= ++n; return last + i
+          @PerTask static char[] text = new char[2] : ("a" + i).getChars(0, 2, text, 0); text[1] ^= text[0]; return text[1]
+          @PerTask static byte[] row = new byte[2] : java.nio.ByteBuffer.wrap(new byte[] {9, (byte) i}).get(row); row[1] ^= row[0]; return row[1]
+          @PerTask static int room = 1; static int rounded(int n) { return (n + 8) / 8 * 8; } : room = rounded(room); return room + i
           @PerTask static int[] memo = new int[9] : Lcg own = new Lcg(); own.startFrom(i); return own.roll() + memo[i]
           """)
   void countsSumsAndTablesAreNoGenerators(String field, String use) throws IOException {
@@ -141,6 +164,31 @@ class GeneratorsTest {
         .isPresent();
   }
 
+  @ExpectedToFail("its last number looks like a generator's")
+  @Test
+  void aMemoOfPowersRuns() throws IOException {
+    String field =
+        "@PerTask static long last = 1; @PerTask static List<Long> all = new ArrayList<>()";
+    String use = "while (all.size() <= i) all.add(last = last * 10 % 65537); return all.get(i)";
+    assertThat(run(field, use).underRun()).isEqualTo(new Ending.Value(8));
+  }
+
+  @ExpectedToFail("a buffer's writes to its array are not seen")
+  @Test
+  void soDoesAParityOfBytesThatABufferWrote() throws IOException {
+    String use = "java.nio.ByteBuffer.wrap(row).putShort((short) i); return row[1] ^= row[0]";
+    assertThat(run("@PerTask static byte[] row = new byte[2]", use).underRun())
+        .isEqualTo(new Ending.Value(8));
+  }
+
+  @ExpectedToFail("it looks like a seed that plain Java gives only once")
+  @Test
+  void soDoesASeedThatIsGivenOnlyIfItIsNew() throws IOException {
+    String field = "@PerTask static Random r = new Random(0); @PerTask static int last = -1";
+    String use = "if (last != i) { last = i; r.setSeed(i); } return r.nextLong()";
+    assertThat(run(field, use).underRun()).isEqualTo(new Ending.Value(8));
+  }
+
   @ParameterizedTest
   @CsvSource({"Random, 42", "SplittableRandom, 42", "Well19937c, 42", "Shift, ''"})
   void anUnmarkedOneIsNotToldToTakeTheMark(String type, String seed) throws IOException {
@@ -161,6 +209,7 @@ class GeneratorsTest {
           static long mix(long z) { return (z ^ z >>> 27) * 0x94D049BB133111EBL; }
           static long step(long[] s) { return s[0] = s[0] * 48271 + 1; }
           static class Words { String[] all; int at; void load(String line) { all = line.split(" "); at = 0; } int nextInt() { return Integer.parseInt(all[at++]); } }
+          static class Hashed { String last = ""; void setSeed(int n) { last = "" + n; } long nextLong() { return (last += "x").hashCode(); } }
           static class Dice { final Random source = new Random(1); int nextInt() { return source.nextInt(); } }
           @PerTask static class Marked { static Random random = new Random(1); static final long FIRST = random.nextLong(); }
           %s;

@@ -47,7 +47,7 @@ public final class GeneratorCode {
 
   private final Reach reach;
   private final Map<JobClass.Method, Updates> updates = new HashMap<>();
-  private final Map<JobClass.Method, Boolean> mixers = new HashMap<>();
+  private final Map<JobClass.Method, Updates.Effect> effects = new HashMap<>();
 
   /** The fields that are scrambled, or whose contents are. */
   private final Set<JobClass.Field> states = new HashSet<>();
@@ -81,6 +81,9 @@ public final class GeneratorCode {
           .flatMap(type -> reach.classes.ancestry(type).own().stream())
           .forEach(type -> holders.add(type.type()));
     }
+    reach.present().stream()
+        .filter(type -> hasMarks && GeneratorNames.areIn(type, reach.classes))
+        .forEach(type -> holders.add(type.type()));
   }
 
   public static boolean isMarked(JobClass.Field field) {
@@ -97,12 +100,12 @@ public final class GeneratorCode {
 
   public Deeds deedsOf(JobClass.Method method) {
     Deeds deeds = new Deeds(new HashMap<>(), new HashMap<>());
-    if (!states.isEmpty() || !looseStates.isEmpty()) {
-      if (has(method, Updates::stores)) {
-        drawsOf(method).forEach(store -> add(method, store, Deed.DRAW, deeds));
-        updatesOf(method).assignments.forEach(store -> add(method, store, Deed.SEED, deeds));
-      }
-      addFillings(method, deeds);
+    if ((!states.isEmpty() || !looseStates.isEmpty()) && has(method, Updates::stores)) {
+      drawsOf(method).forEach(store -> add(method, store, Deed.DRAW, deeds));
+      Updates own = updatesOf(method);
+      own.assignments.stream()
+          .filter(store -> !own.isDefault(store))
+          .forEach(store -> add(method, store, Deed.SEED, deeds));
     }
     return deeds;
   }
@@ -160,26 +163,6 @@ public final class GeneratorCode {
         .forEach(origin -> deeds.atOrigins.put(origin, deed));
   }
 
-  /** The JDK assigns an array's numbers too. */
-  private void addFillings(JobClass.Method method, Deeds deeds) {
-    for (int at = 0; at < method.code().size(); at++) {
-      int filled =
-          method.code().get(at) instanceof InvokeInstruction call
-              ? switch (call.owner().asInternalName() + "." + call.name()) {
-                case "java/lang/System.arraycopy" -> 2;
-                case "java/util/Arrays.fill", "java/util/Arrays.setAll" -> 0;
-                default -> -1;
-              }
-              : -1;
-      List<Set<Integer>> operands = filled < 0 ? List.of() : method.values().operandsOf(at);
-      if (filled >= 0 && filled < operands.size()) {
-        operands.get(filled).stream()
-            .filter(origin -> isState(method, origin))
-            .forEach(origin -> deeds.atOrigins.put(origin, Deed.SEED));
-      }
-    }
-  }
-
   /** An array that is new has no origin of interest. */
   private boolean isState(JobClass.Method method, int origin) {
     return looseStates.contains(method.castTypeOf(origin))
@@ -198,16 +181,17 @@ public final class GeneratorCode {
 
   private Updates updatesOf(JobClass.Method method) {
     return updates.computeIfAbsent(
-        method, _ -> new Updates(method, reach.checker, this::mixesArguments).sorted());
+        method, _ -> new Updates(method, reach.checker, this::effectOf).sorted());
   }
 
   /** It looks one call deep, so the answer does not depend on who asks first. */
-  private boolean mixesArguments(JobClass.Method method) {
-    return mixers.computeIfAbsent(
+  private Updates.Effect effectOf(JobClass.Method method) {
+    return effects.computeIfAbsent(
         method,
         _ ->
             has(method, GeneratorCode::isMixing)
-                && new Updates(method, reach.checker, _ -> false).mixesItsArguments());
+                ? new Updates(method, reach.checker, _ -> Updates.Effect.NEITHER).effect()
+                : Updates.Effect.NEITHER);
   }
 
   private Stream<JobClass.Field> fieldsOf(JobClass type) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,6 +63,15 @@ final class Updates {
    */
   record Store(int at, Place place, Set<Integer> holder, Set<Integer> slice) {}
 
+  /** What a method's result is of its arguments. */
+  enum Effect {
+    MIXES,
+
+    /** It multiplies one by a large odd number, as no rounding of a size does. */
+    STEPS,
+    NEITHER
+  }
+
   final List<Store> assignments = new ArrayList<>();
   final List<Store> scrambles = new ArrayList<>();
 
@@ -70,7 +80,7 @@ final class Updates {
 
   private final JobClass.Method method;
   private final Checker checker;
-  private final Predicate<JobClass.Method> mixesArguments;
+  private final Function<JobClass.Method, Effect> effects;
   private final DataFlow values;
   private final List<Integer> instructions = new ArrayList<>();
 
@@ -80,10 +90,10 @@ final class Updates {
   /** The places whose new values the method works out from their old ones. */
   private final Set<Place> updated = new HashSet<>();
 
-  Updates(JobClass.Method method, Checker checker, Predicate<JobClass.Method> mixesArguments) {
+  Updates(JobClass.Method method, Checker checker, Function<JobClass.Method, Effect> effects) {
     this.method = method;
     this.checker = checker;
-    this.mixesArguments = mixesArguments;
+    this.effects = effects;
     values = method.values();
     for (int at = 0; at < method.code().size(); at++) {
       if (!values.operandsOf(at).isEmpty()) {
@@ -140,12 +150,26 @@ final class Updates {
             .anyMatch(at -> placesIn(values.operandsOf(at).get(1)).contains(store.place));
   }
 
-  /** Whether its result is its arguments, scrambled. */
-  boolean mixesItsArguments() {
-    return instructions.stream()
-        .filter(at -> values.instruction(at) instanceof ReturnInstruction)
-        .flatMap(at -> sliceOf(values.operandsOf(at).getFirst()).stream())
-        .anyMatch(at -> mixes(at, it -> sliceOf(it).stream().anyMatch(origin -> origin < 0)));
+  Effect effect() {
+    Predicate<Set<Integer>> isGiven = it -> sliceOf(it).stream().anyMatch(origin -> origin < 0);
+    List<Integer> result =
+        instructions.stream()
+            .filter(at -> values.instruction(at) instanceof ReturnInstruction)
+            .flatMap(at -> sliceOf(values.operandsOf(at).getFirst()).stream())
+            .filter(at -> at >= 0)
+            .toList();
+    if (result.stream().anyMatch(at -> mixes(at, isGiven))) {
+      return Effect.MIXES;
+    }
+    return result.stream()
+            .filter(
+                at -> Set.of(Opcode.IMUL, Opcode.LMUL).contains(values.instruction(at).opcode()))
+            .map(values::operandsOf)
+            .filter(factors -> factors.stream().anyMatch(isGiven))
+            .flatMap(List::stream)
+            .anyMatch(it -> constantIn(it) > MAX_GROWTH && constantIn(it) % 2 == 1)
+        ? Effect.STEPS
+        : Effect.NEITHER;
   }
 
   private void add(int at, List<Store> stores) {
@@ -157,6 +181,18 @@ final class Updates {
       stores.add(
           new Store(at, place, place.isContents ? operands.getFirst() : Set.of(), sliceOf(value)));
     }
+  }
+
+  /** Whether it gives a field a constant just after a test of it, as {@code if (x == 0) x = 1}. */
+  boolean isDefault(Store store) {
+    if (values.instruction(store.at).opcode() != Opcode.PUTFIELD
+        || constantIn(values.operandsOf(store.at).getLast()) == 0) {
+      return false;
+    }
+    return values.flow.jumpersTo(values.flow.following(store.at)).stream()
+        .filter(at -> at < store.at)
+        .flatMap(at -> values.operandsOf(at).stream())
+        .anyMatch(tested -> placesIn(sliceOf(tested)).contains(store.place));
   }
 
   private boolean scrambles(Store store) {
@@ -185,7 +221,7 @@ final class Updates {
           default ->
               instruction instanceof InvokeInstruction call
                   && (checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
-                      ? mixesArguments.test(callee)
+                      ? effects.apply(callee) == Effect.MIXES
                       : ROTATES
                           .matcher(call.owner().asInternalName() + "." + call.name())
                           .matches());
@@ -206,12 +242,15 @@ final class Updates {
       case IMUL, LMUL, FMUL, DMUL -> usesOwn && others.stream().allMatch(this::isLargeFactor);
       default ->
           values.instruction(at) instanceof InvokeInstruction call
-              && (readsAndWrites(at)
-                  ? isLargeUpdate(operands)
-                  : usesOwn
-                      && call.owner().asSymbol().equals(BIG)
-                      && call.name().stringValue().matches("multiply|modPow"));
+              && (readsAndWrites(at) ? isLargeUpdate(operands) : usesOwn && multiplies(call));
     };
+  }
+
+  private boolean multiplies(InvokeInstruction call) {
+    return checker.check(call) instanceof Checker.OwnCall(JobClass.Method callee)
+        ? effects.apply(callee) == Effect.STEPS
+        : call.owner().asSymbol().equals(BIG)
+            && call.name().stringValue().matches("multiply|modPow");
   }
 
   /** Whether it is another element of a ring whose index the method keeps, and no loop gives. */

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import quarry.runtime.sandbox.classes.Conversions;
+import quarry.runtime.sandbox.classes.GeneratorNames;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.JobClasses;
 import quarry.runtime.sandbox.classes.Lambdas;
@@ -105,6 +106,9 @@ final class AddedMembers {
     }
     if (!type.is(AccessFlag.INTERFACE) && isGenerator) {
       added.add(Generators.Own.class);
+    }
+    if (!type.is(AccessFlag.INTERFACE) && GeneratorNames.areIn(type, classes)) {
+      added.add(Generators.Named.class);
     }
     return added.stream().map(Platform::describe).toList();
   }

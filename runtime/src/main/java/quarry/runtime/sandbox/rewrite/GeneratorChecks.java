@@ -19,8 +19,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.runtime.sandbox.classes.Checker;
 import quarry.runtime.sandbox.classes.DataFlow;
+import quarry.runtime.sandbox.classes.Flow;
 import quarry.runtime.sandbox.classes.GeneratorCode;
 import quarry.runtime.sandbox.classes.GeneratorCode.Deed;
+import quarry.runtime.sandbox.classes.GeneratorNames;
 import quarry.runtime.sandbox.classes.JobClass;
 import quarry.runtime.sandbox.classes.Reach;
 import quarry.runtime.sandbox.support.Generators;
@@ -58,6 +60,9 @@ final class GeneratorChecks {
   }
 
   void writeEntry() {
+    GeneratorNames.deedOf(method, reach.classes)
+        .map(deed -> deed == Deed.DRAW ? "drawing" : "seeding")
+        .ifPresent(name -> SupportCalls.call(code.aload(0), Generators.class, name));
     new TreeMap<>(deeds.atOrigins())
         .headMap(0)
         .forEach((parameter, deed) -> tell(code.aload(DataFlow.parameter(parameter)), deed));
@@ -93,7 +98,8 @@ final class GeneratorChecks {
   }
 
   private static CodeBuilder tell(CodeBuilder code, Deed deed) {
-    return SupportCalls.call(code, Generators.class, deed == Deed.DRAW ? "drawing" : "seeding");
+    return SupportCalls.call(
+        code, Generators.class, deed == Deed.DRAW ? "scrambling" : "assigning");
   }
 
   /** The branches that ask whether the value is 0, or some other number. */
@@ -107,7 +113,7 @@ final class GeneratorChecks {
             });
   }
 
-  /** A set-up is what the branch jumps over, or all the rest if it jumps over a return. */
+  /** A set-up is what the branch jumps over, its {@code else}, or all the rest after a return. */
   private void addSetUp(JobClass.Field flag, int branch) {
     List<Integer> next = method.values().flow.successors(branch);
     int target = Collections.max(next);
@@ -115,13 +121,26 @@ final class GeneratorChecks {
     while (!(method.code().get(last) instanceof Instruction)) {
       last--;
     }
+    Flow flow = method.values().flow;
+    int pastElse = flow.isGoto(last) ? flow.successors(last).getFirst() : target;
     if (sets(flag, branch, target)) {
-      setUpBegins.add(branch);
-      setUpEnds.add(target);
+      addSetUp(branch, target);
+    } else if (sets(flag, target, pastElse)) {
+      addSetUp(target, pastElse);
     } else if (method.code().get(last) instanceof ReturnInstruction
         && sets(flag, target, method.code().size())) {
       setUpBegins.add(branch);
     }
+  }
+
+  /** It ends wherever a jump leaves it. */
+  private void addSetUp(int from, int to) {
+    setUpBegins.add(from);
+    IntStream.range(from, to)
+        .mapToObj(method.values().flow::successors)
+        .flatMap(List::stream)
+        .filter(at -> at < from || at >= to)
+        .forEach(setUpEnds::add);
   }
 
   private boolean sets(JobClass.Field flag, int from, int to) {

@@ -110,6 +110,7 @@ final class PlatformCall {
   /** The operand that is a generator to be checked, or -1. */
   private final int generator;
 
+  private final boolean assignsAnArray;
   private final boolean checksStores;
 
   PlatformCall(
@@ -133,6 +134,7 @@ final class PlatformCall {
             .filter(i -> GeneratorCode.OF_THE_JDK.contains(operands.get(i)))
             .findFirst()
             .orElse(-1);
+    assignsAnArray = checks.ofDraws && rule.has("writes");
     checksStores = checks.ofStores && (rule.has("writes") || setsAnElement());
   }
 
@@ -289,6 +291,9 @@ final class PlatformCall {
     }
     if (rule.has("writes")) {
       SupportCalls.call(loadWritten(), Guards.class, "writingArgument");
+    }
+    if (assignsAnArray) {
+      SupportCalls.call(loadWritten(), Generators.class, "assigning");
     }
     if (rule.has("hint") && operands.getLast().equals(CD_float)) {
       load(0);
