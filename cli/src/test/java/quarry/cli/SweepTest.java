@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quarry.cli.grid.JavaProcess;
+import quarry.peer.client.ExportedResult;
 import tools.jackson.databind.JsonNode;
 
 /** Sweeps and partial results, on three peer processes. */
@@ -77,6 +78,17 @@ class SweepTest {
         .contains("-6.0");
     assertThat(ask("replay", id, "--row", 72).expect(Exit.USAGE).err()).contains("from 1 to 71");
     assertThat(ask("replay", id).expect(Exit.USAGE).err()).contains("give --row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,false", "5,true"})
+  void itsFilesAreKeptOnlyIfARowHasFailed(int rate, boolean fails) throws IOException {
+    Files.writeString(table(), "rate,steps\n3,10\n" + rate + ",1000\n");
+    Shell sweep = sweep(example("Logistic"), "--json").expect(fails ? Exit.FAILED : Exit.OK);
+    Path export = folder.resolve("export.json");
+    ask("result", sweep.json().get("id").asString(), "--export", export).expect(Exit.OK);
+
+    assertThat(ExportedResult.verify(export).status().chain().keepsBlobs()).isEqualTo(fails);
   }
 
   @Test

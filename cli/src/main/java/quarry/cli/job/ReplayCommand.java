@@ -69,6 +69,7 @@ public final class ReplayCommand implements Callable<Integer> {
                   ? "--row is for a sweep, and this job is none"
                   : "--row takes a number from 1 to " + rows);
         }
+        client.requireCode(chain);
         return runRow(row - 1, Results.download(chain.job(), client));
       }
       Outcome outcome =
@@ -84,6 +85,7 @@ public final class ReplayCommand implements Callable<Integer> {
         throw Problem.usage(
             "the failed task was not kept, as it was too large or held something that cannot travel; `quarry run` finds it again");
       }
+      client.requireCode(chain);
       Failures.Code code = Results.download(chain.job(), client);
       if (mended != null) {
         return runMended(outcome.getFailure(), code, mended);

@@ -104,8 +104,8 @@ public final class SweepCommand implements Callable<Integer> {
       client.deduct(Startup.elapsed());
       try (var _ = new OnInterrupt(() -> output.note("\nThe grid keeps working. " + AGAIN))) {
         Hash sweep = earlier.wholeSweep();
-        Hash id =
-            save(options.draft(job, client).withSources(earlier.sources()), sweep, folder, client);
+        Draft draft = options.draft(job, client).withSources(earlier.sources()).keepingFiles();
+        Hash id = save(draft, sweep, folder, client);
         folder.markSaved(sweep);
         output.note("Saved as " + id.hex());
         return follow(
@@ -321,8 +321,22 @@ public final class SweepCommand implements Callable<Integer> {
     if (end.hasValue() && end.chain().hasEnded()) {
       folder.forget();
       earlier.remember(id);
+      if (written.errors() == 0) {
+        dropFiles(end, client);
+      }
     }
     return status;
+  }
+
+  /** They were kept in case a row failed. */
+  private void dropFiles(JobStatus end, GridClient client) throws IOException {
+    try {
+      client.dropFiles(end.chain());
+    } catch (GridException e) {
+      output.note(
+          "The grid may still keep this sweep's files (%s). To free their room: quarry cancel --drop-files %s"
+              .formatted(e.getMessage(), end.chain().id()));
+    }
   }
 
   private int withhold(JobStatus end, Path file) {

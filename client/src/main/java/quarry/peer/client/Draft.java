@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import quarry.core.blobs.Chunks;
 import quarry.core.job.AwaitedJobs;
+import quarry.core.job.KeptFiles;
 import quarry.core.job.SourceJobs;
 import quarry.model.Hash;
 import quarry.model.inputs.InputData;
@@ -66,7 +67,15 @@ public record Draft(Submission.Body body, Map<Hash, ByteString> chunks, InputDat
 
   /** Says that values of these ended jobs are built into this one. */
   public Draft withSources(List<Hash> jobs) {
-    ByteString more = SourceJobs.encode(jobs.stream().map(Hash::bytes).toList());
+    return adding(SourceJobs.encode(jobs.stream().map(Hash::bytes).toList()));
+  }
+
+  /** Has the code and inputs kept for a replay even if it gives a value, until they are dropped. */
+  public Draft keepingFiles() {
+    return adding(KeptFiles.WISH);
+  }
+
+  private Draft adding(ByteString more) {
     return new Draft(
         body.toBuilder().setAdditions(body.getAdditions().concat(more)).build(), chunks, inputs);
   }

@@ -352,6 +352,18 @@ public final class GridClient implements AutoCloseable {
     return chunks(chain.job(), fetch -> fetch);
   }
 
+  /** Files that nobody has to keep may still be cached, but are not worth a long wait. */
+  public void requireCode(Chain chain) throws IOException {
+    if (chain.keepsBlobs()) {
+      return;
+    }
+    var gone =
+        new Answer.Refused<ByteString>(
+            "the grid no longer has that job's files; run it again with its code and inputs");
+    Deadline deadline = deadlineToSave().later(Client.roundTripMs(chain.job()));
+    chunks(chain.job(), fetch -> deadline.limit(gone, fetch));
+  }
+
   private static void requireFiles(Chain chain) throws IOException {
     Resumption.require(
         chain.keepsBlobs(),

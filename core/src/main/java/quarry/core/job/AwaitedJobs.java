@@ -17,17 +17,19 @@ public final class AwaitedJobs {
     return SubmissionAdditions.newBuilder().addAllAwaitedJobs(ids).build().toByteString();
   }
 
-  /** The list only says when to start. So one that cannot be read counts as empty. */
   public static List<Hash> of(Submission.Body body) {
+    return additionsOf(body).getAwaitedJobsList().stream()
+        .filter(id -> id.size() == Hash.BYTES)
+        .map(Hash::from)
+        .toList();
+  }
+
+  /** They serve only the job's owner. So those that cannot be read count as empty. */
+  static SubmissionAdditions additionsOf(Submission.Body body) {
     try {
-      return Incoming.parse(SubmissionAdditions.parser(), body.getAdditions())
-          .getAwaitedJobsList()
-          .stream()
-          .filter(id -> id.size() == Hash.BYTES)
-          .map(Hash::from)
-          .toList();
+      return Incoming.parse(SubmissionAdditions.parser(), body.getAdditions());
     } catch (InvalidProtocolBufferException e) {
-      return List.of();
+      return SubmissionAdditions.getDefaultInstance();
     }
   }
 }

@@ -1,11 +1,9 @@
 package quarry.core.job;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.stream.Stream;
 import quarry.model.Hash;
-import quarry.model.Incoming;
 import quarry.wire.Submission;
 import quarry.wire.SubmissionAdditions;
 
@@ -29,16 +27,9 @@ public final class SourceJobs {
     return Stream.concat(AwaitedJobs.of(body).stream(), endedOf(body)).distinct().toList();
   }
 
-  /** The list protects only the job's owner. So one that cannot be read counts as empty. */
   private static Stream<Hash> endedOf(Submission.Body body) {
-    try {
-      return Incoming.parse(SubmissionAdditions.parser(), body.getAdditions())
-          .getEndedSourcesList()
-          .stream()
-          .filter(id -> id.size() == Hash.BYTES)
-          .map(Hash::from);
-    } catch (InvalidProtocolBufferException e) {
-      return Stream.of();
-    }
+    return AwaitedJobs.additionsOf(body).getEndedSourcesList().stream()
+        .filter(id -> id.size() == Hash.BYTES)
+        .map(Hash::from);
   }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.core.client.Submitted;
+import quarry.core.job.KeptFiles;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.Statements;
 import quarry.core.keepers.storage.KeeperLimits;
@@ -106,6 +107,21 @@ class EndedInputsTest {
     away.machine.restart();
     bench.world.runFor(20_000);
     assertThat(bench.stations).noneMatch(EndedInputsTest::pinsInputs);
+  }
+
+  @Test
+  void aJobMayAskThatItsFilesOutlastItsValue() {
+    Bench bench = new Bench(1, 8).start();
+    ByteString rows = bytes(MB);
+    Chain job =
+        bench.save(bench.draft().setInputTree(bench.inputs(rows)).setAdditions(KeptFiles.WISH));
+    bench.finish(job.id());
+    bench.assertAnswer(job.id());
+    bench.world.runFor(10_000);
+    bench.stations.forEach(it -> it.machine.disk().payloads().setRoomBytes(0));
+    restartAll(bench);
+
+    assertThat(copies(bench, rows)).isEqualTo(8);
   }
 
   @Test

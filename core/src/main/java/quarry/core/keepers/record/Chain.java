@@ -14,6 +14,7 @@ import quarry.core.identity.Signer;
 import quarry.core.job.AwaitedJobs;
 import quarry.core.job.Electorate;
 import quarry.core.job.Job;
+import quarry.core.job.KeptFiles;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Named;
@@ -384,6 +385,7 @@ public final class Chain {
       case RUNNING, FAILED -> true;
       // Cancelling a large job must give its room back.
       case CANCELLED -> job.blobBytes() + job.inputBytes() <= MAX_CANCELLED_BLOB_BYTES;
+      case DONE -> KeptFiles.areWishedBy(job.body());
       default -> false;
     };
   }
