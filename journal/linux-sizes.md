@@ -16,7 +16,14 @@ The jar carries them as a zip of 2.8 MB. Each build unpacks it into its scratch 
 **Stray pointers.** Python's code looks at only the low half of an address. With that, a job's pointer that was off by 2³² read valid memory. So each load, store, copy and call of a job tests the upper half.
 The same test also covers the first KiB, so a null pointer traps.
 
-**Cost.** Not yet measured on quiet cores. A prototype took 6 to 11% more CPU time on the ten kernels of `benchmarks/wasm`.
+**Cost.** The ten kernels of `benchmarks/wasm` take 1.14 times the CPU time of 0.6.0 with its checks. That is the median of five alternating rounds' geometric means, which were 1.09, 1.14, 1.22, 1.04 and 1.28.
+By each kernel's best time it is 1.17. The time is that of the job's thread, on three cores of a busy AMD EPYC, so single ratios are noisy. An earlier run, beside builds on the same cores, gave 1.27, 1.01 and 1.34.
+
+| Kernel | queens | nbody | matrix | heat | option | align | sort | hashing | sieve | trees |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Median of new over old | 1.00 | 1.13 | 1.26 | 1.47 | 0.93 | 1.12 | 1.09 | 1.14 | 1.11 | 1.00 |
+
+A prototype without the test for null pointers cost 6 to 11%. That test adds a sum to each access, and was not timed alone. Nor is a constant address folded yet, as it is with 32 bits.
 
 A prototype measured up to 1.8 times the memory for data that is mostly pointers, so 1 GiB holds fewer of them.
 
