@@ -574,3 +574,99 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
 - [On a crowded grid, a game started again at most changes of captain](new-captains-lost-the-claims.md)
 - [A slow upload was answered late, and given up as it sped up (open)](slow-upload-is-given-up-late.md)
+
+## Of release 0.6.0
+
+- [Peers that were away kept the files that their owner had dropped](absent-peers-kept-dropped-files.md)
+- [`ftell` gave 0 on a file that was opened for appending](append-tells-zero.md)
+- [An attempt hid a write by a join's function](attempt-hid-a-write-by-a-joins-function.md)
+- [A backlog of saved jobs stalled the grid](backlog-stalls.md)
+- [A peer with one core ran two long tasks, while others idled](begun-task-starts-without-a-slot.md)
+- [Fortran trapped on a string assignment](calls-with-another-prototype.md)
+- [`cancel` and HTTP's status gave a value that `result` withheld](cancel-gave-a-withheld-value.md)
+- [A Cargo folder ran another program than `src/main.rs`](cargo-runs-another-binary.md)
+- [A battery at its charge limit counted as one on a weak charger](charge-limit-looks-like-a-weak-charger.md)
+- [A second pass over `cin` read nothing](cin-cannot-go-back.md)
+- [Clang 19 did not compile `queens.c`](clang-19-refuses-a-state.md)
+- [A cold probe died at a position that one thread's table spares it](cold-probe-met-a-killing-position.md)
+- [A colleague was told to try again, for ever](colleagues-sweep-never-went-on.md)
+- [A false value was delivered while both of its signers were shunned](convicted-in-another-job.md)
+- [`srand(clock())` gave every row the same numbers](cpu-clock-as-a-seed.md)
+- [A write to a read-only descriptor succeeded](descriptors-have-no-mode.md)
+- [A doubt about a result was lost in pipelines, and stopped stages for a week](doubt-lost-in-pipelines.md)
+- [One keeper that had missed a dispute made the others vote in the middle of it](early-proposal-skips-the-quarantine.md)
+- [An emptied peer refused results that it had held](emptied-peer-refused-results.md)
+- [Memberships that ran out together stranded saved jobs](expiry-stranded-jobs.md)
+- [A rerun whose rows failed replaced their good values](failed-rerun-replaced-good-values.md)
+- [A sweep's failed rows stopped being replayable](failed-rows-lost-their-files.md)
+- [Two written files became one](file-names-merge.md)
+- [A job's code could take the drive's reserve](files-took-the-drives-reserve.md)
+- [A full heap gave a smaller answer](full-heap-gives-a-value.md)
+- [A generator hid behind a helper, or a default seed](generator-with-a-helper-or-a-default.md)
+- [A generator with other names gave every task the same numbers](generators-known-by-name.md)
+- [Generators that 0.6.0 had refused gave every task the same numbers](generators-that-names-had-caught.md)
+- [`getopt` dropped the options of a sweep](getopt-drops-late-options.md)
+- [A global in a namespace named `core` escaped the check](globals-in-namespace-core.md)
+- [Hand-overs that all began at once timed out on each other](hand-overs-all-at-once.md)
+- [A win of `MAX_SCORE` does not end the search](highest-score-searches-on.md)
+- [A volunteer's hours stayed in the zone in which the peer started](hours-keep-the-old-zone.md)
+- [List holders whose disks hung denied a saved job](hung-holders-denied-a-job.md)
+- [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
+- [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
+- [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
+- [`list --all` left running jobs out, and did not say so](list-of-all-jobs-is-cut.md)
+- [A listing repeated or skipped files, and lacked `.` and `..`](listing-shifts.md)
+- [After a conviction, a job with one keeper left gave no outcome](lone-keeper-gives-no-outcome.md)
+- [A `long` was cut to 32 bits in eleven ways that no check saw](longs-cut-past-the-checks.md)
+- [A chain whose state was lost unwound to its start, up to four times](lost-state-unwinds-a-chain.md)
+- [Python's `map` published variables that the function did not reach](map-published-secrets.md)
+- [Python's `map` ran code that only looked like the script's](map-ran-lookalikes.md)
+- [Under `map`, what was not sent read as absent](map-read-the-unsent-as-absent.md)
+- [A file written through `mmap` came back as zeros](mapped-file-stays-zero.md)
+- [Some objects of a marked initialiser left their task unnoticed](marked-objects-went-unnoticed.md)
+- [A NaN gave one shared task two prints](nan-gave-a-task-two-prints.md)
+- [Rules that loop after a needless move stalled a team](needless-loop-stalled-a-team.md)
+- [Branch and bound never ended if a needless node filled the heap](needless-node-killed-every-host.md)
+- [Rounds and merged runs failed a job for a task that it never needed](needless-shared-task-failed-the-job.md)
+- [Python's `NoAnswer` came 16 s after the patience](no-answer-came-late.md)
+- [Disputes missed a job's keepers once their members started second machines](notices-miss-the-keepers.md)
+- [An old copy of the operator's folder undid a confirmed change of shares](old-copy-undoes-shares.md)
+- [An unseeded C++ engine gave every task the same numbers](one-seed-excuses-all-engines.md)
+- [A sweep misread another's output by a factor of 1,000](output-had-two-marks.md)
+- [`printf` dropped text](printf-drops-text.md)
+- [A profile showed a wait of -9,223,372,036,854,668 s](profile-wait-overflows.md)
+- [A Python task could catch the grid's limits, and give a value](python-caught-the-grids-limits.md)
+- [A Python task changed a global, and nothing failed](python-missed-changed-globals.md)
+- [Objects and results arrived with other contents](python-objects-arrived-changed.md)
+- [`replay --with` gave wrong values for a job in Python](python-replay-took-old-things.md)
+- [A sweep of a job in Python was read without its types](python-tables-had-no-types.md)
+- [Python took two files for one](python-takes-two-files-for-one.md)
+- [`release stop` was confirmed by one peer, and lost with it](release-stop-is-lost.md)
+- [The gravest alarms erased themselves](restart-erases-its-alarm.md)
+- [A peer that restarted itself kept the former peer in its heap](restart-keeps-the-former-peer.md)
+- [A result that a stage read counted twice against the disk](result-counted-twice.md)
+- [Retiring a protocol could shut out every keeper](retired-protocol-shuts-out-keepers.md)
+- [`revoke` took keepers that a saved job needed, with no `--force`](revoke-takes-a-needed-keeper.md)
+- [Right results were withheld for two convicts who had never met](right-results-withheld.md)
+- [A roster's footer became a member](roster-footer-got-a-vote.md)
+- [R's row names moved every cell by one column](row-names-shift-the-columns.md)
+- [Scratch space counted as a generator](scratch-space-counted-as-a-generator.md)
+- [A search's methods shared one copy of a node](search-methods-shared-a-copy.md)
+- [A marked flag excused the draws behind it](set-up-excused-draws.md)
+- [A program that started again with the same key was refused](sets-changed-a-keyed-job.md)
+- [One crash made a tiled graph run three seconds of certified work again](shortcut-drops-work-on-a-lost-hint.md)
+- [One sponsor could get honest lenders distrusted, or take their loans over](sponsor-frames-or-robs-a-lender.md)
+- [A stage cannot read a library's object whose class it never makes](stage-lacks-a-librarys-class.md)
+- [A stage lost the identity of a constant string](stage-lost-a-strings-identity.md)
+- [A stage missed the keys of an earlier job's table](stage-missed-keys-of-a-table.md)
+- [A stage never ended once its input had expired](stage-outlived-its-input.md)
+- [`in >> x` stopped at a tiny number, or at a unit](stream-stops-at-a-number.md)
+- [The same command started a second sweep](sweep-did-not-go-on.md)
+- [Two positions of a game shared a print](two-positions-shared-a-print.md)
+- [A column that the job did not read made 1,333 into 1333](unread-column-set-the-mark.md)
+- [A job that failed as unrepeatable left honest members shunned for a week](unrepeatable-job-convicts.md)
+- [A column with no title was glued to its neighbour](untitled-column-glued-on.md)
+- [One upload took half of the volunteers off the network](upload-cuts-peers-off.md)
+- [A waiting command ignored a timely renewal](waiting-command-missed-a-renewal.md)
+- [Waiting stages held up every pipeline](waiting-stages-held-up-others.md)
+- [After a restart, too few peers confirmed a revocation or allowed a rotation](witnesses-shrink-by-forgetting.md)
