@@ -28,9 +28,11 @@ By that alone, a state of 250 MB would be copied every 40 minutes, so the gap is
 
 | Case | Run again | The rest took |
 |---|---|---|
-| Both crash: one chain, three chains or rounds, at f = 0 or 1 | 4 to 9 s | 39 to 60 s |
+| Both crash: one to three chains, or rounds, at f = 0 or 1 | 4 to 10 s | 33 to 62 s |
 | Both shut down, and no earlier checkpoint has arrived | 4 s | 52 s |
 | A blackout that empties every cache | 172 to 176 s, which is both runs of the 84 steps | 150 s |
+
+With no checkpoints, one chain, two chains and rounds ran 66 to 188 s again. Three chains ran only 10 s again, since two of them have ended by then, so that case shows nothing.
 
 ## What went wrong on the way
 

@@ -39,7 +39,10 @@ class LostStatesTest {
     "SEGMENTS, 3, 1, 4",
     "SEGMENTS, 3, 0, 5",
     "BULKY_ROUNDS, 60, 1, 6",
-    "BULKY_ROUNDS, 60, 0, 7"
+    "BULKY_ROUNDS, 60, 0, 7",
+    // Of three chains, two have ended by then and the third has hardly begun. Two are both open.
+    "SEGMENTS, 2, 1, 8",
+    "SEGMENTS, 2, 0, 9"
   })
   void aCrashOfBothCostsOnlyTheLatestLinks(Shape shape, int depth, int collusion, int seed) {
     JobSpec spec = JobSpec.of(shape, STEPS, 1000).withDepth(depth);
