@@ -568,7 +568,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
 - [One false hint cancelled finished parts of a round](false-hint-cancels-a-round.md)
-- [A job in rounds went back to an early round twice (open)](rounds-begin-again.md)
+- [A job in rounds went back to an early round twice](rounds-begin-again.md)
 - [An heir's copy waited behind a newcomer's other copies](stranded-on-starved-cores.md)
 - [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)
 - [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
@@ -628,9 +628,11 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Rules that loop after a needless move stalled a team](needless-loop-stalled-a-team.md)
 - [Branch and bound never ended if a needless node filled the heap](needless-node-killed-every-host.md)
 - [Rounds and merged runs failed a job for a task that it never needed](needless-shared-task-failed-the-job.md)
+- [A cancelled job's finished work vanishes when more machines come online (open)](newcomers-hide-finished-work.md)
 - [Python's `NoAnswer` came 16 s after the patience](no-answer-came-late.md)
 - [Disputes missed a job's keepers once their members started second machines](notices-miss-the-keepers.md)
 - [An old copy of the operator's folder undid a confirmed change of shares](old-copy-undoes-shares.md)
+- [One notice holds a result twice (open)](one-notice-holds-a-result-twice.md)
 - [An unseeded C++ engine gave every task the same numbers](one-seed-excuses-all-engines.md)
 - [A sweep misread another's output by a factor of 1,000](output-had-two-marks.md)
 - [`printf` dropped text](printf-drops-text.md)
