@@ -20,7 +20,7 @@ CLIENT = f"""
 import time
 from quarry import Busy, Client, JobFailed, Refused
 
-def _again_if_busy(send):
+def again_if_busy(send):
     def sending(self, function, *args, **settings):
         while True:
             try:
@@ -30,7 +30,7 @@ def _again_if_busy(send):
     return sending
 
 class _Client(Client):
-    map, submit = _again_if_busy(Client.map), _again_if_busy(Client.submit)
+    map, submit = again_if_busy(Client.map), again_if_busy(Client.submit)
 
 client = _Client(patience={PATIENCE_S})
 """

@@ -36,6 +36,49 @@ class DifferencesTest(JobCase):
         self.assertEqual(self.value(job), 44)
 
     @expectedFailure
+    def test_astype_gives_the_native_number_for_a_float_out_of_range(self):
+        source = (
+            "import numpy as np\ndef main():\n    return np.array([-1.0]).astype('u1').tolist()"
+        )
+        self.assertEqual(self.value(self.job(source)), [255])
+
+    @expectedFailure
+    def test_the_lack_of_a_newer_pythons_method_cannot_be_caught(self):
+        lines = "try:", "    return n.is_integer()  # here", "except Exception: return False"
+        self.assert_fail_at_their_lines([("is_integer", in_child("", *lines))])
+
+    @expectedFailure
+    def test_a_recursion_through_a_cache_goes_as_deep_as_its_limit(self):
+        job = self.job("""
+            import functools, sys
+
+            @functools.cache
+            def depth(n):
+                return n and 1 + depth(n - 1)
+
+            def main():
+                sys.setrecursionlimit(30_000)
+                return depth(10_000)
+        """)
+        self.assertEqual(self.value(job), 10_000)
+
+    @expectedFailure
+    def test_an_array_and_its_view_stay_one_as_a_tasks_arguments(self):
+        job = self.job("""
+            import numpy as np
+
+            @task
+            def child(whole, part):
+                part += 1
+                return float(whole.sum())
+
+            async def main():
+                whole = np.zeros(4)
+                return await child(whole, whole[:2])
+        """)
+        self.assertEqual(self.value(job), 2)
+
+    @expectedFailure
     def test_a_generator_that_a_cached_function_makes_is_not_shared_in_silence(self):
         top = "import functools, random\n@functools.cache\ndef own(): return random.Random(1)"
         self.assert_fail_at_their_lines([("mistake", in_child(top, "own().random()  # here"))])

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from . import _engine, _library, _shipped
+from . import _engine, _held, _library, _shipped
 from ._copies import Step
 from ._job_pickler import JobPickler
 from ._picklers import Common, RowPickler
@@ -78,11 +78,12 @@ class FunctionJob:
         pickler = self._pickler = JobPickler(self._common)
         shared = () if rows is None else last
         numbered = self._numbered()
+        self._common.held.search(function, shared)
         pickler.send(
             "the function", Step(_shipped.reach, function, numbered), [function, *numbered]
         )
         pickler.send("a shared argument", Step(_shipped.reach, shared), list(shared))
-        settings = list(_library.settings(self._common.needs.library))
+        settings = list(_library.settings(self._common.needs.library, pickler.classes))
         pickler.send("a setting", Step(_shipped.reach, settings), [])
         pickler.finish()
 
@@ -100,6 +101,11 @@ class FunctionJob:
     def _pickled(self, values: tuple[object, ...], numbered: Container[int] = ()) -> RowPickler:
         pickler = RowPickler(self._common, numbered)
         pickler.dump(values)
+        if len(pickler.arrays) > 1 and (views := dict(_held.views(pickler.arrays))):
+            # The first pickler keeps its arrays alive, and so their IDs apart.
+            first, pickler = pickler, RowPickler(self._common, numbered)
+            pickler.arrays, pickler.views = first.arrays, views
+            pickler.dump(values)
         return pickler
 
     def _row(self, values: tuple[object, ...]) -> _Row:
@@ -109,6 +115,8 @@ class FunctionJob:
                 "rows with one generator would all get the same numbers: give each row a seed"
             )
         self._generators.update(it.generators)
+        if it.has_definitions:
+            self._common.held.search(values)
         return _Row(it.out.getvalue(), it.individuals, values if it.individuals else ())
 
     def _joined(self, it: _Row, common: dict[int, object]) -> bytes:

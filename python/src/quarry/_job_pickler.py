@@ -22,7 +22,7 @@ from typing import Any
 
 from . import _classes, _copies, _definitions, _library, _origins, _shipped
 from ._copies import ATOMS, Step
-from ._loads import Loads, Namespace
+from ._loads import CALLED_BY_WITH, Loads, Namespace
 from ._picklers import CODE, Common, Pickler, is_definition
 from ._shipped import Module, Unsent, names_of
 from .errors import Refused
@@ -36,6 +36,9 @@ _OF_A_FUNCTION = "name qualname module doc defaults kwdefaults dict".split()
 _EARLY = ("__hash__", "__array_finalize__", *_copies.HOOKS)
 _READ_ANNOTATIONS = {"__annotations__", "get_annotations", "get_type_hints", "signature", "fields"}
 _LOOK_UP_METHODS = {"getattr", "attrgetter", "methodcaller", "getmembers", "__getattribute__"}
+_CONSTRUCTORS = ("__init__", "__post_init__")
+# By these, code may make an object of a class that it does not name.
+_FIND_CLASSES = {"type", "__class__", "__init__", *_LOOK_UP_METHODS, *_READ_ANNOTATIONS}
 # What would show less on the grid than here.
 _INCOMPLETE = {"__globals__", "f_globals", "__subclasses__"}
 _NO_ANNOTATION = Step(
@@ -49,6 +52,11 @@ def _is_a_patch(it: Any) -> bool:
         return _origins.is_users(it) and not _origins.is_library(it.__module__)
     inner = it.func if type(it) is functools.partial else it
     return type(inner) is FunctionType and _origins.is_users(inner)
+
+
+def _is_written(it: Any) -> bool:
+    """A function that the library has not generated."""
+    return type(it) is FunctionType and it.__code__.co_filename != "<string>"
 
 
 def _is_the_grids(it: Any) -> bool:
@@ -98,7 +106,7 @@ class JobPickler(Pickler):
         self._globals: dict[int, _Globals] = {}
         self._of_the_library: set[tuple[str, str]] = set()
         self._imports: set[str] = set()
-        self._classes: dict[int, int] = {}
+        self.classes: dict[int, int] = {}
         self._functions: set[int] = set()
         self._annotated: list[Any] = []
         self._searched_for_patches: set[str] = set()
@@ -135,7 +143,7 @@ class JobPickler(Pickler):
         self._write_all()
         self._add_annotations(in_full=False)
         # By these names, pickle and dataclasses find the code that the grid has anyway.
-        code = {*self._classes, *self._functions}
+        code = {*self.classes, *self._functions}
         for home in list(self._globals.values()):
             for name, it in list(home.names.items()):
                 if id(it) in code and name == it.__name__:
@@ -159,6 +167,9 @@ class JobPickler(Pickler):
         if id(it) in self._needs.named:
             is_code = issubclass(type(it), FunctionType | type)
             return None if is_code and _origins.has_a_name(it) else self._needs.by_name(it)
+        if type(it) is dict and "__builtins__" in it and _origins.module_of(it):
+            reason = f"{self._variable} holds all globals of {it['__name__']}: name those it needs"
+            return Step(Unsent, reason)
         if type(it) in (set, frozenset):
             return self._sets.step(it)
         return self._nan(it) if type(it) is float and it != it else None
@@ -178,6 +189,7 @@ class JobPickler(Pickler):
         kind: Any = type(it)
         if kind is Step:
             return NotImplemented
+        self._note_ufunc(it)
         if kind is _Globals:
             return self._module(it)
         if issubclass(kind, (*CODE, Task, _library.CACHED)) and self._common.is_definition(it):
@@ -200,7 +212,14 @@ class JobPickler(Pickler):
                 raise TypeError(f"{reduced} is not found by its name")
             self._needs.add(module)
             return _shipped.attribute, (module, reduced)
+        if reduced[0] is getattr:
+            return _shipped.method, *reduced[1:]
         return self._object(it, reduced) if reduced[5:] == (_copies.fill,) else reduced
+
+    def _note_ufunc(self, it: Any) -> None:
+        """`np.exp` calls the method `exp` of an object."""
+        if type(it) is getattr(sys.modules.get("numpy"), "ufunc", None):
+            self._attributes.add(it.__name__)
 
     @staticmethod
     def _builtin_class(it: type) -> tuple[Any, ...]:
@@ -214,7 +233,7 @@ class JobPickler(Pickler):
         for each in (*kind.__mro__, *inspect.getmro(type(kind))):
             if not self._common.is_definition(each) and each.__module__ in sys.modules:
                 self._needs.add(each.__module__)
-        if self._common.is_definition(kind) and id(kind) not in self._classes:
+        if self._common.is_definition(kind) and id(kind) not in self.classes:
             self._require_more(kind.__qualname__)
 
     def _require_more(self, name: str) -> None:
@@ -304,6 +323,8 @@ class JobPickler(Pickler):
                 self._later.append((variable, step))
         self._annotated.append(it)
         self._functions.add(id(it))
+        given = [each for name, each in cells.items() if name != "__class__"]
+        self._common.held.search(given, it.__defaults__, it.__kwdefaults__, vars(it))
         own = {f"__{name}__": getattr(it, f"__{name}__") for name in _OF_A_FUNCTION}
         parts = home, source, cells
         return _shipped.function, parts, (own, now), None, None, _shipped.fill_function
@@ -347,6 +368,8 @@ class JobPickler(Pickler):
         variable = f"{home.title}.{name}".removeprefix("__main__.")
         if name in home.names:
             value = home.names[name]
+            if self._may_send_more:
+                self._common.held.search(value)
             self.strings.update([value] if type(value) is str else [])
             yield variable, Step(Module.set_variable, home, name, value)
         elif "__getattr__" not in home.names or hasattr(builtins, name):
@@ -362,9 +385,11 @@ class JobPickler(Pickler):
         except Refused:
             return
         value, variable = names[name], f"{title}.{name}"
+        self._note_ufunc(value)
         is_added = module is builtins and not (_is_the_grids(value) and value.__name__ == name)
         if _is_a_patch(value) or is_added:
             self._require_more(variable)
+            self._common.held.search(value)
             step = Step(_shipped.set_attribute, title, name, value)
         elif issubclass(type(value), ModuleType):
             step = Step(_shipped.reach, value)
@@ -378,7 +403,11 @@ class JobPickler(Pickler):
         if module in self._searched_for_patches or module not in sys.modules:
             return
         self._searched_for_patches.add(module)
-        for name, it in list(vars(sys.modules[module]).items()):
+        names = dict(vars(sys.modules[module]))
+        for name, kind in list(names.items()) if _origins.is_on_the_grid(module) else ():
+            if issubclass(type(kind), type) and _origins.has_a_name(kind):
+                names |= {f"{name}.{key}": it for key, it in vars(kind).items() if _is_written(it)}
+        for name, it in names.items():
             if _is_a_patch(it) and (module, name) not in self._of_the_library and name != "_":
                 reason = (
                     f"your script has replaced {module}.{name}, which is sent only if the"
@@ -437,13 +466,15 @@ class JobPickler(Pickler):
         methods = {
             name: each for name, each in attributes.items() if any(_classes.functions_in(each))
         }
-        number = self._classes.setdefault(id(it), len(self._classes))
+        number = self.classes.setdefault(id(it), len(self.classes))
         self._unnamed[id(it)] = it, dict(methods)
+        self._common.held.search(attributes, vars(it).get("__dataclass_fields__"))
         steps = []
         if dataclass := _classes.dataclass(it):
             steps.append(Step(_shipped.make_dataclass, it, *dataclass))
         steps += self._first_methods(it)
-        inherited = [name for name in methods if is_open or any(name in vars(b) for b in bases)]
+        overridden = {name for each in bases for name in vars(each)}.difference(_CONSTRUCTORS)
+        inherited = [name for name in methods if is_open or name in overridden]
         steps += (step for _, step in self._methods(it, inherited))
         steps += (
             self._attribute(it, *each)[1] for each in attributes.items() if each[0] not in methods
@@ -476,8 +507,26 @@ class JobPickler(Pickler):
     def _methods(self, kind: type, also: Container[str] = ()) -> list[tuple[str, Step]]:
         """Those that code has named since the last call. Only their globals are sent."""
         methods = self._unnamed[id(kind)][1]
-        named = [name for name in methods if self._is_named(name, self._attributes) or name in also]
+        named = [name for name in methods if name in also or self._may_call(kind, name)]
         return [self._attribute(kind, name, methods.pop(name)) for name in named]
+
+    def _may_call(self, kind: type, name: str) -> bool:
+        """An object arrives whole, so its constructor counts only if code can make another."""
+        if name in CALLED_BY_WITH:
+            return name in self._attributes or bool(self.words & {"ExitStack", *_LOOK_UP_METHODS})
+        if name not in _CONSTRUCTORS:
+            return self._is_named(name, self._attributes)
+        is_dataclass = dataclasses.is_dataclass(kind)
+        words = _FIND_CLASSES | {name} | ({"replace"} if is_dataclass else set())
+        family = [it for it, _ in self._unnamed.values() if kind in it.__mro__]
+        makers = (
+            key in ("__reduce__", "__reduce_ex__")
+            or (type(it) is classmethod and key in self._attributes)
+            for each in family
+            for base in filter(self._common.is_definition, each.__mro__)
+            for key, it in vars(base).items()
+        )
+        return id(kind) in self._common.held.found or bool(self.words & words) or any(makers)
 
     @staticmethod
     def _attribute(kind: type, name: str, value: Any) -> tuple[str, Step]:
@@ -488,7 +537,7 @@ class JobPickler(Pickler):
 
         def sent(kind: Any) -> Any:
             is_at_hand = type(kind) is type and kind.__module__ == "builtins"
-            is_at_hand |= type(kind) in ATOMS or id(kind) in self._classes
+            is_at_hand |= type(kind) in ATOMS or id(kind) in self.classes
             return kind if in_full or is_at_hand else _NO_ANNOTATION
 
         for it in self._annotated:

@@ -25,6 +25,8 @@ from .errors import Refused
 CACHED = type(functools.cache(len))
 
 _OF_A_CACHE = ("cache_parameters", "__annotations__", "__annotate__", "__type_params__")
+_OF_A_DIALECT = """delimiter doublequote escapechar lineterminator quotechar quoting
+skipinitialspace strict""".split()
 _PRINTING = "precision threshold edgeitems linewidth suppress nanstr infstr sign floatmode".split()
 
 
@@ -32,9 +34,23 @@ def saved(array: Any) -> bytes:
     """As a .npy file, which every version of NumPy reads."""
     if array.dtype.char in "gG":
         raise Refused("a longdouble has another format on the grid: convert it with astype(float)")
-    out = io.BytesIO()
-    sys.modules["numpy"].save(out, array, allow_pickle=False)
+    numpy, out = sys.modules["numpy"], io.BytesIO()
+    numpy.save(out, array, allow_pickle=False)
+    if array.dtype.names and array.nbytes:
+        # A view of some columns has the other columns between its own.
+        out.seek(-array.nbytes, io.SEEK_END)
+        data = bytearray(array.nbytes)
+        order = "F" if array.flags.fnc else "C"
+        _copy_columns(array, numpy.ndarray(array.shape, array.dtype, data, order=order))
+        out.write(data)
     return out.getvalue()
+
+
+def _copy_columns(source: Any, target: Any) -> None:
+    if target.dtype.names is None:
+        target[...] = source
+    for name in target.dtype.names or ():
+        _copy_columns(source[name], target[name])
 
 
 def _call(module: str, name: str, *args: object) -> tuple[Any, ...]:
@@ -142,8 +158,15 @@ def _of_numpy(it: Any) -> Any:
     numpy = sys.modules["numpy"]
     if (type(it) is numpy.ndarray or isinstance(it, numpy.generic)) and not it.dtype.hasobject:
         return _shipped.array, (saved(it), isinstance(it, numpy.generic))
+    if type(it) is numpy.recarray:
+        return numpy.ndarray.view, (numpy.asarray(it), numpy.recarray)
+    if type(it) is numpy.ma.MaskedArray and it.dtype.names:
+        make = functools.partial(_shipped.call, fill_value=it.fill_value, hard_mask=it.hardmask)
+        return make, ("numpy.ma", "MaskedArray", it.data, it.mask)
     if isinstance(it, numpy.ufunc):
         raise Refused(f"the grid lacks the ufunc {it.__name__}: use NumPy's own, or a function")
+    if type(it) is numpy.finfo:
+        return _call("numpy", "finfo", it.dtype.name)
     if type(it) is numpy.vectorize:
         return type(it), (it.pyfunc, it.otypes, None, it.excluded, it.cache, it.signature)
     if type(it) is numpy.random.Generator:
@@ -164,13 +187,18 @@ def is_generator(it: object) -> bool:
     return issubclass(type(it), (random.Random, *kinds))
 
 
-def settings(modules: Container[str]) -> Iterator[Step]:
-    """They give the grid's library the script's settings, if the job needs those modules."""
+def settings(modules: Container[str], classes: Container[int]) -> Iterator[Step]:
+    """They give the grid's library the script's settings, for those modules and classes' IDs."""
+
+    def is_there(kind: type) -> bool:
+        top = kind.__module__.partition(".")[0]
+        return top == "builtins" or id(kind) in classes or top in modules
+
     yield Step(decimal.setcontext, decimal.getcontext())
     if hasattr(sys, "get_int_max_str_digits"):
         yield Step(sys.set_int_max_str_digits, sys.get_int_max_str_digits())
     if any(action == "error" for action, *_ in warnings.filters):
-        filters = [it for it in warnings.filters if it[2].__module__ == "builtins"]
+        filters = [it for it in warnings.filters if is_there(it[2])]
         yield Step(_shipped.set_filters, filters)
     if "mpmath" in modules:
         yield Step(_shipped.set_attribute, "mpmath", "mp.prec", sys.modules["mpmath"].mp.prec)
@@ -179,6 +207,10 @@ def settings(modules: Container[str]) -> Iterator[Step]:
         yield Step(_shipped.call, "calendar", "setfirstweekday", day)
     if "csv" in modules or "_csv" in modules:
         yield Step(_shipped.call, "csv", "field_size_limit", sys.modules["_csv"].field_size_limit())
+        for name in sys.modules["_csv"].list_dialects():
+            dialect = sys.modules["_csv"].get_dialect(name)
+            parts = {each: getattr(dialect, each) for each in _OF_A_DIALECT}
+            yield Step(functools.partial(_shipped.call, **parts), "csv", "register_dialect", name)
     if "numpy" in modules and (numpy := sys.modules.get("numpy")):
         if {"raise", "call"} & {*numpy.geterr().values()}:
             raise Refused(

@@ -16,8 +16,11 @@ from ._shipped import names_of
 
 Namespace = dict[str, Any]
 
+CALLED_BY_WITH = ("__enter__", "__exit__")
+
 _OF_A_GLOBAL = {"LOAD_GLOBAL", "LOAD_NAME", "LOAD_FROM_DICT_OR_GLOBALS"}
 _OF_AN_ATTRIBUTE = {"LOAD_ATTR", "LOAD_METHOD", "LOAD_SUPER_ATTR"}
+_OF_A_WITH = {"SETUP_WITH", "BEFORE_WITH", "LOAD_SPECIAL"}
 _KEEP_THE_TOP = {"EXTENDED_ARG", "NOP", "COPY", "DUP_TOP"}
 
 
@@ -66,10 +69,19 @@ class Loads:
         top: list[ModuleType] = []
         source: list[ModuleType] = []
         constants: list[Any] = []
+        # What the first branch of `a if c else b` brings to its end.
+        arriving: dict[int, list[ModuleType]] = defaultdict(list)
+        previous = ""
         for it in dis.get_instructions(code):
             op, name = it.opname, it.argval
+            top = top + arriving.pop(it.offset, [])
             if op in _KEEP_THE_TOP:
                 continue
+            if op in _OF_A_WITH:
+                self.attributes.update(CALLED_BY_WITH)
+            if op == "JUMP_FORWARD":
+                arriving[name] += top
+            is_constant, previous = previous == "LOAD_CONST", op
             if op == "LOAD_NAME" and name in stored:
                 top = stored[name]
             elif op in _OF_A_GLOBAL:
@@ -92,7 +104,9 @@ class Loads:
             elif "_FAST" in op or "DEREF" in op:
                 # Some instructions do two things, each with a name.
                 first, *rest = name if isinstance(name, tuple) else [name]
-                local[first] += top if op.startswith("STORE") else []
+                if op.startswith("STORE"):
+                    # A name that is used again for a computed value no longer stands for a module.
+                    local[first] = local[first] + top if top or is_constant else []
                 top = list(local[rest[0] if rest else first]) if "LOAD" in op else []
             else:
                 constants += [name] if op in ("LOAD_CONST", "LOAD_SMALL_INT") else []

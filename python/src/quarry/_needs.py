@@ -17,6 +17,9 @@ from .errors import Refused
 # In place of the files of the user's own packages, which may hold secrets.
 _NOT_SENT = b"from quarry._script import refuse_import\n\nrefuse_import(__name__)\n"
 
+# Their shell holds all the notebook's variables, and the text of its cells.
+_OF_A_NOTEBOOK = ("IPython", "ipykernel")
+
 
 def _spec_of(name: str) -> ModuleSpec | None:
     """It imports nothing."""
@@ -79,6 +82,8 @@ class Needs:
         if top not in self.library and top not in self._refusals:
             if _origins.is_on_the_grid(top):
                 self.library.add(top)
+            elif top in _OF_A_NOTEBOOK:
+                self._refusals[top] = f"it uses {top}, and the grid has no notebook"
             elif _modules.installed(top):
                 self._installed[top] = _packages.changes(top)
                 self.library.add(top)

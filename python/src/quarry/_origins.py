@@ -1,6 +1,7 @@
 """Tells the user's code, which is sent as it is, from the library's, which the grid imports."""
 
 import functools
+import importlib
 import os
 import site
 import sys
@@ -90,4 +91,8 @@ def is_users(it: Any) -> bool:
 
 def has_a_name(it: Any) -> bool:
     """Whether a module of the library has it under its own name."""
-    return is_library(getattr(it, "__module__", None)) and _copies.is_under_its_name(it)
+    module = getattr(it, "__module__", None)
+    if module == "numpy.rec":
+        # NumPy 2 gives its classes this module's name, without importing it.
+        importlib.import_module(module)
+    return is_library(module) and _copies.is_under_its_name(it)

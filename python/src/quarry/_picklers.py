@@ -4,12 +4,14 @@ import enum
 import io
 import operator
 import pickle
+import sys
 from collections.abc import Container
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from . import _classes, _copies, _library, _origins, _shipped
 from ._copies import ATOMS, Copier, Step
+from ._held import HeldClasses
 from ._needs import Needs
 from ._sets import Sets
 from .tasks import Task
@@ -32,6 +34,7 @@ class Common:
     def __init__(self, per_task: list[str]) -> None:
         self.needs = Needs(per_task)
         self.named = _library.named()
+        self.held = HeldClasses()
         # By its ID, each thing that rows name by a number, which the job then has once.
         self.numbers: dict[int, tuple[int, object]] = {}
         self._definitions: dict[int, tuple[bool, object]] = {}
@@ -103,6 +106,10 @@ class RowPickler(Pickler):
         super().__init__(common)
         self._numbered = numbered
         self.generators: dict[int, object] = {}
+        self.has_definitions = False
+        # By their IDs, its arrays, and how to make those that are parts of others.
+        self.arrays: dict[int, Any] = {}
+        self.views: dict[int, tuple[Any, ...]] = {}
 
     def persistent_id(self, it: Any) -> int | Step | None:
         kind = type(it)
@@ -120,8 +127,16 @@ class RowPickler(Pickler):
         return None
 
     def _number(self, it: object) -> int:
+        self.has_definitions = True
         numbers = self._common.numbers
         return numbers.setdefault(id(it), (len(numbers), it))[0]
 
     def reducer_override(self, it: Any) -> Any:
-        return NotImplemented if type(it) is Step else self._of_data(it, heeds_hooks=True)
+        if type(it) is Step:
+            return NotImplemented
+        if (
+            type(it) is getattr(sys.modules.get("numpy"), "ndarray", None)
+            and not it.dtype.hasobject
+        ):
+            self.arrays[id(it)] = it
+        return self.views.get(id(it)) or self._of_data(it, heeds_hooks=True)

@@ -319,6 +319,10 @@ def reach(*_: object) -> None:
     """Its arguments have been made."""
 
 
+def method(holder: Any, name: str) -> Any:
+    return holder if type(holder) is Unsent else getattr(holder, name)
+
+
 def first(it: Any, *_: object) -> Any:
     return it
 
@@ -369,6 +373,7 @@ def fill_cache(it: Any, state: tuple[Any, ...]) -> None:
 def attribute(module: str, name: str = "") -> Any:
     if "numpy._core" not in sys.modules:
         module = module.replace("numpy._core", "numpy.core")
+        module = "numpy" if name and module in ("numpy.exceptions", "numpy.rec") else module
     try:
         parts = filter(None, name.split("."))
         return functools.reduce(getattr, parts, importlib.import_module(module))
@@ -387,6 +392,10 @@ def call(module: str, name: str, /, *args: Any, **kwargs: Any) -> Any:
 def array(saved: bytes, is_scalar: bool) -> Any:
     loaded = attribute("numpy", "load")(io.BytesIO(saved))
     return loaded[()] if is_scalar else loaded
+
+
+def view(whole: Any, offset: int, shape: Any, dtype: Any, strides: Any) -> Any:
+    return type(whole)(shape, dtype, whole.ravel("K"), offset, strides)
 
 
 def bits(state: dict[str, Any], seed: dict[str, Any] | None) -> Any:

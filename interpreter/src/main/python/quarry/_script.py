@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Iterator
 from functools import wraps
 from importlib.machinery import SourceFileLoader
-from types import FrameType
+from types import FrameType, ModuleType
 from typing import Any, NoReturn
 
 from . import _copies, _failures, _shipped
@@ -156,6 +156,11 @@ def _moved(path: str) -> str:
     return path
 
 
+def _modules() -> list[ModuleType]:
+    """Imports read their files through `_io`."""
+    return [it for name, it in sys.modules.items() if type(it) is ModuleType and name != "_io"]
+
+
 def _redirect_files() -> None:
     stat, listdir = os.stat, os.listdir
 
@@ -197,7 +202,10 @@ def _redirect_files() -> None:
 
         return call
 
-    builtins.open = io.open = redirected(io.open, "open")
+    plain_open, checked_open = io.open, redirected(io.open, "open")
+    # Some of the library's modules keep it under another name.
+    for names in map(_shipped.names_of, _modules()):
+        names.update({name: checked_open for name, it in names.items() if it is plain_open})
     for name in "access", "listdir", "lstat", "open", "scandir", "stat":
         setattr(os, name, redirected(getattr(os, name), "stat" if name in _LOOK_ONLY else name))
     read = SourceFileLoader.get_data
