@@ -148,6 +148,22 @@ class ConvictedResultTest {
     assertThat(sweep("--name=anew").expect(Exit.OK).err()).contains("All rows run again");
   }
 
+  @Test
+  @Timeout(240)
+  void alsoToThePartsOfAStageThatHasNoResult() throws Exception {
+    String first = submit().expect(Exit.OK).text("id");
+    liar.execute(peer -> peer.work().setSlots(0));
+    String stage = submit("--input-result", "r=" + first, "--detach").expect(Exit.OK).text("id");
+    convict();
+
+    assertThat(ask("result", stage, "--partial").expect(Exit.RUNNING).err())
+        .contains("liar alone")
+        .doesNotContain("parts");
+    ask("cancel", stage).expect(Exit.OK);
+    assertThat(ask("result", stage, "--partial").expect(Exit.CONVICTED).out()).isEmpty();
+    assertThat(ask("result", stage, "--partial", ACCEPT).err()).contains("parts");
+  }
+
   private Shell submit(Object... options) {
     List<Object> all = new ArrayList<>(List.of(example("Fib"), "--collusion=0", "--json"));
     all.addAll(List.of(options));
