@@ -162,14 +162,14 @@ public final class FactSources {
   }
 
   /**
-   * The same of a decided result. If that does not list its groups, any f + 1 of its voters may be
+   * The same of a decided result. If its groups are not known, any f + 1 of its voters may be
    * one. Its keepers voted on its value alone, so whoever passes it on may have changed its lists.
    */
   static List<Long> liarsInvolved(Job job, Fact result, LongPredicate isLiar) {
     Fact fact =
         SignedNotes.areTrueOf(job, result) ? result : result.toBuilder().clearVotersBelow().build();
     List<Long> alone = liarsOnAnyStep(job, fact, isLiar);
-    if (!alone.isEmpty() || job.collusion() == 0 || SignerGroups.areListedIn(fact)) {
+    if (!alone.isEmpty() || job.collusion() == 0 || SignerGroups.areKnownFor(fact)) {
       return alone;
     }
     // Results of release 0.3.0 and before list their hosts, and no voters.

@@ -23,7 +23,10 @@ final class SignerGroups {
 
   static final int MAX_GROUPS = 2048;
 
-  /** Marks the entry that has the groups, in a list of voters. */
+  /**
+   * In a list of voters, marks the entry that has the groups. As their first member, it says that
+   * an earlier release has made some of the facts below.
+   */
   private static final long NO_MEMBER = -1;
 
   private SignerGroups() {}
@@ -32,6 +35,9 @@ final class SignerGroups {
   static Fact.Voter above(List<Fact> facts) {
     Map<Long, Integer> places = new LinkedHashMap<>();
     Set<List<Long>> listed = new LinkedHashSet<>();
+    if (facts.stream().anyMatch(it -> it.getVotersBelowCount() > 0 && !areKnownFor(it))) {
+      places.put(NO_MEMBER, 0);
+    }
     facts.forEach(fact -> add(signersOf(fact), places, listed));
     for (int i = 0; i < facts.size() && listed.size() < MAX_GROUPS; i++) {
       groupsOf(listIn(facts.get(i))).forEach(group -> add(group, places, listed));
@@ -62,6 +68,12 @@ final class SignerGroups {
   /** Whether the fact lists any groups. None of release 0.6.0 or before does. */
   static boolean areListedIn(Fact fact) {
     return fact.getVotersBelowCount() > 0 && fact.getVotersBelow(0).getMember() == NO_MEMBER;
+  }
+
+  /** Whether the facts below it list theirs too, unlike in a job that has outlasted an upgrade. */
+  static boolean areKnownFor(Fact fact) {
+    Fact.Groups list = listIn(fact);
+    return list.getMembersCount() > 0 && list.getMembers(0) != NO_MEMBER;
   }
 
   /** The smallest group below the fact that has only liars in it, or else none. */

@@ -67,6 +67,17 @@ class SourcesTest {
   }
 
   @Test
+  void alsoIfThisReleaseHasFinishedTheJob() {
+    List<Fact.Voter> voters = FactSources.voters(List.of(fact(3, 4)));
+    Fact earlier = fact(5, 6).toBuilder().addAllVotersBelow(voters).build();
+    Fact result = signedAbove(above(above(fact(6, 7), earlier)), false, false);
+
+    assertThat(FactSources.liarsInvolved(script.job, result, are(3, 4))).hasSize(2);
+    assertThat(FactSources.liarsInvolved(script.job, result, are(3))).isEmpty();
+    assertThat(FactSources.liarsOnAnyStep(script.job, result, are(6, 7))).hasSize(2);
+  }
+
+  @Test
   void theGroupsOfAHugeJobAreCutDown() {
     Fact.Groups.Builder many = Fact.Groups.newBuilder();
     IntStream.range(0, 1000).forEach(many::addMembers);
