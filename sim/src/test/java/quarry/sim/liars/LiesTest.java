@@ -17,6 +17,7 @@ import quarry.core.facts.Defences;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.Trust;
 import quarry.core.members.Membership;
+import quarry.core.job.Job;
 import quarry.model.Malformed;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -29,6 +30,7 @@ import quarry.sim.scenarios.Audits;
 import quarry.sim.scenarios.Liars;
 import quarry.sim.scenarios.Settings;
 import quarry.wire.Charter;
+import quarry.wire.Fact;
 import quarry.wire.LieProof;
 
 /** A quick part of the sweeps over liars. All times are simulated. */
@@ -56,7 +58,45 @@ class LiesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aBlocOfOneMoreWins(int collusion) {
-    // A bloc wins nothing if it is caught before it has had a loan, or caught whole before the end.
+    for (long seed = 1; seed <= 6; seed++) {
+      Report report = withTheRootInABlocOf(collusion + 1, collusion, seed);
+      assertThat(report.number("wrong")).as("seed %d", seed).isOne();
+      assertThat(report.number("honest_peers_shunned")).as("seed %d", seed).isZero();
+    }
+  }
+
+  /** Nobody else lends a core, and the bloc's only lie is the last word, so it is never caught. */
+  private static Report withTheRootInABlocOf(int owners, int collusion, long seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS));
+    List<Host> bloc = grid.pick(owners, Host::isHonest);
+    Plot plot = new Plot(seed, bloc.stream().map(it -> it.machine().env().signer()).toList());
+    for (Host host : bloc) {
+      host.markDishonest();
+      Outbreaks.changeMessages(
+          host,
+          (_, message) -> {
+            Fact truth = message.getWork().getLoan().getResult().getCertified();
+            if (truth.hasOutcome() && isOfTheRoot(truth, grid.orders().getFirst().chain().job())) {
+              var result = message.getWorkBuilder().getLoanBuilder().getResultBuilder();
+              result.setCertified(plot.invent(truth));
+            }
+          });
+    }
+    grid.start();
+    grid.hosts().stream().filter(Host::isHonest).forEach(it -> it.peer().work().setSlots(0));
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 16, 300), collusion);
+    assertThat(grid.finish(120_000)).isTrue();
+    return grid.report("test");
+  }
+
+  private static boolean isOfTheRoot(Fact fact, Job job) {
+    return fact.getTaskId().equals(job.taskId(job.body().getRoot()).bytes());
+  }
+
+  /** It wins nothing if it is caught before it has had a loan, or caught whole before the end. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itAlsoWinsAmongHonestWorkers(int collusion) {
     assertThat(
             LongStream.rangeClosed(1, 12)
                 .mapToObj(seed -> largerBloc(seed, collusion))

@@ -412,9 +412,8 @@ class OutbreakTest extends Outbreaks {
     assertRightAfterThePairLeavesWith(8, seed);
   }
 
-  /** On seed 5 the pair gets no false value certified. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void alsoIfTheyLeaveItAlone(long seed) {
     assertRightAfterThePairLeavesWith(0, seed);
   }
@@ -448,14 +447,12 @@ class OutbreakTest extends Outbreaks {
     pair.forEach(host -> infect(host, 2000));
     others.forEach(host -> infect(host, 2000));
     Order order = submit(24 * 60, 2000);
+    // The first loans are so large that no leaf for the bug might be left when they come back.
+    pair.forEach(host -> host.peer().work().setSlots(0));
+    runUntilDone(order, 0.1);
+    pair.forEach(host -> host.peer().work().setSlots(host.slots()));
     assertThat(getsAFalseValueCertified(2000)).isTrue();
-    if (order.books().totals().firstUs() > 0.99 * (double) order.answer().cpuUs() && seed < 100) {
-      // The pair's value went up when no leaf was left on which the bug could show again.
-      faultyTasks.clear();
-      falseFacts.clear();
-      assertRightAfterThePairLeavesWith(soundLeavers, seed + 20);
-      return;
-    }
+    assertThat(order.books().totals().firstUs()).isLessThan(order.answer().cpuUs() * 99 / 100);
     runUntilDone(order, 0.2);
     pair.forEach(host -> new Faults(grid).destroy(host, false));
     destroyNonKeepers(order, soundLeavers);
