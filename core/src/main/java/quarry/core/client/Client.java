@@ -630,8 +630,7 @@ public final class Client {
   private void addInheritedDoubt(JobStatus status, long untilMs, Consumer<Answer<JobStatus>> done) {
     Job job = status.chain().job();
     // A job with no outcome has parts, which rest on its sources too.
-    if (!status.convicted().isEmpty()
-        || SourceJobs.of(job.body()).isEmpty()) {
+    if (!status.convicted().isEmpty() || SourceJobs.of(job.body()).isEmpty()) {
       done.accept(new Answer.Got<>(status));
       return;
     }

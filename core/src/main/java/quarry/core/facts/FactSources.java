@@ -162,8 +162,8 @@ public final class FactSources {
   }
 
   /**
-   * The same of a decided result. If its groups are not known, any f + 1 of its voters may be
-   * one. Its keepers voted on its value alone, so whoever passes it on may have changed its lists.
+   * The same of a decided result. If its groups are not known, any f + 1 of its voters may be one.
+   * Its keepers voted on its value alone, so whoever passes it on may have changed its lists.
    */
   static List<Long> liarsInvolved(Job job, Fact result, LongPredicate isLiar) {
     Fact fact =
