@@ -8,4 +8,4 @@
 
 **Fix.** Every publication exits with 69 until three peers have it on disk, or all that the profile or the grid knows of. A silent contact counts. These commands have no operator's folder, so they cannot count [witnesses](../witnesses.md).
 
-**Test.** `CommandOrdersTest.norIsTheStopOfARelease`.
+**Test.** `CommandOrdersTest.norIsTheStopOfARelease`. A [later bug](new-profile-stops-on-one-peer.md) was of the same kind.

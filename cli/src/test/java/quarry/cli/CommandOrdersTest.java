@@ -389,6 +389,19 @@ class CommandOrdersTest {
   }
 
   @Test
+  void evenIfNeitherTheProfileNorThatPeerRemembersTheOthers() throws Exception {
+    replaceReleaseKey();
+    runOnly(List.of());
+    runOnly(List.of(0));
+    Path fresh = join("fresh").folder();
+    Contact lone = addresses.get(0);
+    Shell stop =
+        quarry(
+            "release", "stop", "--key", releaseKeys.getLast(), "--profile", fresh, "--via", lone);
+    assertThat(stop.expect(Exit.NO_ANSWER).err()).contains("only 1 of the 2");
+  }
+
+  @Test
   void aRotationKeepsAConfirmedRevocationThoughTwoOfItsThreePeersSleep() throws Exception {
     List<Integer> six = List.of(0, 1, 2, 3, 4, 5);
     for (int peer : six.subList(3, 6)) {

@@ -44,6 +44,11 @@ record Publisher(GridOptions grid, Output output) {
    * @param peers how many are known, of which {@code takers} have it
    */
   record Published(Hash id, int takers, int peers) {
+    /** For a grid that has at least so many peers, whether or not anyone remembers them. */
+    Published amongAtLeast(int fewest) {
+      return new Published(id, takers, Math.max(peers, fewest));
+    }
+
     /** Any two machines may be lost. */
     void requireSafe() {
       int needed = Math.min(Witnesses.ENOUGH, peers);

@@ -129,8 +129,11 @@ public final class ReleaseCommand {
   @Command(description = "Withdraw the published release. Peers on which it has come up keep it.")
   void stop(@Mixin KeyOption key, @Mixin GridOptions grid, @Mixin Output output)
       throws IOException {
+    // A stop is given when peers are down, and those that are back may have forgotten them.
+    int survived = grid.profile(output).charter().getBody().getCrashedKeepers();
     new Publisher(grid, output)
         .publish(Topic.RELEASE, ReleaseKey.read(key.file), Publication.Body.newBuilder(), List.of())
+        .amongAtLeast(survived + 1)
         .requireSafe();
     output.answer(Map.of("stopped", true), "No more peers will update.");
   }

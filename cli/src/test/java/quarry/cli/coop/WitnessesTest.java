@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Identity;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.Contact;
@@ -94,6 +96,74 @@ class WitnessesTest {
     List<PeerListing> gone = peers.stream().map(it -> listing(it).setGone(true).build()).toList();
     assertThat(new Witnesses(gone, List.of(), Map.of(), cooperative).silent())
         .containsExactly("m0", "m1", "m2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a member's second machine answers for the one that confirmed",
+      withExceptions = AssertionError.class)
+  void aRotationHearsAMachineThatConfirmedThoughItsMemberHasAnother() throws IOException {
+    for (String name : List.of("lab", "m1", "m2", "lab", "m4", "m5")) {
+      join(name, false, true);
+    }
+    assertTheFirstThreeAreMissed(cooperative);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one volunteer's machines confirm as three, and are silent as one",
+      withExceptions = AssertionError.class)
+  void andThoughOneVolunteerHasAllThree() throws IOException {
+    for (String name : List.of("lab", "lab", "lab", "m3", "m4", "m5")) {
+      join(name, false, false);
+    }
+    assertTheFirstThreeAreMissed(cooperative);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an old copy does not miss the witnesses whom it never knew",
+      withExceptions = AssertionError.class)
+  void andThoughAllThreeWereInvitedAfterTheBackup() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      join("early" + i, false, true);
+    }
+    Cooperative backup = Cooperative.open(dir.resolve("cooperative"));
+    for (int i = 0; i < 3; i++) {
+      join("later" + i, false, true);
+    }
+    Collections.reverse(peers);
+    assertTheFirstThreeAreMissed(backup);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a third always-on invitation makes the volunteers' machines count for nothing",
+      withExceptions = AssertionError.class)
+  void anUnusedInvitationKeepsNoChangeFromBeingConfirmed() throws IOException {
+    for (int i = 0; i < 6; i++) {
+      join("m" + i, false, i < 2);
+    }
+    cooperative.invite("library", "main", false, true, Instant.now().plus(Duration.ofDays(1)));
+    Witnesses witnesses = afterABlackout(peers, cooperative);
+    assertThat(witnesses.countAmong(peers)).isGreaterThanOrEqualTo(witnesses.needed());
+  }
+
+  /** If the first three peers can confirm a change, the others alone must not allow a rotation. */
+  private void assertTheFirstThreeAreMissed(Cooperative rotating) {
+    List<Identity> savers = peers.subList(0, 3);
+    Witnesses confirming = afterABlackout(savers, cooperative);
+    boolean isConfirmed = confirming.countAmong(savers) >= confirming.needed();
+    List<String> silent = afterABlackout(peers.subList(3, peers.size()), rotating).silent();
+    assertThat(isConfirmed && silent.size() < Witnesses.ENOUGH).as("silent: %s", silent).isFalse();
+  }
+
+  /** Only those that are back are listed. */
+  private Witnesses afterABlackout(List<Identity> back, Cooperative folder) {
+    Map<Contact, HeldCharters> answers = new HashMap<>();
+    back.forEach(it -> answers.put(new Contact(addressOf(it), it.peer()), answerOf(it)));
+    List<PeerListing> listed = back.stream().map(it -> listing(it).build()).toList();
+    return new Witnesses(listed, List.copyOf(answers.keySet()), answers, folder);
   }
 
   private Witnesses seenBy(List<Identity> answering, Random random) {

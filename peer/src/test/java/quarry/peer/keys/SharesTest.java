@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Additions;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Charters;
@@ -12,6 +13,7 @@ import quarry.core.identity.Signatures;
 import quarry.core.identity.Trust;
 import quarry.model.Hash;
 import quarry.wire.Charter;
+import quarry.wire.CharterAdditions;
 
 /** An old copy of the operator's folder undoes no count of shares, whatever its serial. */
 class SharesTest {
@@ -62,6 +64,22 @@ class SharesTest {
     Charter.Body cleared = Charters.withFirstReleaseKey(thiefs, thiefs.getReleaseKey());
     wallMs = 5;
     assertThat(trustIn(List.of(cleared, set(cleared, ADA, 1))).sharesOf(ADA.a())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each later change appends all dates again",
+      withExceptions = AssertionError.class)
+  void theChangesStillFitAfterTheLastReleaseHasNamedAReleaseKey() {
+    Charter.Body shared = set(first, ADA, 2);
+    // 0.6.0 puts its one field after those that it does not know.
+    var named = CharterAdditions.newBuilder().setReleaseKeyMs(++wallMs).build();
+    Charter.Body late =
+        shared.toBuilder().setAdditions(shared.getAdditions().concat(named.toByteString())).build();
+    for (int i = 0; i < 50; i++) {
+      late = set(late, new Hash(10 + i, 0, 0, 0), 2);
+    }
+    assertThat(late.getAdditions().size()).isLessThanOrEqualTo(Additions.CHARTER.maxBytes());
   }
 
   private Charter.Body set(Charter.Body charter, Hash researcher, int count) {
