@@ -611,6 +611,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A win of `MAX_SCORE` does not end the search](highest-score-searches-on.md)
 - [A volunteer's hours stayed in the zone in which the peer started](hours-keep-the-old-zone.md)
 - [List holders whose disks hung denied a saved job](hung-holders-denied-a-job.md)
+- [A job with long shared tasks begins again when its machines go (open)](inherited-call-ends-the-passes.md)
 - [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
 - [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
 - [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
