@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import quarry.cli.Problem;
@@ -204,6 +206,31 @@ class SweepTableTest {
     assertThatThrownBy(() -> read(job, lines))
         .isInstanceOf(Problem.class)
         .hasMessageContaining(why);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it becomes 1100", withExceptions = AssertionError.class)
+  void aQuotedLabelReachesAModuleAsItIs() throws IOException {
+    assertThat(read("module", "\"lot\";\"x\"/\"1.100\";0,5")).isEqualTo("1.100 0.5");
+  }
+
+  @Test
+  @ExpectedToFail(value = "its cells are doubted", withExceptions = Problem.class)
+  void anUnreadColumnAloneRefusesNoTable() throws IOException {
+    assertThat(read("int n", "id;n/1.100;10/1.200;20")).isEqualTo("1.100 10/1.200 20");
+  }
+
+  @Test
+  @ExpectedToFail(value = "its quotes are blamed", withExceptions = Problem.class)
+  void aTableOfRNeedsNoRowNames() throws IOException {
+    assertThat(read("int n", "\"k\" \"n\"/1.5 10/2.5 20")).isEqualTo("1.5 10/2.5 20");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the subtotals are added too", withExceptions = AssertionError.class)
+  void aTotalBelowSubtotalsIsRefused() {
+    assertThatThrownBy(() -> read("int n", "a,n/p,1/q,2/Subtotal,3/r,4/s,5/Subtotal,9/Total,12"))
+        .isInstanceOf(Problem.class);
   }
 
   private String read(String job, String lines) throws IOException {

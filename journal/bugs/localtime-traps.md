@@ -1,0 +1,11 @@
+# `localtime` and `ctime` trap
+
+**Found by** a model tester, who compared programs with their native builds.
+
+**Seen.** Every call fails the job with "a null or wild pointer". So does `%Z` in `strftime`, for a date that the program filled in itself. Both ran in 0.6.0.
+
+**Cause.** The first KiB of memory now traps, and the C library itself uses null pointers there: in `__secs_to_zone`, and for a null `tm_zone`.
+
+**Fix.** None yet.
+
+**Test.** `localTimeWorks` and `aDateWithNoZoneIsFormatted` in `LibraryDifferencesTest`, expected to fail.

@@ -1,0 +1,9 @@
+#include <fstream>
+#include <iostream>
+int main(int c, char **) {
+  std::ofstream("o.txt") << "some data";
+  std::ifstream file("o.txt");
+  if (c > 1) file.peek();
+  char block[64];
+  std::cout << file.readsome(block, sizeof block) << "\n";
+}
