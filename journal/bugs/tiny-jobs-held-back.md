@@ -4,6 +4,7 @@
 
 **How it showed.** One researcher had 90 jobs of hours on eight peers, and then submitted six jobs of 10 ms and one more long one. Four ended in 3 s.
 The other two had not begun after 77 s, and said "no peer has taken the root task yet". The machine had about three runnable threads for each core.
+A second such run passed. With 20 tiny jobs, seven had no end after 60 s. All 20 ended in 3.1 s behind 30 long jobs, and on 0.6.0 in 4.3 s behind 90.
 In the simulator, two of six have no end after 120 s. Behind 30 long jobs, all six end in 0.4 s.
 The manual says that a free core goes to small jobs first, and that a researcher's cores go to their job of least CPU time.
 

@@ -5,6 +5,7 @@
 **How it showed.** On eight idle peers, 400 jobs waited that fit on no machine, each with its own `--memory`. Then 40 tiny jobs were saved while the machines paused.
 After the cores came back, 17 ended within 2 s, and the others one by one. Three had no end after 100 s. With one `--memory` for all 400, the 40 ended in 5 s.
 This breaks the promise that an idle peer finds ready work within 2 s. The machine had about three runnable threads for each core in both runs.
+With 200 such jobs, again three had no end after 100 s, where 0.6.0 ended all 40 in 13 s. So the bug came with `RootQueue`.
 
 In the simulator, 200 researchers with one such job each do the same: two of 40 have no end after 120 s. With one researcher's 200, all end in 0.6 s.
 
