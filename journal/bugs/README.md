@@ -663,6 +663,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A stage lost the identity of a constant string](stage-lost-a-strings-identity.md)
 - [A stage missed the keys of an earlier job's table](stage-missed-keys-of-a-table.md)
 - [A stage never ended once its input had expired](stage-outlived-its-input.md)
+- [A stage failed while the keepers of its input slept](sleeping-laptops-fail-a-stage.md)
 - [`in >> x` stopped at a tiny number, or at a unit](stream-stops-at-a-number.md)
 - [The same command started a second sweep](sweep-did-not-go-on.md)
 - [Two positions of a game shared a print](two-positions-shared-a-print.md)
