@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.blobs.Chunks;
 import quarry.core.facts.Facts;
@@ -82,17 +83,21 @@ class FewFetchesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void peersWhoseJobsEndFindOthersWithinTwoSeconds(boolean muchCode) {
+  @CsvSource({"false, 1", "false, 2", "false, 3", "true, 1", "true, 2", "true, 3"})
+  void peersWhoseJobsEndFindOthersWithinTwoSeconds(boolean muchCode, int seed) {
+    grid = new Grid(seed, Fleet.uniform(PEERS));
     fill(i -> muchCode && i == 0 ? LARGE_CODE : SMALL_CODE);
     Waits waits = grid.measureWaits();
     large.stream().skip(1).forEach(Order::cancel);
-    grid.world().runFor(15_000);
+    grid.world().runFor(10_000);
+    LongSummaryStatistics atWork = new LongSummaryStatistics();
+    for (int ms = 0; ms < 5_000; ms += 100) {
+      grid.world().runFor(100);
+      atWork.accept(grid.hosts().stream().filter(it -> it.machine().runningSteps() > 0).count());
+    }
 
     assertThat(waits.spread(grid.world().nowUs()).max()).isBetween(0.001, 2.0);
-    assertThat(grid.hosts())
-        .filteredOn(host -> host.machine().runningSteps() > 0)
-        .hasSizeGreaterThan(PEERS * 9 / 10);
+    assertThat(atWork.getAverage()).isGreaterThanOrEqualTo(PEERS * 9 / 10 + 1);
   }
 
   /** One grid has only a handful of such loads. Over half would go there for the shares alone. */
