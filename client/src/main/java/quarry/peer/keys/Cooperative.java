@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.Additions;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Charters;
 import quarry.core.identity.Identity;
@@ -546,6 +547,7 @@ public final class Cooperative {
       throw new IOException(
           "nothing was changed: peers take no charter over 1 MiB, which is about 30,000 revoked keys and lifted proofs");
     }
+    Additions.CHARTER.check(changed.getCharter().getBody().getAdditions());
     if (!changed.equals(latest)) {
       FILE.write(file, changed);
     }

@@ -2,6 +2,7 @@ package quarry.core.identity;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.function.Consumer;
 import quarry.model.Incoming;
 import quarry.wire.Charter;
@@ -19,13 +20,23 @@ final class CharterDates {
     }
   }
 
-  /** This release's fields go last, and the fields of later releases stay as they are. */
+  /** This release's fields go last, wherever they stood, and those of later releases stay. */
   static void change(Charter.Body.Builder charter, Consumer<CharterAdditions.Builder> change) {
-    ByteString all = charter.getAdditions();
     CharterAdditions.Builder dates = of(charter).toBuilder();
-    ByteString known = dates.build().toByteString();
-    ByteString others = all.endsWith(known) ? all.substring(0, all.size() - known.size()) : all;
     change.accept(dates);
-    charter.setAdditions(others.concat(dates.build().toByteString()));
+    charter.setAdditions(otherFields(charter.getAdditions()).concat(dates.build().toByteString()));
+  }
+
+  private static ByteString otherFields(ByteString additions) {
+    try {
+      return UnknownFieldSet.parseFrom(additions).toBuilder()
+          .clearField(CharterAdditions.RELEASE_KEY_MS_FIELD_NUMBER)
+          .clearField(CharterAdditions.SHARES_FIELD_NUMBER)
+          .build()
+          .toByteString();
+    } catch (InvalidProtocolBufferException ofAnotherForm) {
+      // No release could read a field behind them.
+      return ByteString.EMPTY;
+    }
   }
 }

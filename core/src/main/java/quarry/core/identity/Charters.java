@@ -76,9 +76,7 @@ public final class Charters {
   public static Charter.Body withFirstReleaseKey(Charter.Body charter, ByteString key) {
     Charter.Body.Builder changed = charter.toBuilder().setReleaseKey(key);
     CharterDates.change(changed, CharterAdditions.Builder::clear);
-    // A thief may have hidden a date among the other additions.
-    boolean hasDates = !CharterDates.of(changed).equals(CharterAdditions.getDefaultInstance());
-    return (hasDates ? changed.clearAdditions() : changed).build();
+    return changed.build();
   }
 
   static Charter.Body withLatestReleaseKey(List<Charter.Body> charters) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.Additions;
 import quarry.core.identity.Certificates;
 import quarry.core.identity.Charters;
@@ -67,9 +66,6 @@ class SharesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each later change appends all dates again",
-      withExceptions = AssertionError.class)
   void theChangesStillFitAfterTheLastReleaseHasNamedAReleaseKey() {
     Charter.Body shared = set(first, ADA, 2);
     // 0.6.0 puts its one field after those that it does not know.
