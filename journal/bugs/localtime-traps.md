@@ -6,6 +6,6 @@
 
 **Cause.** The first KiB of memory now traps, and the C library itself uses null pointers there: in `__secs_to_zone`, and for a null `tm_zone`.
 
-**Fix.** None yet.
+**Fix.** Two edits of the library test those pointers. No release had the bug. The rest of the library was not read for the same mistake.
 
-**Test.** `localTimeWorks` and `aDateWithNoZoneIsFormatted` in `LibraryDifferencesTest`, expected to fail.
+**Test.** `localTimeWorks` and `aDateWithNoZoneIsFormatted` in `LibraryDifferencesTest`.

@@ -6,22 +6,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Programs that do not yet end as gcc's build does. Given any argument, each of them does. */
+/** Programs that must end as gcc's build does. Any argument leaves out the call in question. */
 class LibraryDifferencesTest {
   private static final Path PROGRAMS = Tools.ROOT.resolve("wasm/src/test/programs/differences");
 
   @TempDir Path folder;
 
   @Test
-  @ExpectedToFail(
-      value = "the library stores through a null pointer",
-      withExceptions = AssertionError.class)
   void localTimeWorks() throws Exception {
     assertLikeNative("localtime.c");
   }
 
   @Test
-  @ExpectedToFail(value = "the library reads a null tm_zone", withExceptions = AssertionError.class)
   void aDateWithNoZoneIsFormatted() throws Exception {
     assertLikeNative("zonename.c");
   }
