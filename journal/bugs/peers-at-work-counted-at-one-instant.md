@@ -13,4 +13,5 @@
 
 So both commits fail at some instants, and the order of events chose which. The longest wait for work was about 1 s on every seed of both.
 
-**Fix.** The test takes the mean over the last five seconds, against the same 87, and now must hold on three seeds. The bound on waits is unchanged. Whether the small difference is real was not traced.
+**Fix.** The test takes the mean over the five seconds around that instant, against the same 87, and now must hold on three seeds. The bound on waits is unchanged. Whether the small difference is real was not traced.
+A model that checked the change found my first window, which ended at 15 s, too kind, since the count falls over time.

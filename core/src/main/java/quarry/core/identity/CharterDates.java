@@ -29,6 +29,7 @@ final class CharterDates {
 
   private static ByteString otherFields(ByteString additions) {
     try {
+      var _ = Incoming.parse(CharterAdditions.parser(), additions);
       return UnknownFieldSet.parseFrom(additions).toBuilder()
           .clearField(CharterAdditions.RELEASE_KEY_MS_FIELD_NUMBER)
           .clearField(CharterAdditions.SHARES_FIELD_NUMBER)

@@ -70,13 +70,11 @@ public final class Charters {
   }
 
   /**
-   * The same with that key, which may be empty, and with no dates. So any later key or count of
-   * shares replaces what a thief has dated far ahead.
+   * The same with that key, which may be empty, and with no additions, in which a thief may have
+   * set a date far ahead, or left no room for one.
    */
   public static Charter.Body withFirstReleaseKey(Charter.Body charter, ByteString key) {
-    Charter.Body.Builder changed = charter.toBuilder().setReleaseKey(key);
-    CharterDates.change(changed, CharterAdditions.Builder::clear);
-    return changed.build();
+    return charter.toBuilder().setReleaseKey(key).clearAdditions().build();
   }
 
   static Charter.Body withLatestReleaseKey(List<Charter.Body> charters) {

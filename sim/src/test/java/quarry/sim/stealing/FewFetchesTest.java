@@ -89,7 +89,7 @@ class FewFetchesTest {
     fill(i -> muchCode && i == 0 ? LARGE_CODE : SMALL_CODE);
     Waits waits = grid.measureWaits();
     large.stream().skip(1).forEach(Order::cancel);
-    grid.world().runFor(10_000);
+    grid.world().runFor(12_500);
     LongSummaryStatistics atWork = new LongSummaryStatistics();
     for (int ms = 0; ms < 5_000; ms += 100) {
       grid.world().runFor(100);
