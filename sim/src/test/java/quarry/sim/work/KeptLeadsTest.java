@@ -19,6 +19,7 @@ import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.wire.Lead;
+import quarry.wire.StepReport;
 import quarry.wire.Task;
 
 /** A finished part of a search is not run again, so the solution that it found must not be lost. */
@@ -31,9 +32,13 @@ class KeptLeadsTest {
 
   private Predicate<Task> isSolution = _ -> false;
 
+  /** Peers may come upon the one true leaf at any time, which ends the job. */
+  private boolean hidesTheTrueLeaf;
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aSolutionOutlastsABlackout(long seed) {
+    hidesTheTrueLeaf = true;
     Grid grid = searching(seed, 4096, 200);
     grid.world().runFor(5_000);
     isSolution = _ -> true;
@@ -76,6 +81,14 @@ class KeptLeadsTest {
     return grid;
   }
 
+  private static StepReport withoutTrue(StepReport report) {
+    return report.getOutcome().getValue().equals(Values.TRUE)
+        ? report.toBuilder()
+            .setOutcome(report.getOutcome().toBuilder().setValue(Values.FALSE))
+            .build()
+        : report;
+  }
+
   private Workers finding(Host host, Workers real) {
     return Misconduct.workers(
         real,
@@ -83,7 +96,8 @@ class KeptLeadsTest {
             real.run(
                 job,
                 order,
-                report -> {
+                truth -> {
+                  StepReport report = hidesTheTrueLeaf ? withoutTrue(truth) : truth;
                   boolean finds =
                       isSolution.test(order.getTask())
                           && report.getOutcome().getValue().equals(Values.FALSE);
