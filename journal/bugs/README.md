@@ -592,6 +592,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A colleague was told to try again, for ever](colleagues-sweep-never-went-on.md)
 - [A false value was delivered while both of its signers were shunned](convicted-in-another-job.md)
 - [`srand(clock())` gave every row the same numbers](cpu-clock-as-a-seed.md)
+- [After 0.6.0's `release key`, the dates of shares overfilled the charter](dates-of-shares-overfill-the-charter.md)
 - [A write to a read-only descriptor succeeded](descriptors-have-no-mode.md)
 - [A doubt about a result was lost in pipelines, and stopped stages for a week](doubt-lost-in-pipelines.md)
 - [One keeper that had missed a dispute made the others vote in the middle of it](early-proposal-skips-the-quarantine.md)
@@ -601,6 +602,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sweep's failed rows stopped being replayable](failed-rows-lost-their-files.md)
 - [Two written files became one](file-names-merge.md)
 - [A job's code could take the drive's reserve](files-took-the-drives-reserve.md)
+- [An `fstream` writes at the wrong place after a read](fstream-writes-elsewhere.md)
 - [A full heap gave a smaller answer](full-heap-gives-a-value.md)
 - [A generator hid behind a helper, or a default seed](generator-with-a-helper-or-a-default.md)
 - [A generator with other names gave every task the same numbers](generators-known-by-name.md)
@@ -614,21 +616,35 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A job with long shared tasks begins again when its machines go (open)](inherited-call-ends-the-passes.md)
 - [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
 - [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
+- [The last peer tests itself over ten seconds after a conviction (open)](last-self-test-is-late.md)
 - [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
 - [`list --all` left running jobs out, and did not say so](list-of-all-jobs-is-cut.md)
 - [A listing repeated or skipped files, and lacked `.` and `..`](listing-shifts.md)
+- [`localtime` and `ctime` trap](localtime-traps.md)
 - [After a conviction, a job with one keeper left gave no outcome](lone-keeper-gives-no-outcome.md)
 - [A `long` was cut to 32 bits in eleven ways that no check saw](longs-cut-past-the-checks.md)
 - [A chain whose state was lost unwound to its start, up to four times](lost-state-unwinds-a-chain.md)
+- [`map` dropped some of the script's changes to the library](map-dropped-filters-and-patches.md)
+- [`tokenize.open` read an unsent file as absent](map-other-names-of-open.md)
+- [An array and its view in one row became two arrays](map-parted-views-in-a-row.md)
+- [`map` published what only a constructor loads](map-published-constructors-globals.md)
+- [`map` published the columns that a view left out](map-published-hidden-columns.md)
 - [Python's `map` published variables that the function did not reach](map-published-secrets.md)
 - [Python's `map` ran code that only looked like the script's](map-ran-lookalikes.md)
+- [`map` pickled a notebook's shell, and with it all variables](map-reached-the-notebooks-shell.md)
 - [Under `map`, what was not sent read as absent](map-read-the-unsent-as-absent.md)
+- [`map` refused a global `np.finfo(float)`](map-refused-finfo.md)
+- [`np.exp(it)` failed for an object with a method `exp`](map-refused-methods-of-ufuncs.md)
+- [`map` took a reused local name for the module that it had held](map-reused-local-name.md)
 - [A file written through `mmap` came back as zeros](mapped-file-stays-zero.md)
 - [Some objects of a marked initialiser left their task unnoticed](marked-objects-went-unnoticed.md)
+- [Six more calls of the C library differ with no error](more-differences-of-libc.md)
+- [Three more calls of the C++ library differ with no error](more-differences-of-libcxx.md)
 - [A NaN gave one shared task two prints](nan-gave-a-task-two-prints.md)
 - [Rules that loop after a needless move stalled a team](needless-loop-stalled-a-team.md)
 - [Branch and bound never ended if a needless node filled the heap](needless-node-killed-every-host.md)
 - [Rounds and merged runs failed a job for a task that it never needed](needless-shared-task-failed-the-job.md)
+- [From a new profile, one peer still confirmed `release stop`](new-profile-stops-on-one-peer.md)
 - [A cancelled job's finished work vanishes when more machines come online (open)](newcomers-hide-finished-work.md)
 - [Python's `NoAnswer` came 16 s after the patience](no-answer-came-late.md)
 - [Disputes missed a job's keepers once their members started second machines](notices-miss-the-keepers.md)
@@ -636,6 +652,8 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One notice holds a result twice (open)](one-notice-holds-a-result-twice.md)
 - [An unseeded C++ engine gave every task the same numbers](one-seed-excuses-all-engines.md)
 - [A sweep misread another's output by a factor of 1,000](output-had-two-marks.md)
+- [A stage gave parts that rested on a withheld result](parts-of-a-doubted-stage.md)
+- [A test counted the peers at work at one instant, and passed by its seed](peers-at-work-counted-at-one-instant.md)
 - [`printf` dropped text](printf-drops-text.md)
 - [A profile showed a wait of -9,223,372,036,854,668 s](profile-wait-overflows.md)
 - [A Python task could catch the grid's limits, and give a value](python-caught-the-grids-limits.md)
@@ -644,6 +662,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`replay --with` gave wrong values for a job in Python](python-replay-took-old-things.md)
 - [A sweep of a job in Python was read without its types](python-tables-had-no-types.md)
 - [Python took two files for one](python-takes-two-files-for-one.md)
+- [A quoted label reaches a C job as another number](quoted-label-becomes-a-number.md)
 - [`release stop` was confirmed by one peer, and lost with it](release-stop-is-lost.md)
 - [The gravest alarms erased themselves](restart-erases-its-alarm.md)
 - [A peer that restarted itself kept the former peer in its heap](restart-keeps-the-former-peer.md)
@@ -652,24 +671,33 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`revoke` took keepers that a saved job needed, with no `--force`](revoke-takes-a-needed-keeper.md)
 - [Right results were withheld for two convicts who had never met](right-results-withheld.md)
 - [A roster's footer became a member](roster-footer-got-a-vote.md)
+- [A rotation can still miss a confirmed revocation (open)](rotation-misses-forgotten-machines.md)
 - [R's row names moved every cell by one column](row-names-shift-the-columns.md)
 - [Scratch space counted as a generator](scratch-space-counted-as-a-generator.md)
+- [A search ended before its test had looked](search-ends-before-its-test.md)
 - [A search's methods shared one copy of a node](search-methods-shared-a-copy.md)
 - [A marked flag excused the draws behind it](set-up-excused-draws.md)
 - [A program that started again with the same key was refused](sets-changed-a-keyed-job.md)
 - [One crash made a tiled graph run three seconds of certified work again](shortcut-drops-work-on-a-lost-hint.md)
+- [A stage failed while the keepers of its input slept](sleeping-laptops-fail-a-stage.md)
 - [One sponsor could get honest lenders distrusted, or take their loans over](sponsor-frames-or-robs-a-lender.md)
 - [A stage cannot read a library's object whose class it never makes](stage-lacks-a-librarys-class.md)
 - [A stage lost the identity of a constant string](stage-lost-a-strings-identity.md)
 - [A stage missed the keys of an earlier job's table](stage-missed-keys-of-a-table.md)
 - [A stage never ended once its input had expired](stage-outlived-its-input.md)
-- [A stage failed while the keepers of its input slept](sleeping-laptops-fail-a-stage.md)
 - [`in >> x` stopped at a tiny number, or at a unit](stream-stops-at-a-number.md)
 - [The same command started a second sweep](sweep-did-not-go-on.md)
+- [A table of R without row names is refused for the wrong reason](table-of-r-without-row-names.md)
+- [Tiny jobs do not begin behind their researcher's long ones](tiny-jobs-held-back.md)
+- [A total below subtotals runs as a row](total-below-subtotals.md)
 - [Two positions of a game shared a print](two-positions-shared-a-print.md)
+- [Jobs that nobody can run keep idle peers from those that they can](unfit-lanes-take-the-places.md)
+- [A column that the job does not read refuses its table](unread-column-refuses-a-table.md)
 - [A column that the job did not read made 1,333 into 1333](unread-column-set-the-mark.md)
 - [A job that failed as unrepeatable left honest members shunned for a week](unrepeatable-job-convicts.md)
 - [A column with no title was glued to its neighbour](untitled-column-glued-on.md)
+- [A third always-on invitation keeps every change from being confirmed (open)](unused-invitation-stops-confirmations.md)
+- [An upgrade in the middle of a job hid its false step](upgrade-hid-a-false-step.md)
 - [One upload took half of the volunteers off the network](upload-cuts-peers-off.md)
 - [A waiting command ignored a timely renewal](waiting-command-missed-a-renewal.md)
 - [Waiting stages held up every pipeline](waiting-stages-held-up-others.md)
