@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Function;
 import quarry.model.Hash;
 import quarry.wire.Charter;
-import quarry.wire.CharterAdditions;
 
 /**
  * How charters combine. Copies of the operator's folder can each sign some, unaware of the rest.
