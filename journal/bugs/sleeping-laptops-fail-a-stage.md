@@ -4,8 +4,10 @@
 
 **Found by** a model tester, on real processes with shifted clocks.
 
-**Cause.** `EndWatch.mayBeWithTheAbsent` does not count absent laptops if the eight closest live peers are always on. But a running job's seats stay where they were given. It does not show if a server has the input's code, since that server then stands in.
+**Cause.** `EndWatch.mayBeWithTheAbsent` did not count absent laptops if the eight closest live peers were always on. But a running job's seats stay where they were given. It does not show if a server has the input's code, since that server then stands in.
 
-**Fix.** None yet. Counting every absent peer would do, but a stage whose input is really gone would then often wait for a whole retention.
+**Fix.** Every absent peer counts. No release had the bug. A stage whose input is really gone now often waits for a whole retention before it fails.
 
-**Test.** `SleepingInputTest`, which is expected to fail.
+**Still open,** by reading: a small grid forgets absent peers at a restart, and they then do not count.
+
+**Test.** `SleepingInputTest`.

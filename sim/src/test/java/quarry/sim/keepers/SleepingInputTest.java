@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.job.AwaitedJobs;
 import quarry.core.keepers.record.Chain;
 import quarry.sim.world.Machine;
@@ -15,9 +14,6 @@ class SleepingInputTest {
   private final Bench bench = new Bench(1, 8).start();
 
   @Test
-  @ExpectedToFail(
-      value = "absent laptops do not count once eight always-on peers are online",
-      withExceptions = AssertionError.class)
   void theStageOutwaitsAnHourInWhichTheLaptopsSleep() {
     List<Station> laptops = List.copyOf(bench.stations);
     Chain input = bench.save();

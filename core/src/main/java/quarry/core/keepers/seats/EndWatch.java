@@ -11,7 +11,6 @@ import quarry.core.keepers.storage.Entry;
 import quarry.core.keepers.storage.KeeperContext;
 import quarry.core.keepers.storage.RecordStore;
 import quarry.core.kernel.Clock;
-import quarry.core.members.Member;
 import quarry.model.Hash;
 import quarry.wire.Busy;
 import quarry.wire.ClientReply;
@@ -250,16 +249,11 @@ public final class EndWatch {
                 this::mayBeWithTheAbsent);
   }
 
-  /** Whether so many of the peers that keep jobs are away that they could have every copy. */
+  /** Whether so many peers are away that they could have every copy. Any may have kept the job. */
   private boolean mayBeWithTheAbsent() {
     var members = keeperContext.members();
-    boolean onlyAlwaysOn =
-        keeperContext.closest(id.a(), 2 * keeperContext.survivors()).stream()
-            .allMatch(Member::isAlwaysOn);
     Set<PeerId> gone = Set.copyOf(KeeperContext.peers(members.gone()));
-    return members.offline().stream()
-            .filter(it -> !gone.contains(it.peer()) && (it.isAlwaysOn() || !onlyAlwaysOn))
-            .count()
+    return members.offline().stream().filter(it -> !gone.contains(it.peer())).count()
         >= keeperContext.survivors();
   }
 }
