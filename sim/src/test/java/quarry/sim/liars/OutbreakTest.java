@@ -347,6 +347,15 @@ class OutbreakTest extends Outbreaks {
       value = "a trial waits behind the checks that came before it",
       withExceptions = AssertionError.class)
   void everyPeerHasTestedItselfTenSecondsAfterAConviction() {
+    assertAllTestThemselvesWithin(10_000);
+  }
+
+  @Test
+  void butItHasAfterEleven() {
+    assertAllTestThemselvesWithin(11_000);
+  }
+
+  private void assertAllTestThemselvesWithin(long limitMs) {
     for (long seed = 1; seed <= 8; seed++) {
       makeGrid(seed);
       Set<Machine> tested = new HashSet<>();
@@ -361,7 +370,7 @@ class OutbreakTest extends Outbreaks {
       infect(pair.getFirst(), 2000);
       runUntilDone(submit(4 * LEAVES, 2000), 0.1);
       convict(pair.getFirst());
-      assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 10_000))
+      assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, limitMs))
           .as("seed %d", seed)
           .isTrue();
     }
@@ -385,8 +394,7 @@ class OutbreakTest extends Outbreaks {
     Order order = submit(4 * LEAVES, 2000);
     runUntilDone(order, 0.1);
     convict(pair.getFirst());
-    grid.world().runUntil(() -> tested.size() == PEERS - 1 || order.isClosed(), 900_000);
-    assertThat(tested).hasSize(PEERS - 1);
+    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 11_000)).isTrue();
     grid.world().runFor(100);
     Faults faults = new Faults(grid);
     List<PeerId> keepers = order.chain().committee().peers();
