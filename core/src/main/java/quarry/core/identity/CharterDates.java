@@ -1,8 +1,10 @@
 package quarry.core.identity;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 import java.util.function.Consumer;
 import quarry.model.Incoming;
 import quarry.wire.Charter;
@@ -30,12 +32,19 @@ final class CharterDates {
   private static ByteString otherFields(ByteString additions) {
     try {
       var _ = Incoming.parse(CharterAdditions.parser(), additions);
-      return UnknownFieldSet.parseFrom(additions).toBuilder()
-          .clearField(CharterAdditions.RELEASE_KEY_MS_FIELD_NUMBER)
-          .clearField(CharterAdditions.SHARES_FIELD_NUMBER)
-          .build()
-          .toByteString();
-    } catch (InvalidProtocolBufferException ofAnotherForm) {
+      ByteString.Output others = ByteString.newOutput();
+      CodedInputStream fields = additions.newCodedInput();
+      while (!fields.isAtEnd()) {
+        int start = fields.getTotalBytesRead();
+        int tag = fields.readTag();
+        fields.skipField(tag);
+        if (CharterAdditions.getDescriptor().findFieldByNumber(WireFormat.getTagFieldNumber(tag))
+            == null) {
+          additions.substring(start, fields.getTotalBytesRead()).writeTo(others);
+        }
+      }
+      return others.toByteString();
+    } catch (IOException ofAnotherForm) {
       // No release could read a field behind them.
       return ByteString.EMPTY;
     }
