@@ -34,6 +34,7 @@ final class Link implements Connection<Frame> {
   private long arrivingUntilMs = Long.MIN_VALUE;
   private long slowUntilMs = Long.MIN_VALUE;
   private State state = State.OPEN;
+  private boolean hasCarried;
 
   private enum State {
     OPEN,
@@ -190,7 +191,7 @@ final class Link implements Connection<Frame> {
       sentAs = envelope.sender().peer().equals(machine.id()) ? kind : TrafficKinds.passedOn(kind);
       receivedAs = envelope.to().equals(peer()) ? kind : TrafficKinds.passedOn(kind);
     }
-    spendOn(frame);
+    book(frame, () -> spendOn(frame));
     Link reader = Objects.requireNonNull(otherEnd);
     if (isBulk) {
       socket.sendBulk(
@@ -221,13 +222,32 @@ final class Link implements Connection<Frame> {
       socket.send(TrafficKinds.SIGNALS, TrafficKinds.SIGNALS, 0, otherEnd::breakOff);
       return;
     }
-    spendOn(frame);
-    if (saysCrowded || frame == Signal.CROWDED) {
-      timers.heardCrowded();
+    book(
+        frame,
+        () -> {
+          spendOn(frame);
+          if (saysCrowded || frame == Signal.CROWDED) {
+            timers.heardCrowded();
+          }
+          if (frame != Signal.CROWDED) {
+            timers.heard(false, () -> handle(frame));
+          }
+        });
+  }
+
+  private void book(Frame frame, Runnable action) {
+    String kind = isPassedOn(frame) ? TrafficKinds.passedOn(frame.kind()) : frame.kind();
+    if (!hasCarried) {
+      hasCarried = true;
+      machine.thread().dialledFor(kind);
     }
-    if (frame != Signal.CROWDED) {
-      timers.heard(false, () -> handle(frame));
-    }
+    machine.thread().as(kind, action);
+  }
+
+  private boolean isPassedOn(Frame frame) {
+    return frame instanceof Frame.Relayed envelope
+        && !envelope.to().equals(machine.id())
+        && !envelope.sender().peer().equals(machine.id());
   }
 
   private void handle(Frame frame) {
@@ -255,10 +275,7 @@ final class Link implements Connection<Frame> {
   /** The transport alone takes a third of a message's time. The protocols take the rest. */
   private void spendOn(Frame frame) {
     boolean isOwn =
-        frame instanceof Frame.Direct
-            || (frame instanceof Frame.Relayed envelope
-                && (envelope.to().equals(machine.id())
-                    || envelope.sender().peer().equals(machine.id())));
+        frame instanceof Frame.Direct || (frame instanceof Frame.Relayed && !isPassedOn(frame));
     machine.spend(machine.world().costs().messageUs() / (isOwn ? 1 : 3));
   }
 }

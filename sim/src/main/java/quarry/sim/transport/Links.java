@@ -156,7 +156,7 @@ final class Links {
   }
 
   private void shakeHands(Socket socket, Runnable arrived) {
-    machine.spend(HANDSHAKE_CPU_US);
+    machine.thread().as(TrafficKinds.HANDSHAKES, () -> machine.spend(HANDSHAKE_CPU_US));
     socket.send(TrafficKinds.HANDSHAKES, TrafficKinds.HANDSHAKES, HANDSHAKE_BYTES, arrived);
   }
 

@@ -1,10 +1,7 @@
 package quarry.sim.world;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import quarry.core.transport.LinkRules;
 
 /**
@@ -33,16 +30,10 @@ public final class Line {
     }
   }
 
-  /** Where each kind stands in every line's meters. A map for each line would miss the cache. */
-  private static final Map<String, Integer> PLACES = new ConcurrentHashMap<>();
-
-  private static final AtomicInteger NEXT_PLACE = new AtomicInteger();
-
   private final double usPerByte;
   private final boolean behindNat;
-
-  /** For each kind its frames, and then its bytes. */
-  private long[] meters = {};
+  private final Tally frames = new Tally();
+  private final Tally bytes = new Tally();
 
   private long usedBytes;
   private long ceilingBytes = Long.MAX_VALUE;
@@ -68,11 +59,10 @@ public final class Line {
   /** The same by kind of traffic. */
   public Map<String, Use> uses() {
     Map<String, Use> uses = new TreeMap<>();
-    PLACES.forEach((kind, at) -> {
-      if (at < meters.length && meters[at] > 0) {
-        uses.put(kind, new Use(meters[at], meters[at + 1]));
-      }
-    });
+    Map<String, Long> sizes = bytes.byKind();
+    frames
+        .byKind()
+        .forEach((kind, count) -> uses.put(kind, new Use(count, sizes.getOrDefault(kind, 0L))));
     return uses;
   }
 
@@ -88,16 +78,11 @@ public final class Line {
     return usedBytes >= ceilingBytes;
   }
 
-  void meter(String kind, int bytes) {
-    usedBytes += bytes;
-    // computeIfAbsent alone may lock a bin.
-    Integer known = PLACES.get(kind);
-    int at = known != null ? known : PLACES.computeIfAbsent(kind, _ -> NEXT_PLACE.getAndAdd(2));
-    if (at >= meters.length) {
-      meters = Arrays.copyOf(meters, NEXT_PLACE.get());
-    }
-    meters[at]++;
-    meters[at + 1] += bytes;
+  void meter(String kind, int frameBytes) {
+    usedBytes += frameBytes;
+    int place = Tally.placeOf(kind);
+    frames.add(place, 1);
+    bytes.add(place, frameBytes);
   }
 
   boolean hasRoomToQueue(long nowUs) {

@@ -32,7 +32,6 @@ public final class Machine {
   final Clocks clocks;
   final Port port = new Port();
   Runnable afterEvent = () -> {};
-  long threadUs;
 
   private final World world;
   private final int index;
@@ -41,6 +40,7 @@ public final class Machine {
   private final SplittableRandom random;
   private final SigningKey key;
   private final SimDisk disk;
+  private final ThreadBook thread = new ThreadBook();
   private final SimHeap heap = new SimHeap();
   private final SimMonitor monitor = new SimMonitor(this);
   private Function<Env, ? extends Program> launcher = _ -> (_, _) -> {};
@@ -162,9 +162,8 @@ public final class Machine {
     process.spend(cpuUs);
   }
 
-  /** How long its programs' thread has been busy since the world began. */
-  public long threadUs() {
-    return threadUs;
+  public ThreadBook thread() {
+    return thread;
   }
 
   public SimDisk disk() {
@@ -289,7 +288,7 @@ public final class Machine {
   public void resume() {
     if (isPaused()) {
       clocks.resume();
-      process.drainLater();
+      process.awake();
       afterEvent.run();
     }
   }

@@ -25,6 +25,7 @@ final class SimProcess implements Clock {
   private final long clockOriginUs;
 
   private long busyUntilUs;
+  private long awokeUs;
   private boolean draining;
   private int uncheckedEvents;
 
@@ -73,7 +74,7 @@ final class SimProcess implements Clock {
 
   /** Keeps the thread busy for that much longer, and says until when. */
   long spend(long cpuUs) {
-    machine.threadUs += cpuUs;
+    machine.thread().spend(cpuUs);
     busyUntilUs = Math.max(busyUntilUs, lane.nowUs) + cpuUs;
     return busyUntilUs;
   }
@@ -90,7 +91,12 @@ final class SimProcess implements Clock {
     }
   }
 
-  void drainLater() {
+  void awake() {
+    awokeUs = lane.nowUs;
+    drainLater();
+  }
+
+  private void drainLater() {
     if (!draining && !waiting.isEmpty() && !machine.isPaused()) {
       draining = true;
       lane.afterUs(busyUntilUs - lane.nowUs, this::drain);
@@ -108,7 +114,9 @@ final class SimProcess implements Clock {
   private void drain() {
     draining = false;
     while (!waiting.isEmpty() && busyUntilUs <= lane.nowUs && !machine.isPaused()) {
-      handle(waiting.remove());
+      ProcessEvent event = waiting.remove();
+      machine.thread().lagged(lane.nowUs - Math.max(event.atUs, awokeUs));
+      handle(event);
     }
     drainLater();
   }

@@ -53,7 +53,7 @@ class CostsTest {
   }
 
   private static long threadUs(Grid grid) {
-    return grid.hosts().stream().mapToLong(host -> host.machine().threadUs()).sum();
+    return grid.hosts().stream().mapToLong(host -> host.machine().thread().totalUs()).sum();
   }
 
   private static Env withNoSpare(Env env) {

@@ -47,7 +47,7 @@ class ParallelWorldTest {
     first.env().trust().signatures().identify(credential);
     next.env().trust().signatures().identify(credential);
 
-    assertThat(first.threadUs()).isEqualTo(next.threadUs());
+    assertThat(first.thread().totalUs()).isEqualTo(next.thread().totalUs());
   }
 
   private static Report onThreads(int threads) {

@@ -37,6 +37,7 @@ public final class FleetRun {
   private final Faults faults;
   private final List<Host> seated = new ArrayList<>();
   private final Map<Host, Role> roles = new HashMap<>();
+  private final ThreadWatch threads;
   private final SmallJobTimes smallJobs = new SmallJobTimes();
 
   /** The time of the world at the first job. */
@@ -55,6 +56,7 @@ public final class FleetRun {
     zeroMs = Grid.SETTLE_MS + 2 * options.idleMs();
     script.seats().forEach(seat -> seated.add(addHost(seat)));
     drawFirstRelays();
+    threads = new ThreadWatch(options, seated, this::roleOf);
     for (Betrayal betrayal : script.betrayals()) {
       Cast.alone(seated.get(betrayal.seat()), betrayal.lie(), zeroMs + betrayal.atMs());
     }
@@ -62,7 +64,7 @@ public final class FleetRun {
 
   public static Report play(FleetScript script, Consumer<String> progress) {
     FleetRun run = new FleetRun(script);
-    Progress told = new Progress(run.grid, run.zeroMs, script.collusion(), progress);
+    Progress told = new Progress(run.grid, run.zeroMs, script.collusion(), run.threads, progress);
     told.tellLater();
     return run.play(told).put("wall_s", told.wallS());
   }
@@ -89,6 +91,7 @@ public final class FleetRun {
         job -> (afterFullUs.getOrDefault(job, 0L) - beforeFullUs.getOrDefault(job, 0L)) / 1e3;
     Report interim = figures.ofLoad();
     new JobFates(options, grid.history(), zeroMs).addShares(interim, grid.offered(), gotCoreMs);
+    threads.addTo(interim);
     busy.addTo(interim, "");
     progress.tellOfLoad(interim);
 
@@ -99,6 +102,7 @@ public final class FleetRun {
     }
     Report report = figures.report();
     new JobFates(options, grid.history(), zeroMs).addTo(report, grid.offered(), gotCoreMs);
+    threads.addTo(report);
     busy.addTo(report, "");
     idle.addTo(report, "_idle");
     return report;

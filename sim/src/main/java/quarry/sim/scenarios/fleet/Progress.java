@@ -15,14 +15,16 @@ final class Progress {
   private final Grid grid;
   private final long firstJobMs;
   private final int collusion;
+  private final ThreadWatch threads;
   private final Consumer<String> user;
   private final long startNanos = System.nanoTime();
   private long neededUs;
 
-  Progress(Grid grid, long firstJobMs, int collusion, Consumer<String> user) {
+  Progress(Grid grid, long firstJobMs, int collusion, ThreadWatch threads, Consumer<String> user) {
     this.grid = grid;
     this.firstJobMs = firstJobMs;
     this.collusion = collusion;
+    this.threads = threads;
     this.user = user;
   }
 
@@ -55,6 +57,9 @@ final class Progress {
                 grid.longestWaitS(),
                 grid.world().events(),
                 wallS()));
+    threads
+        .take(nowMs - firstJobMs, EVERY_MS)
+        .forEach((role, load) -> user.accept("  " + role + ": " + load));
     tellLater();
   }
 }

@@ -40,7 +40,7 @@ final class TrafficMeter {
           machine.monitor().value(Engine.INPUT_BYTES_READ),
           machine.monitor().value(SimTransport.LINKS_EVICTED),
           machine.monitor().value(Engine.JOBS_LOADED),
-          machine.threadUs());
+          machine.thread().totalUs());
     }
 
     Reading since(Reading first) {
