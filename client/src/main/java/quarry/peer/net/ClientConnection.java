@@ -89,7 +89,8 @@ public final class ClientConnection implements AutoCloseable {
     }
     write(hello.build());
     Frame first = read();
-    server = greeter.admit(first, tls.getSession(), contact.key());
+    server =
+        greeter.admit(first, greeter.identify(first.getHello(), tls.getSession()), contact.key());
     decoder.allowLargeFrames(new Budget(Packets.MAX_FRAME_BYTES));
     if (!asksCharter && greeter.isBehind(first.getHello())) {
       write(Frame.newBuilder().setCharter(profile.charter()).build());

@@ -9,6 +9,7 @@ import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.identity.Signatures;
 import quarry.core.identity.Trust;
 import quarry.core.kernel.Protocols;
 import quarry.model.Malformed;
@@ -23,6 +24,7 @@ final class Greeter {
   private final Identity self;
   private final ByteString binding;
   private final Trust trust;
+  private final Signatures signatures;
   private final Protocols spoken;
   private final long instance = new SecureRandom().nextLong();
 
@@ -30,6 +32,7 @@ final class Greeter {
     this.self = self;
     this.binding = tlsKey.binding();
     this.trust = trust;
+    signatures = trust.signatures().forAnyThread();
     this.spoken = spoken;
   }
 
@@ -52,24 +55,31 @@ final class Greeter {
         .build();
   }
 
-  /** Judges the first frame from the other side, which must be {@code wanted} if that is given. */
-  Identity admit(Frame first, SSLSession session, @Nullable PeerId wanted) throws Refused {
-    return admit(first, session, wanted, false);
+  /**
+   * Judges the first frame from the other side, which must be {@code wanted} if that is given.
+   *
+   * @param signer as {@link #identify} has found
+   */
+  Identity admit(Frame first, @Nullable Identity signer, @Nullable PeerId wanted) throws Refused {
+    return admit(first, signer, wanted, false);
   }
 
   /** The same for a side that has dialled this one. It may have expired, if it comes to renew. */
-  Identity admitDialler(Frame first, SSLSession session) throws Refused {
-    return admit(first, session, null, true);
+  Identity admitDialler(Frame first, @Nullable Identity signer) throws Refused {
+    return admit(first, signer, null, true);
   }
 
   private Identity admit(
-      Frame first, SSLSession session, @Nullable PeerId wanted, boolean wasDialled) throws Refused {
+      Frame first, @Nullable Identity other, @Nullable PeerId wanted, boolean wasDialled)
+      throws Refused {
     if (first.hasRefusal()) {
       throw Refused.from(first.getRefusal());
     }
     Hello hello = first.getHello();
     requireSharedProtocol(hello);
-    Identity other = identify(hello, session);
+    if (other == null) {
+      throw new Refused(Code.OUTSIDER, "The two machines are not of the same cooperative.");
+    }
     if (hello.getPurpose() != Hello.Purpose.RENEWAL || !wasDialled || trust.isRevoked(other)) {
       requireAdmitted(other);
     }
@@ -130,19 +140,18 @@ final class Greeter {
 
   /**
    * TLS has shown that the other side holds the certificate's key. The binding says whose it is.
+   * Null for an outsider. For any thread.
    */
-  private Identity identify(Hello hello, SSLSession session) throws Refused {
+  @Nullable Identity identify(Hello hello, SSLSession session) {
     try {
-      return trust
-          .signatures()
-          .signer(
-              TlsKey.digest(session.getPeerCertificates()[0].getEncoded()),
-              Signature.newBuilder()
-                  .setSigner(hello.getCredential())
-                  .setBytes(hello.getTlsBinding())
-                  .build());
+      return signatures.signer(
+          TlsKey.digest(session.getPeerCertificates()[0].getEncoded()),
+          Signature.newBuilder()
+              .setSigner(hello.getCredential())
+              .setBytes(hello.getTlsBinding())
+              .build());
     } catch (Malformed | SSLPeerUnverifiedException | CertificateEncodingException e) {
-      throw new Refused(Code.OUTSIDER, "The two machines are not of the same cooperative.");
+      return null;
     }
   }
 }

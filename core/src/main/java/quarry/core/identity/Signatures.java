@@ -1,6 +1,7 @@
 package quarry.core.identity;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ public final class Signatures {
   private final SigningKey.Verifier plainVerifier;
 
   public Signatures(Hash rootKey, SigningKey.Verifier verifier, int cacheSize) {
-    this(rootKey, remembering(verifier, cacheSize), new Lru<>(cacheSize), verifier);
+    this(
+        rootKey,
+        remembering(verifier, cacheSize),
+        Collections.synchronizedMap(new Lru<>(cacheSize)),
+        verifier);
   }
 
   /** Remembers only credentials, in the given map. It is as safe for threads as its arguments. */
@@ -50,6 +55,11 @@ public final class Signatures {
   /** For one use. It verifies everything afresh, and leaves nothing behind in this one. */
   public Signatures forgetful() {
     return new Signatures(rootKey, plainVerifier, new HashMap<>());
+  }
+
+  /** It remembers only credentials, and shares those with this one. */
+  public Signatures forAnyThread() {
+    return new Signatures(rootKey, plainVerifier, identities);
   }
 
   private static SigningKey.Verifier remembering(SigningKey.Verifier verifier, int cacheSize) {

@@ -24,6 +24,9 @@ public final class LinkRules {
 
   public static final int SLOW_TICKS = 5;
 
+  /** The most accepted connections that wait for their handshakes. */
+  public static final int MAX_HANDSHAKES = 256;
+
   public static final int DIALS_PER_SECOND = 50;
   public static final long MAX_DIAL_DELAY_MS = 10_000;
   public static final int CONNECT_TIMEOUT_MS = 3000;

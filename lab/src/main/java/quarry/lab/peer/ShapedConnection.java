@@ -7,6 +7,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntConsumer;
@@ -43,12 +44,15 @@ final class ShapedConnection extends ChannelDuplexHandler {
   public void write(ChannelHandlerContext context, Object data, ChannelPromise written) {
     int bytes = ((ByteBuf) data).readableBytes();
     meter.accept(bytes);
-    long leftUs =
-        bytes <= SMALL_BYTES ? line.sendSmall(nowUs(), bytes) : line.sendBulk(nowUs(), bytes);
+    long leftUs;
+    synchronized (line) {
+      leftUs =
+          bytes <= SMALL_BYTES ? line.sendSmall(nowUs(), bytes) : line.sendBulk(nowUs(), bytes);
+    }
     out.at(leftUs + delayUs, context, () -> context.writeAndFlush(data, written));
     if (bytes > SMALL_BYTES) {
       addUnsent(context, bytes);
-      context.executor().schedule(() -> addUnsent(context, -bytes), leftUs - nowUs(), MICROSECONDS);
+      schedule(context, leftUs, () -> addUnsent(context, -bytes));
     }
   }
 
@@ -61,7 +65,10 @@ final class ShapedConnection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object data) {
     int bytes = ((ByteBuf) data).readableBytes();
     meter.accept(bytes);
-    long receivedUs = line.receive(nowUs(), bytes);
+    long receivedUs;
+    synchronized (line) {
+      receivedUs = line.receive(nowUs(), bytes);
+    }
     in.at(
         (bytes <= SMALL_BYTES ? nowUs() : receivedUs) + delayUs,
         context,
@@ -81,6 +88,20 @@ final class ShapedConnection extends ChannelDuplexHandler {
     if (buffer != null) {
       buffer.setUserDefinedWritability(WRITABILITY_FLAG, unsentBytes <= SEND_BUFFER_BYTES);
     }
+  }
+
+  /** A connection changes threads after its handshake, and a timer may be set before that. */
+  private static void schedule(ChannelHandlerContext context, long dueUs, Runnable action) {
+    Runnable onItsThread =
+        () -> {
+          EventLoop thread = context.channel().eventLoop();
+          if (thread.inEventLoop()) {
+            action.run();
+          } else {
+            thread.execute(action);
+          }
+        };
+    context.executor().schedule(onItsThread, dueUs - nowUs(), MICROSECONDS);
   }
 
   private static long nowUs() {
@@ -106,7 +127,7 @@ final class ShapedConnection extends ChannelDuplexHandler {
         action.run();
       } else {
         waiting.add(action);
-        context.executor().schedule(this::runNext, lastUs - nowUs(), MICROSECONDS);
+        schedule(context, lastUs, this::runNext);
       }
     }
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import quarry.lab.fleet.Layout;
 import quarry.peer.keys.Address;
@@ -29,7 +30,7 @@ public final class ShapedNetwork implements LocalNetwork {
   private final Map<InetSocketAddress, Seat> seats = new HashMap<>();
   private final Seat own;
   private final Line line;
-  private long carriedBytes;
+  private final AtomicLong carriedBytes = new AtomicLong();
 
   ShapedNetwork(Path map, Address listen) {
     for (Listener listener : JsonMapper.shared().readValue(map, Listener[].class)) {
@@ -54,11 +55,9 @@ public final class ShapedNetwork implements LocalNetwork {
     return own;
   }
 
-  /** In and out since the last call, TLS included. For the peer's thread. */
+  /** In and out since the last call, TLS included. */
   long takeCarriedBytes() {
-    long bytes = carriedBytes;
-    carriedBytes = 0;
-    return bytes;
+    return carriedBytes.getAndSet(0);
   }
 
   @Override
@@ -77,9 +76,7 @@ public final class ShapedNetwork implements LocalNetwork {
     Seat dialled =
         channel.parent() == null ? seats.get((InetSocketAddress) channel.remoteAddress()) : null;
     long delayUs = dialled == null ? 0 : Geography.campusDelayUs(own.campus(), dialled.campus());
-    channel
-        .pipeline()
-        .addFirst(new ShapedConnection(line, delayUs, bytes -> carriedBytes += bytes));
+    channel.pipeline().addFirst(new ShapedConnection(line, delayUs, carriedBytes::addAndGet));
   }
 
   @Override

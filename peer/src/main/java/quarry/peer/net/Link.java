@@ -36,6 +36,9 @@ final class Link implements Connection<Frame>, Wire.Reader {
     void closed(Link link, IOException cause);
   }
 
+  /** Two members who have accepted each other. */
+  record Met(Wire wire, Identity other, Hello hello, Hello.Purpose purpose, boolean dialled) {}
+
   private static final int STALLED_AFTER_TICKS = 30;
 
   /** A part of a large frame is only copied, and holding it up would hold up heartbeats too. */
@@ -60,7 +63,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   private boolean byeSent;
   private @Nullable Runnable onSign;
 
-  Link(Handshake.Met met, Clock clock, RateLimit rate, Listener listener) {
+  Link(Met met, Clock clock, RateLimit rate, Listener listener) {
     wire = met.wire();
     other = met.other();
     hello = met.hello();

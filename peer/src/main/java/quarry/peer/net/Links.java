@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
+import quarry.core.identity.PeerId;
 import quarry.core.identity.Trust;
 import quarry.core.kernel.Monitor;
 import quarry.core.kernel.RateLimit;
@@ -43,8 +44,6 @@ final class Links {
   private final Set<Link> open = new LinkedHashSet<>();
   private final Map<OwnerId, Allowance> allowances = new HashMap<>();
 
-  private final Strangers strangers = new Strangers();
-
   private long dialsDueUntilMs;
 
   Links(Host host, Sockets sockets, Greeter greeter, Link.Listener listener) {
@@ -63,12 +62,8 @@ final class Links {
     return List.copyOf(open);
   }
 
-  void accept(Wire wire) {
-    Wire excess = strangers.add(wire, loop.nowMs());
-    greet(wire, _ -> {}, _ -> monitor.count("net_strangers_turned_away", 1));
-    if (excess != null) {
-      excess.close(new IOException("too many handshakes"));
-    }
+  Handshake.Outcome acceptor() {
+    return new Greeting(null, null, _ -> {}, _ -> monitor.count("net_strangers_turned_away", 1));
   }
 
   /** Calls one of the two back, later. */
@@ -89,8 +84,8 @@ final class Links {
           monitor.count("net_dials", 1);
           sockets.connect(
               contact.address(),
-              wire -> greet(wire, answered, failed).speakFirst(purpose, contact.key()),
-              failed);
+              greeter.hello(purpose, contact.key()),
+              new Greeting(purpose, contact.key(), answered, failed));
         });
   }
 
@@ -147,52 +142,74 @@ final class Links {
     }
   }
 
-  private Handshake greet(Wire wire, Consumer<Identity> answered, Consumer<IOException> failed) {
-    return new Handshake(
-        wire,
-        greeter,
-        loop,
-        new Handshake.Outcome() {
-          @Override
-          public void met(Handshake.Met met) throws Refused {
-            if (met.purpose() == Hello.Purpose.PROBE) {
-              endProbe(met);
-            } else if (met.purpose() == Hello.Purpose.RENEWAL) {
-              endProbe(met);
-              listener.findRenewal(
-                  met.other(), it -> met.wire().send(Frame.newBuilder().setRenewal(it).build()));
-            } else {
-              strangers.remove(wire);
-              admit(met);
-            }
-            answered.accept(met.other());
-          }
+  /** Judges the other side's hello, and answers it if that side has dialled. */
+  private final class Greeting implements Handshake.Outcome {
+    private final Hello.@Nullable Purpose dialledFor;
+    private final @Nullable PeerId wanted;
+    private final Consumer<Identity> answered;
+    private final Consumer<IOException> failed;
 
-          @Override
-          public void failed(IOException cause) {
-            strangers.remove(wire);
-            failed.accept(cause);
-          }
-        });
+    Greeting(
+        Hello.@Nullable Purpose dialledFor,
+        @Nullable PeerId wanted,
+        Consumer<Identity> answered,
+        Consumer<IOException> failed) {
+      this.dialledFor = dialledFor;
+      this.wanted = wanted;
+      this.answered = answered;
+      this.failed = failed;
+    }
+
+    @Override
+    public void greeted(Handshake handshake, Wire wire, Frame first, @Nullable Identity signer) {
+      wire.setReader(new Deaf());
+      try {
+        Identity other =
+            dialledFor == null
+                ? greeter.admitDialler(first, signer)
+                : greeter.admit(first, signer, wanted);
+        Hello.Purpose purpose = dialledFor == null ? first.getHello().getPurpose() : dialledFor;
+        if (dialledFor == null) {
+          // Only queued: a refusal below still drops it.
+          wire.send(greeter.hello(Hello.Purpose.PEER, null));
+        }
+        Link.Met met = new Link.Met(wire, other, first.getHello(), purpose, dialledFor != null);
+        if (purpose == Hello.Purpose.PROBE) {
+          endProbe(met);
+        } else if (purpose == Hello.Purpose.RENEWAL) {
+          endProbe(met);
+          listener.findRenewal(other, it -> wire.send(Frame.newBuilder().setRenewal(it).build()));
+        } else {
+          admit(met);
+          handshake.admitted();
+        }
+        answered.accept(other);
+      } catch (Refused refused) {
+        wire.refuse(refused);
+        failed.accept(refused);
+      }
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      failed.accept(cause);
+    }
   }
 
   /** The prober hangs up. The probed side gives its hello time to leave. */
-  private void endProbe(Handshake.Met met) {
-    met.wire().setReader(new Deaf(() -> strangers.remove(met.wire())));
+  private void endProbe(Link.Met met) {
     loop.after(met.dialled() ? 0 : Strangers.GRACE_MS, () -> met.wire().close(new IOException()));
   }
 
-  private record Deaf(Runnable onClose) implements Wire.Reader {
+  private record Deaf() implements Wire.Reader {
     @Override
     public void read(@Nullable Frame frame) {}
 
     @Override
-    public void closed(IOException cause) {
-      onClose.run();
-    }
+    public void closed(IOException cause) {}
   }
 
-  private void admit(Handshake.Met met) throws Refused {
+  private void admit(Link.Met met) throws Refused {
     Allowance known = allowances.get(met.other().owner());
     Allowance allowance = known == null ? new Allowance() : known;
     if (allowance.links >= limits.linksPerOwner() || open.size() >= limits.links()) {

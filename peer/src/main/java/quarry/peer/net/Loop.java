@@ -1,10 +1,10 @@
 package quarry.peer.net;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -13,18 +13,25 @@ import java.util.function.Supplier;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Monitor;
 
-/** The one thread on which the sockets and the protocols run, so no message changes threads. */
+/**
+ * The one thread on which the links and the protocols run, so no message changes threads. A second
+ * does nothing but {@linkplain Handshake handshakes}.
+ */
 public final class Loop implements Clock, Executor, AutoCloseable {
-  private final EventLoopGroup group =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("quarry-peer"), NioIoHandler.newFactory());
-  private final EventLoop thread = group.next();
+  private final EventLoop thread = newThread("quarry-peer");
+  private final EventLoop handshakes = newThread("quarry-handshakes");
   private final long startNanos = System.nanoTime();
   private final Monitor monitor;
   private volatile boolean isBroken;
 
   public Loop(Monitor monitor) {
     this.monitor = monitor;
+  }
+
+  private static EventLoop newThread(String name) {
+    return new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(name), NioIoHandler.newFactory())
+        .next();
   }
 
   @Override
@@ -66,8 +73,16 @@ public final class Loop implements Clock, Executor, AutoCloseable {
   /** For any thread. Once the loop has stopped, actions are dropped. */
   @Override
   public void execute(Runnable action) {
+    executeOn(thread, action);
+  }
+
+  void executeWithHandshakes(Runnable action) {
+    executeOn(handshakes, action);
+  }
+
+  private void executeOn(EventLoop which, Runnable action) {
     try {
-      thread.execute(() -> runOwn(action));
+      which.execute(() -> runOwn(action));
     } catch (RejectedExecutionException stopped) {
       monitor.count("peer_actions_after_stop", 1);
     }
@@ -102,9 +117,15 @@ public final class Loop implements Clock, Executor, AutoCloseable {
     return thread;
   }
 
-  /** Closes every socket, and waits until the thread has ended. */
+  EventLoop handshakes() {
+    return handshakes;
+  }
+
+  /** Closes every socket, and waits until the threads have ended. */
   @Override
   public void close() {
-    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (EventLoop each : List.of(handshakes, thread)) {
+      each.parent().shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 }

@@ -13,7 +13,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -21,33 +20,35 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import quarry.core.kernel.Monitor;
 import quarry.core.transport.LinkRules;
 import quarry.peer.keys.Address;
 import quarry.peer.keys.TlsKey;
+import quarry.wire.Frame;
 
-/** Makes and accepts TCP connections with mutual TLS 1.3. */
+/** Makes and accepts TCP connections with mutual TLS 1.3, on the thread of the handshakes. */
 @SuppressWarnings("FutureReturnValueIgnored") // The result of addListener is the same future.
 final class Sockets {
 
   /** What the kernel holds is past overtaking, so it holds little. */
   private static final int SEND_BUFFER_BYTES = 256 << 10;
 
+  private final Host host;
   private final Loop loop;
-  private final Monitor monitor;
+  private final Greeter greeter;
   private final Outbox.Room room;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final TrafficCap cap = new TrafficCap();
+  private final Strangers strangers = new Strangers();
   private volatile @Nullable Channel listener;
   private volatile LocalNetwork network = LocalNetwork.REAL;
 
-  Sockets(TlsKey key, Loop loop, Monitor monitor, Outbox.Room room) throws SSLException {
-    this.loop = loop;
-    this.monitor = monitor;
+  Sockets(Host host, TlsKey key, Greeter greeter, Outbox.Room room) throws SSLException {
+    this.host = host;
+    this.greeter = greeter;
+    loop = host.loop();
     this.room = room;
     serverTls =
         build(
@@ -64,10 +65,10 @@ final class Sockets {
    * Not for the loop's thread, since it waits. Gives up any earlier port, and returns the new
    * address.
    */
-  Address bind(Address address, Consumer<Wire> accepted) throws IOException {
+  Address bind(Address address, Handshake.Outcome accepted) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loop.eventLoop())
+            .group(loop.handshakes())
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
@@ -75,7 +76,7 @@ final class Sockets {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accepted.accept(wire(channel, serverTls));
+                    strangers.add(greet(channel, serverTls, accepted), loop.nowMs());
                   }
                 })
             .bind(address.resolve())
@@ -104,16 +105,16 @@ final class Sockets {
     Objects.requireNonNull(listener).config().setAutoRead(true);
   }
 
-  /** Calls one of the two back, later. */
-  void connect(Address address, Consumer<Wire> connected, Consumer<IOException> failed) {
+  /** Says the hello there. The outcome follows later. */
+  void connect(Address address, Frame hello, Handshake.Outcome outcome) {
     if (cap.isReached()) {
-      loop.execute(() -> failed.accept(TrafficCap.refusal()));
+      fail(outcome, TrafficCap.refusal());
       return;
     }
     Runnable resolve =
         () -> {
           List<InetSocketAddress> sockets = network.route(address);
-          loop.execute(() -> connect(sockets, connected, failed));
+          loop.executeWithHandshakes(() -> connect(sockets, hello, outcome));
         };
     if (NetUtil.isValidIpV4Address(address.host())) {
       resolve.run();
@@ -121,27 +122,26 @@ final class Sockets {
       try {
         Thread.ofPlatform().daemon().name("quarry-resolver").start(resolve);
       } catch (OutOfMemoryError noThread) {
-        loop.execute(() -> failed.accept(new IOException("no thread can be started", noThread)));
+        fail(outcome, new IOException("no thread can be started", noThread));
       }
     }
   }
 
-  private void connect(
-      List<InetSocketAddress> sockets, Consumer<Wire> connected, Consumer<IOException> failed) {
+  private void connect(List<InetSocketAddress> sockets, Frame hello, Handshake.Outcome outcome) {
     if (sockets.isEmpty()) {
       loop.after(
           LinkRules.CONNECT_TIMEOUT_MS,
-          () -> failed.accept(new IOException("connection timed out")));
+          () -> outcome.failed(new IOException("connection timed out")));
       return;
     }
     InetSocketAddress socket = sockets.getFirst();
     if (socket.isUnresolved()) {
-      failed.accept(new UnknownHostException("no address is known for " + socket.getHostString()));
+      fail(outcome, new UnknownHostException("no address is known for " + socket.getHostString()));
       return;
     }
     ChannelFuture attempt =
         new Bootstrap()
-            .group(loop.eventLoop())
+            .group(loop.handshakes())
             .channel(NioSocketChannel.class)
             .option(
                 ChannelOption.CONNECT_TIMEOUT_MILLIS, LinkRules.CONNECT_TIMEOUT_MS / sockets.size())
@@ -151,22 +151,24 @@ final class Sockets {
     attempt.addListener(_ ->
         loop.guard(() -> {
           if (attempt.isSuccess()) {
-            connected.accept(wire(attempt.channel(), clientTls));
+            greet(attempt.channel(), clientTls, outcome).speakFirst(hello);
           } else if (sockets.size() > 1) {
-            connect(sockets.subList(1, sockets.size()), connected, failed);
+            connect(sockets.subList(1, sockets.size()), hello, outcome);
           } else {
-            failed.accept(new IOException(attempt.cause().getMessage(), attempt.cause()));
+            fail(outcome, new IOException(attempt.cause().getMessage(), attempt.cause()));
           }
         }));
   }
 
-  private Wire wire(Channel channel, SslContext context) {
-    SslHandler tls = context.newHandler(channel.alloc());
-    // Handshake has the one timeout for TLS and hellos together.
-    tls.setHandshakeTimeoutMillis(0);
+  private void fail(Handshake.Outcome outcome, IOException cause) {
+    loop.execute(() -> loop.guard(() -> outcome.failed(cause)));
+  }
+
+  private Handshake greet(Channel channel, SslContext context, Handshake.Outcome outcome) {
     network.attach(channel);
     cap.applyTo(channel);
-    return new Wire(channel, tls, loop, monitor, room);
+    return new Handshake(
+        host, greeter, room, channel, context.newHandler(channel.alloc()), outcome);
   }
 
   private static SslContext build(SslContextBuilder builder) throws SSLException {

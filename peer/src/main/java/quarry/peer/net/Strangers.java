@@ -5,15 +5,16 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quarry.core.transport.LinkRules;
 
 /**
- * Accepted sockets that have not yet said hello. One that is mute or old makes room, or else one of
- * the address that has the most.
+ * Accepted sockets that are no links yet. One that is mute or old makes room, or else one of the
+ * address that has the most. Only the thread of the handshakes uses this.
  */
 final class Strangers {
   static final long GRACE_MS = 3000;
-  private static final int MAX_STRANGERS = 256;
 
   /** One machine may have all the IPv6 addresses that begin alike for so long. */
   private static final int PREFIX_BYTES = 8;
@@ -21,22 +22,28 @@ final class Strangers {
   private record Arrival(String source, long atMs) {}
 
   /** The oldest is first. */
-  private final Map<Wire, Arrival> waiting = new LinkedHashMap<>();
+  private final Map<Handshake, Arrival> waiting = new LinkedHashMap<>();
 
-  private final Map<String, Integer> counts = new HashMap<>();
-
-  /** Gives the one to close, if they are too many now. */
-  @Nullable Wire add(Wire wire, long nowMs) {
-    byte[] address = wire.remote().getAddress().getAddress();
+  /** Turns one away, if they are too many now. */
+  void add(Handshake newest, long nowMs) {
+    byte[] address = newest.remote().getAddress().getAddress();
     String source = HexFormat.of().formatHex(address, 0, Math.min(address.length, PREFIX_BYTES));
-    waiting.put(wire, new Arrival(source, nowMs));
-    int own = counts.merge(source, 1, Integer::sum);
-    if (waiting.size() <= MAX_STRANGERS) {
-      return null;
+    waiting.keySet().removeIf(Handshake::isOver);
+    waiting.put(newest, new Arrival(source, nowMs));
+    if (waiting.size() > LinkRules.MAX_HANDSHAKES) {
+      Handshake excess = Objects.requireNonNullElse(other(source, nowMs), newest);
+      waiting.remove(excess);
+      excess.turnAway();
     }
-    // Neither a crowd of members nor a crowd of mute sockets may starve the rest.
+  }
+
+  /** Neither a crowd of members nor a crowd of mute sockets may starve the rest. */
+  private @Nullable Handshake other(String source, long nowMs) {
+    Map<String, Integer> counts = new HashMap<>();
+    waiting.values().forEach(arrival -> counts.merge(arrival.source(), 1, Integer::sum));
+    int own = counts.getOrDefault(source, 0);
     int most = Collections.max(counts.values());
-    for (Map.Entry<Wire, Arrival> other : waiting.entrySet()) {
+    for (Map.Entry<Handshake, Arrival> other : waiting.entrySet()) {
       Arrival arrival = other.getValue();
       if (nowMs - arrival.atMs() > GRACE_MS
           || !other.getKey().hasHeard()
@@ -44,13 +51,6 @@ final class Strangers {
         return other.getKey();
       }
     }
-    return wire;
-  }
-
-  void remove(Wire wire) {
-    Arrival arrival = waiting.remove(wire);
-    if (arrival != null) {
-      counts.computeIfPresent(arrival.source(), (_, count) -> count == 1 ? null : count - 1);
-    }
+    return null;
   }
 }

@@ -56,7 +56,7 @@ public final class TlsNetwork implements Network {
     this.spoken = spoken;
     Outbox.Room room = new Outbox.Room(host.limits().queuedBytes());
     greeter = new Greeter(host.signer().identity(), key, host.trust(), spoken);
-    sockets = new Sockets(key, host.loop(), host.monitor(), room);
+    sockets = new Sockets(host, key, greeter, room);
     links = new Links(host, sockets, greeter, new Dispatch());
     routes = new Routes(host, links, room, this::addressOf, this::undeliverable);
     spares = new SpareRelays(host.self(), routes);
@@ -73,7 +73,7 @@ public final class TlsNetwork implements Network {
 
   /** Takes the port, and says which it got. Not for the loop's thread. */
   public Address bind(Address address) throws IOException {
-    return sockets.bind(address, links::accept);
+    return sockets.bind(address, links.acceptor());
   }
 
   /** Begins to accept connections. */

@@ -6,12 +6,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import quarry.core.kernel.Monitor;
 import quarry.model.Malformed;
@@ -20,7 +17,7 @@ import quarry.wire.Frame;
 /** Frames in and out of one TLS socket, whoever is at the other end. */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in channelInactive.
 final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
-  /** Who reads the wire: first the handshake, then the link. */
+  /** Who reads the wire: the link, or whoever waits for a probe to end. */
   interface Reader {
     /** A packet came, and the frame that it completed, if any. */
     void read(@Nullable Frame frame);
@@ -30,23 +27,18 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private final Channel channel;
-  private final SslHandler tls;
   private final Loop loop;
   private final Monitor monitor;
   private final Outbox outbox;
   private final FrameDecoder decoder = new FrameDecoder(DirectRoom::new);
   private @Nullable Reader reader;
   private boolean flushDue;
-  private boolean hasHeard;
 
-  Wire(Channel channel, SslHandler tls, Loop loop, Monitor monitor, Outbox.Room room) {
+  Wire(Channel channel, Loop loop, Monitor monitor, Outbox.Room room) {
     this.channel = channel;
-    this.tls = tls;
     this.loop = loop;
     this.monitor = monitor;
     outbox = new Outbox(room);
-    int packetBytes = Packets.HEADER_BYTES + Packets.MAX_BODY_BYTES;
-    channel.pipeline().addLast(tls, new LengthFieldBasedFrameDecoder(packetBytes, 1, 3), this);
   }
 
   void setReader(Reader reader) {
@@ -61,21 +53,12 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
     return decoder;
   }
 
-  SSLSession session() {
-    return tls.engine().getSession();
-  }
-
   InetSocketAddress local() {
     return (InetSocketAddress) channel.localAddress();
   }
 
   InetSocketAddress remote() {
     return (InetSocketAddress) channel.remoteAddress();
-  }
-
-  /** Whether any byte has come. */
-  boolean hasHeard() {
-    return hasHeard;
   }
 
   boolean hasLargeUnsent() {
@@ -182,22 +165,24 @@ final class Wire extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    hasHeard = true;
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(explain(cause, monitor));
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+  static IOException explain(Throwable cause, Monitor monitor) {
     if (cause instanceof IOException broken) {
-      close(broken);
-      return;
+      return broken;
     }
     monitor.count("net_bad_bytes", 1);
-    close(new IOException(cause instanceof Malformed ? cause.getMessage() : "not Quarry", cause));
+    return new IOException(cause instanceof Malformed ? cause.getMessage() : "not Quarry", cause);
+  }
+
+  static IOException closedByOtherSide() {
+    return new IOException("the other side closed the connection");
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    end(new IOException("the other side closed the connection"));
+    end(closedByOtherSide());
   }
 }

@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -230,6 +233,24 @@ class AdmissionTest extends NodeFixture {
       try (var client = ClientConnection.open(user, new Contact(address, peer.id()), PATIENCE)) {
         assertThat(client.server().peer()).isEqualTo(peer.id());
       }
+    }
+  }
+
+  @Test
+  void aHandshakeDoesNotNeedThePeersThread() throws Exception {
+    Node member = listed("member");
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    member.loop.execute(released::join);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(null, new TrustManager[] {new AnyCertificate()}, null);
+    try (SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket()) {
+      socket.connect(member.address.resolve());
+      socket.setSoTimeout(20_000);
+      socket.startHandshake();
+      assertThat(socket.getSession().getPeerCertificates())
+          .containsExactly(member.profile.tlsKey().certificate());
+    } finally {
+      released.complete(null);
     }
   }
 

@@ -5,14 +5,20 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import quarry.wire.Message;
 
 /**
  * Times messages between nodes in one process, on loopback. {@code scripts/bench-network} runs it.
  */
 final class NetworkBenchmark extends NodeFixture {
+  private static final int DIALLERS = 250;
   private static final Message SMALL = Node.message(ByteString.copyFrom(new byte[200]));
   private static final Message LARGE = Node.message(ByteString.copyFrom(new byte[16 << 20]));
 
@@ -33,6 +39,14 @@ final class NetworkBenchmark extends NodeFixture {
       node.meet(b);
       node.announce("", b);
     }
+    List<Node> diallers = new ArrayList<>();
+    while (diallers.size() < DIALLERS) {
+      diallers.add(unlisted("dialler" + diallers.size()));
+    }
+    for (int round = 0; round < 6; round++) {
+      // A new one each time, to which all credentials are new.
+      dials(diallers, a, listed("busy" + round));
+    }
     for (String round : new String[] {"cold", "warm"}) {
       System.out.println(round);
       roundTrips("direct", a, b, 20_000, false);
@@ -43,6 +57,48 @@ final class NetworkBenchmark extends NodeFixture {
       stream("relayed", shy, hidden, 10_000, SMALL);
       roundTrips("beside bulk", a, b, 500, true);
     }
+  }
+
+  /** All dial {@code busy} at once, while {@code witness} sends it one message after another. */
+  private static void dials(List<Node> diallers, Node witness, Node busy) {
+    Semaphore echoes = new Semaphore(0);
+    witness.handler = (_, _) -> echoes.release();
+    busy.handler = (_, _) -> busy.network.send(witness.id(), SMALL);
+    witness.meet(busy);
+    CountDownLatch left = new CountDownLatch(diallers.size());
+    AtomicInteger failed = new AtomicInteger();
+    long busyBefore = cpuNanos(busy);
+    long diallersBefore = diallers.stream().mapToLong(NetworkBenchmark::cpuNanos).sum();
+    long begun = System.nanoTime();
+    for (Node dialler : diallers) {
+      dialler.loop.execute(() ->
+          dialler.network.meet(
+              busy.contact(),
+              _ -> left.countDown(),
+              _ -> {
+                failed.incrementAndGet();
+                left.countDown();
+              }));
+    }
+    long worst = 0;
+    while (left.getCount() > 0) {
+      long start = System.nanoTime();
+      witness.loop.execute(() -> witness.network.send(busy.id(), SMALL));
+      echoes.acquireUninterruptibly();
+      worst = Math.max(worst, System.nanoTime() - start);
+      LockSupport.parkNanos(10_000_000);
+    }
+    System.out.printf(
+        "%d dials at once: %d ms, %d failed; the thread's CPU for one: %d us to accept, %d us to"
+            + " dial; the worst round trip meanwhile %d ms%n",
+        diallers.size(),
+        (System.nanoTime() - begun) / 1_000_000,
+        failed.get(),
+        (cpuNanos(busy) - busyBefore) / 1000 / diallers.size(),
+        (diallers.stream().mapToLong(NetworkBenchmark::cpuNanos).sum() - diallersBefore)
+            / 1000
+            / diallers.size(),
+        worst / 1_000_000);
   }
 
   private static void roundTrips(String name, Node a, Node b, int count, boolean bulk) {

@@ -17,7 +17,11 @@ final class Links {
   /** Each way: TLS with its certificate, and the hello with its credential. */
   private static final int HANDSHAKE_BYTES = 1250;
 
-  private static final long HANDSHAKE_CPU_US = 2000;
+  /** At each end, on the thread of the handshakes. See journal/handshakes.md for both figures. */
+  private static final long HANDSHAKE_MS = 2;
+
+  /** At each end, for the peer's own thread to take the link over. */
+  private static final long ADMISSION_US = 400;
 
   /** Those of TCP and TLS. The hellos take a third. */
   private static final int OPENING_ROUND_TRIPS = 2;
@@ -32,6 +36,7 @@ final class Links {
   private final Set<Link> latelySlow = new LinkedHashSet<>();
 
   private long dialsDueUntilMs = Long.MIN_VALUE;
+  private long shakingUntilMs = Long.MIN_VALUE;
 
   Links(SimTransport owner) {
     this.owner = owner;
@@ -121,7 +126,7 @@ final class Links {
           };
       clock.after(
           OPENING_ROUND_TRIPS * socket.roundTripUs() / 1000,
-          () -> shakeHands(socket, () -> theirs.accept(machine, mine, answer)));
+          () -> shakeHands(() -> sayHello(socket, () -> theirs.accept(machine, mine, answer))));
     }
   }
 
@@ -145,18 +150,30 @@ final class Links {
 
   private void accept(Machine dialler, Link theirs, Answer answer) {
     Socket socket = new Socket(machine, dialler);
-    if (hasRoom()) {
-      Link mine = new Link(owner, socket, false);
-      mine.joinTo(theirs);
-      shakeHands(socket, () -> answer.welcome(mine));
-      admit(mine);
-    } else {
-      shakeHands(socket, answer::busy);
+    if (shakingUntilMs >= clock.nowMs() + LinkRules.MAX_HANDSHAKES * HANDSHAKE_MS) {
+      machine.monitor().count("net_strangers_turned_away", 1);
+      socket.send(TrafficKinds.HANDSHAKES, TrafficKinds.HANDSHAKES, 0, answer::busy);
+      return;
     }
+    shakeHands(() -> {
+      if (hasRoom()) {
+        Link mine = new Link(owner, socket, false);
+        mine.joinTo(theirs);
+        sayHello(socket, () -> answer.welcome(mine));
+        admit(mine);
+      } else {
+        sayHello(socket, answer::busy);
+      }
+    });
   }
 
-  private void shakeHands(Socket socket, Runnable arrived) {
-    machine.thread().as(TrafficKinds.HANDSHAKES, () -> machine.spend(HANDSHAKE_CPU_US));
+  private void shakeHands(Runnable done) {
+    shakingUntilMs = Math.max(shakingUntilMs, clock.nowMs()) + HANDSHAKE_MS;
+    clock.after(shakingUntilMs - clock.nowMs(), done);
+  }
+
+  private void sayHello(Socket socket, Runnable arrived) {
+    machine.thread().as(TrafficKinds.HANDSHAKES, () -> machine.spend(ADMISSION_US));
     socket.send(TrafficKinds.HANDSHAKES, TrafficKinds.HANDSHAKES, HANDSHAKE_BYTES, arrived);
   }
 
