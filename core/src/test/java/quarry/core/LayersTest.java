@@ -31,6 +31,7 @@ class LayersTest {
           "tiles",
           "graph",
           "cores",
+          "mail",
           "checks",
           "certification",
           "loans",

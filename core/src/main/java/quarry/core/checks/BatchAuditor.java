@@ -16,6 +16,7 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.KeeperMail;
 import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.model.Weight;

@@ -23,6 +23,8 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.Invariant;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.KeeperMail;
+import quarry.core.mail.Outbox;
 import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
@@ -64,6 +66,7 @@ public final class Certifier {
   private static final int MAX_BATCHES = 12;
 
   public final KeeperMail mail;
+  public final Outbox outbox;
   final Env env;
   final Eligibility standing;
   final VoteThreshold scrutiny;
@@ -101,11 +104,15 @@ public final class Certifier {
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
     mail = new KeeperMail(env.clock(), standing.members());
+    outbox = new Outbox(env, standing.members(), mail);
     dissents =
         new DissentingVotes(
-            env, mail, basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
+            env,
+            mail,
+            outbox,
+            basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     reach = new GridReach(env, standing.members());
-    uncomparedRuns = new UncomparedRuns(env, mail);
+    uncomparedRuns = new UncomparedRuns(env, outbox);
     foldedItems = new FoldedItems(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, mail);

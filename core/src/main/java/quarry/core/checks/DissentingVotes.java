@@ -11,6 +11,8 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.KeeperMail;
+import quarry.core.mail.Outbox;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
 import quarry.wire.LieProof;
@@ -67,14 +69,16 @@ public final class DissentingVotes {
 
   private final Env env;
   private final KeeperMail mail;
+  private final Outbox outbox;
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
   private final StoredDissents stored;
   private final Predicate<Hash> isAsked;
 
   /** {@code isAsked} says whether this peer is collecting votes on a basis. */
-  DissentingVotes(Env env, KeeperMail mail, Predicate<Hash> isAsked) {
+  DissentingVotes(Env env, KeeperMail mail, Outbox outbox, Predicate<Hash> isAsked) {
     this.env = env;
     this.mail = mail;
+    this.outbox = outbox;
     this.isAsked = isAsked;
     stored = new StoredDissents(env);
   }
@@ -108,7 +112,12 @@ public final class DissentingVotes {
       return;
     } else if (!(dissent.stage instanceof Fruitless)) {
       SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
-      mail.tell(dissent.job, keeper -> WorkMessages.send(env, keeper, notice));
+      if (ageMs < Timings.LONGEST_REST_MS) {
+        // Both parties may be cut off within a clerk's round.
+        mail.tell(dissent.job, keeper -> WorkMessages.send(env, keeper, notice));
+      } else {
+        outbox.tell(dissent.job, notice);
+      }
     }
     env.clock()
         .after(Math.max(Timings.LONGEST_REST_MS, ageMs / AGE_PER_NOTICE), () -> tellKeepers(basis));

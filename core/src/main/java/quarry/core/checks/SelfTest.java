@@ -262,16 +262,17 @@ public final class SelfTest implements Certifier.Screening {
     long ageMs = Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
     long spreadMs =
         result == Result.FAILED ? 0 : Math.min(PASS_GAP_MS * members.size(), ageMs / AGE_PER_PASS);
-    // In a large grid each costs a new link, and the other keepers believe f + 1.
-    int keepers = members.mayOmitPeers() ? 2 * job.collusion() + 2 : Integer.MAX_VALUE;
     var message = tested(job.id().bytes(), given.name(), result);
     env.clock()
         .after(
             env.random().nextLong(1 + spreadMs),
-            () ->
-                certifier.mail.guesses(job).stream()
-                    .limit(keepers)
-                    .forEach(keeper -> WorkMessages.send(env, keeper, message)));
+            () -> {
+              if (result == Result.FAILED) {
+                certifier.outbox.tellSomeNow(job, message);
+              } else {
+                certifier.outbox.tellSome(job, message);
+              }
+            });
   }
 
   /**

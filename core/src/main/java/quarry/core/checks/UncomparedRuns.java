@@ -1,9 +1,7 @@
 package quarry.core.checks;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
@@ -11,6 +9,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.Outbox;
 import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.LieProof;
@@ -25,7 +24,7 @@ final class UncomparedRuns {
   private static final int REMEMBERED = 64;
 
   private final Env env;
-  private final KeeperMail mail;
+  private final Outbox outbox;
 
   /** With the IDs of their jobs. */
   private final Map<PendingClaim, Hash> told = new HashMap<>(0);
@@ -33,9 +32,9 @@ final class UncomparedRuns {
   /** The jobs of the latest that were compared after all, by the bases of their notices. */
   private final Lru<Hash, Hash> dropped = new Lru<>(REMEMBERED);
 
-  UncomparedRuns(Env env, KeeperMail mail) {
+  UncomparedRuns(Env env, Outbox outbox) {
     this.env = env;
-    this.mail = mail;
+    this.outbox = outbox;
   }
 
   void tellKeepers(Job job, PendingClaim run) {
@@ -46,23 +45,16 @@ final class UncomparedRuns {
         || Collections.frequency(told.values(), job.id()) >= DissentingVotes.MAX_PER_MEMBER) {
       return;
     }
-    SpecimenMessage.Builder notice = noticeOf(job, run);
-    List<PeerId> keepers = new ArrayList<>();
-    mail.tell(
-        job,
-        keeper -> {
-          // If the run has been compared meanwhile, the notice says so by now.
-          keepers.add(keeper);
-          WorkMessages.send(env, keeper, notice);
-        });
+    SpecimenMessage.Builder word = noticeOf(job, run);
+    Hash basis = Hash.from(word.getBasis());
+    Outbox.Notice notice = outbox.tellForNow(job, word);
     told.put(run, job.id());
     run.whenWithdrawn(() -> told.remove(run));
     run.whenSettled(() -> {
       told.remove(run);
       if (!run.isContested()) {
-        notice.setDropped(job.id().bytes());
-        dropped.put(Hash.from(notice.getBasis()), job.id());
-        keepers.forEach(keeper -> WorkMessages.send(env, keeper, notice));
+        dropped.put(basis, job.id());
+        notice.retract(dropOf(basis, job.id()));
       }
     });
   }
@@ -71,12 +63,13 @@ final class UncomparedRuns {
   boolean dropAgain(PeerId keeper, Hash basis) {
     Hash jobId = dropped.get(basis);
     if (jobId != null) {
-      WorkMessages.send(
-          env,
-          keeper,
-          SpecimenMessage.newBuilder().setBasis(basis.bytes()).setDropped(jobId.bytes()));
+      WorkMessages.send(env, keeper, dropOf(basis, jobId));
     }
     return jobId != null;
+  }
+
+  private static SpecimenMessage.Builder dropOf(Hash basis, Hash jobId) {
+    return SpecimenMessage.newBuilder().setBasis(basis.bytes()).setDropped(jobId.bytes());
   }
 
   boolean has(PendingClaim run) {

@@ -13,6 +13,7 @@ import quarry.core.cores.InputFetcher;
 import quarry.core.identity.Identity;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.keepers.consensus.CommitteeSeat;
 import quarry.core.keepers.gateway.CommitteeQuery;
 import quarry.core.keepers.gateway.EndProbes;
@@ -20,6 +21,7 @@ import quarry.core.keepers.gateway.Gateway;
 import quarry.core.keepers.gateway.RevocationReport;
 import quarry.core.keepers.gateway.ValueDelivery;
 import quarry.core.keepers.record.Chain;
+import quarry.core.keepers.record.FaultTolerance;
 import quarry.core.keepers.seats.AntiEntropy;
 import quarry.core.keepers.seats.AwaitedEnds;
 import quarry.core.keepers.seats.Departure;
@@ -45,6 +47,7 @@ import quarry.core.keepers.storage.Undecided;
 import quarry.core.keepers.storage.ValuePins;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.RepeatBudget;
+import quarry.core.mail.KeeperMail;
 import quarry.core.members.Members;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.work.KeeperRecords;
@@ -281,6 +284,19 @@ public final class Keepers implements KeeperRecords {
                 record.hasSubmission()
                     ? Chain.verify(record, keeperContext.signatures()).committee().seatedPeers()
                     : List.of()));
+  }
+
+  @Override
+  public KeeperMail.Bench benchOf(Job job, int alwaysOnKeepers) {
+    FaultTolerance plain = FaultTolerance.of(keeperContext.charter(), job.collusion());
+    // With fewer of them in reach, a widened committee has no quorum to spare.
+    FaultTolerance shape = alwaysOnKeepers > plain.widened().quorum() ? plain.widened() : plain;
+    return new KeeperMail.Bench(shape.size(), shape.quorum());
+  }
+
+  @Override
+  public boolean holdsEndOf(Hash id) {
+    return recordStore.rank(id) == Chain.ENDED;
   }
 
   /** The listener hears of each end that this peer comes to hold. */

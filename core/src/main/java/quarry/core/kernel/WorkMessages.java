@@ -7,6 +7,7 @@ import quarry.wire.Discord;
 import quarry.wire.HomeMessage;
 import quarry.wire.ItemMessage;
 import quarry.wire.LoanMessage;
+import quarry.wire.MailMessage;
 import quarry.wire.Message;
 import quarry.wire.SpecimenMessage;
 import quarry.wire.WorkMessage;
@@ -41,6 +42,10 @@ public final class WorkMessages {
 
   public static void send(Env env, PeerId to, ItemMessage.Builder message) {
     send(env, to, WorkMessage.newBuilder().setItem(message));
+  }
+
+  public static void send(Env env, PeerId to, MailMessage.Builder message) {
+    send(env, to, WorkMessage.newBuilder().setMail(message));
   }
 
   private static void send(Env env, PeerId to, WorkMessage.Builder message) {

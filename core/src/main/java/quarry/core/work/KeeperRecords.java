@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
 import quarry.core.kernel.RepeatBudget;
+import quarry.core.mail.KeeperMail;
 import quarry.model.Hash;
 import quarry.wire.JobRecord;
 import quarry.wire.Motion;
@@ -21,6 +23,12 @@ public interface KeeperRecords {
 
   /** Gives the seats of the job's latest committee later, or none if its record is not found. */
   void findKeepers(Hash jobId, Consumer<List<PeerId>> done);
+
+  /** The largest committee that the job may have, beside so many always-on machines. */
+  KeeperMail.Bench benchOf(Job job, int alwaysOnKeepers);
+
+  /** Whether this peer holds the job's end. */
+  boolean holdsEndOf(Hash jobId);
 
   /** Null unless this peer has a seat in the job. */
   @Nullable JobRecord recordOf(Hash jobId);

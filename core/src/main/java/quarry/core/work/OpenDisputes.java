@@ -168,6 +168,13 @@ final class OpenDisputes {
     }
   }
 
+  /** Of a notice that is not verified yet. */
+  boolean hasRoomFor(Identity from, SpecimenMessage.Dispute notice) {
+    Key key = Key.of(Conviction.parse(notice.getVotes()));
+    dropSettled();
+    return open.containsKey(key) || hasRoomFor(key, from.person());
+  }
+
   private static boolean isSmall(CheckItem item) {
     return item.getSerializedSize() <= DissentingVotes.MAX_ITEM_BYTES;
   }

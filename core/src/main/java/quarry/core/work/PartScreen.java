@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.cache.Lru;
-import quarry.core.checks.KeeperMail;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.FactSources;
 import quarry.core.homes.LedgerPeeks;
@@ -14,6 +13,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.KeeperMail;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.SpecimenMessage;
@@ -95,7 +95,7 @@ final class PartScreen implements LedgerPeeks.Screen {
       specimensOf(job).forEach(this::callRoll);
       mail.missedBy(
           guesses,
-          job,
+          job.id(),
           missed -> {
             hasAskedAll = true;
             ask(missed);

@@ -38,6 +38,9 @@ final class Quarantine implements OutcomeGate.Doubts {
   /** A wait of one part in so many of a job's age is not felt. */
   private static final int AGE_PER_GRACE = 100;
 
+  /** A job can spare one part in so many of its age for letters that are on their way. */
+  private static final int AGE_PER_MAIL = 20;
+
   /**
    * @param loneUntilMs the end for disputes that only one member has told of. That one may hold the
    *     root too, and have said how long the job's steps are
@@ -46,12 +49,21 @@ final class Quarantine implements OutcomeGate.Doubts {
   private record Hold(
       Held held, long sinceMs, long leastUntilMs, long loneUntilMs, long mostUntilMs) {}
 
+  /** The letters that clerks bring. */
+  interface Post {
+    void openAll(Hash jobId);
+
+    /** How long one may be on its way. */
+    long delayMs();
+  }
+
   private record Audit(PeerId sender, long number) {}
 
   private final Env env;
   private final Job job;
   private final Provenance provenance;
   private final Supplier<List<PeerId>> keepers;
+  private final Post post;
   private final Runnable changed;
   private final Runnable closed;
   private final Lru<Audit, Long> leasedUntilMs = new Lru<>(MAX_LEASES);
@@ -73,6 +85,7 @@ final class Quarantine implements OutcomeGate.Doubts {
       SelfTest selfTest,
       Provenance provenance,
       DisputeStore store,
+      Post post,
       Supplier<List<PeerId>> keepers,
       Runnable changed,
       Runnable closed) {
@@ -80,6 +93,7 @@ final class Quarantine implements OutcomeGate.Doubts {
     this.job = job;
     this.provenance = provenance;
     this.keepers = keepers;
+    this.post = post;
     this.changed = changed;
     this.closed = closed;
     disputes = new OpenDisputes(env, job, selfTest, store, keepers);
@@ -122,6 +136,7 @@ final class Quarantine implements OutcomeGate.Doubts {
   }
 
   List<SpecimenMessage.Dispute> notices() {
+    post.openAll(job.id());
     return disputes.notices();
   }
 
@@ -149,9 +164,12 @@ final class Quarantine implements OutcomeGate.Doubts {
     long cpuMicros = Math.max(0, Math.max(report.getCpuMicros(), heard.getCpuMicros()));
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
+    long mailMs = job.collusion() > 0 ? Math.min(ageMs / AGE_PER_MAIL, post.delayMs()) : 0;
+    post.openAll(job.id());
     askForDisputes();
     boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
-    long graceMs = outcome.getContested() || isBehind ? Timings.BULLETIN_MS : auditMs;
+    long graceMs =
+        Math.max(mailMs, outcome.getContested() || isBehind ? Timings.BULLETIN_MS : auditMs);
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, cpuMicros);
     long fromMs = nowMs + SLACK_MS;
@@ -212,6 +230,13 @@ final class Quarantine implements OutcomeGate.Doubts {
       case ALARMED -> message.getAlarmed().getJobId();
       default -> null;
     };
+  }
+
+  /** Of word that a clerk has brought, and that is not verified yet. */
+  boolean wants(Identity from, SpecimenMessage message) {
+    return job.id().bytes().equals(jobOf(message))
+        && (message.hasTested()
+            || (message.hasDispute() && disputes.hasRoomFor(from, message.getDispute())));
   }
 
   void hear(Identity from, SpecimenMessage message) {

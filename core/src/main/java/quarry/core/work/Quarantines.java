@@ -5,14 +5,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.core.checks.NondeterminismTally;
 import quarry.core.checks.SelfTest;
 import quarry.core.facts.Provenance;
 import quarry.core.facts.SignedNotes;
+import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.mail.Inbox;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.SpecimenMessage;
@@ -21,17 +25,28 @@ import quarry.wire.SpecimenMessage;
  * What the {@link OutcomeGate} goes by: convictions, recalls, and each job's {@link Quarantine}.
  */
 final class Quarantines implements OutcomeGate.Evidence {
+  final Inbox inbox;
+  private final Desk desk;
   private final Env env;
   private final SelfTest selfTest;
   private final Provenance provenance;
   private final DisputeStore disputes;
   private final Map<Hash, Quarantine> byJob = new HashMap<>();
 
-  Quarantines(Env env, SelfTest selfTest, Provenance provenance, DisputeStore disputes) {
+  /** {@code mailMs} says how long a letter may be on its way. */
+  Quarantines(
+      Env env,
+      SelfTest selfTest,
+      Provenance provenance,
+      DisputeStore disputes,
+      Predicate<Hash> hasEnded,
+      LongSupplier mailMs) {
     this.env = env;
     this.selfTest = selfTest;
     this.provenance = provenance;
     this.disputes = disputes;
+    desk = new Desk(hasEnded, mailMs);
+    inbox = new Inbox(env, desk);
   }
 
   Optional<Quarantine> of(ByteString jobId) {
@@ -56,6 +71,7 @@ final class Quarantines implements OutcomeGate.Evidence {
             selfTest,
             provenance,
             disputes,
+            desk,
             keepers,
             changed,
             () -> byJob.remove(job.id()));
@@ -81,5 +97,51 @@ final class Quarantines implements OutcomeGate.Evidence {
         .addAllNotices(
             of(jobId).filter(it -> it.isKeeper(asker)).map(Quarantine::notices).orElse(List.of()));
     return answer;
+  }
+
+  /** Between the inbox and each job's quarantine. */
+  private final class Desk implements Inbox.Reader, Quarantine.Post {
+    private final Predicate<Hash> hasEnded;
+    private final LongSupplier mailMs;
+
+    Desk(Predicate<Hash> hasEnded, LongSupplier mailMs) {
+      this.hasEnded = hasEnded;
+      this.mailMs = mailMs;
+    }
+
+    @Override
+    public boolean keeps(Hash jobId) {
+      return byJob.containsKey(jobId);
+    }
+
+    @Override
+    public boolean hasEnded(Hash jobId) {
+      return hasEnded.test(jobId);
+    }
+
+    @Override
+    public boolean isJudging(Hash jobId) {
+      return of(jobId.bytes()).filter(Quarantine::isHolding).isPresent();
+    }
+
+    @Override
+    public boolean wants(Hash jobId, Identity writer, SpecimenMessage word) {
+      return of(jobId.bytes()).filter(it -> it.wants(writer, word)).isPresent();
+    }
+
+    @Override
+    public void read(Hash jobId, Identity writer, SpecimenMessage word) {
+      of(jobId.bytes()).ifPresent(it -> it.hear(writer, word));
+    }
+
+    @Override
+    public void openAll(Hash jobId) {
+      inbox.openAll(jobId);
+    }
+
+    @Override
+    public long delayMs() {
+      return mailMs.getAsLong();
+    }
   }
 }

@@ -38,6 +38,7 @@ import quarry.core.kernel.FollowedClock;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Lender;
+import quarry.core.mail.Clerk;
 import quarry.core.members.Bulletins;
 import quarry.core.members.Eligibility;
 import quarry.core.members.Members;
@@ -51,6 +52,7 @@ import quarry.model.Hash;
 import quarry.wire.CheckMessage;
 import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
+import quarry.wire.MailMessage;
 import quarry.wire.SpecimenMessage;
 import quarry.wire.WorkMessage;
 
@@ -85,6 +87,7 @@ public final class Work {
   private final WorkerNotes notes;
   private final Sponsor sponsor;
   private final Quarantines quarantines;
+  private final Clerk clerk;
   private final OutcomeGate gate;
   private final KeptRoots roots;
   private final Offers offers;
@@ -160,7 +163,15 @@ public final class Work {
     notes = new WorkerNotes(env);
     sponsor = new Sponsor(env, lender, holdings, standing, this::keepers);
     StartupDetector arrivals = new StartupDetector(env.clock(), members);
-    quarantines = new Quarantines(env, selfTest, provenance, new DisputeStore(plain, lies));
+    quarantines =
+        new Quarantines(
+            env,
+            selfTest,
+            provenance,
+            new DisputeStore(plain, lies),
+            id -> keepers().holdsEndOf(id),
+            certifier.outbox::delayMs);
+    clerk = new Clerk(plain, members, certifier.mail);
     gate = new OutcomeGate(env.clock(), quarantines);
     roots =
         new KeptRoots(
@@ -206,11 +217,12 @@ public final class Work {
     scheduler.rankBy(finder::rank);
     holdings.census = finder::rivalsOf;
     certifier.drawFrom(finder);
-    certifier.mail.lookUpBy(keepers::findKeepers);
+    certifier.mail.lookUpBy(keepers::findKeepers, keepers::benchOf);
     scheduler.slots().weighBy(finder::isRich, finder::isOwed);
     scheduler.throttleBy(certifier::isFarAhead);
     scheduler.slots().setCount(slots);
     home.start();
+    quarantines.inbox.start();
     env.workers().onNote(notes::send);
   }
 
@@ -243,6 +255,7 @@ public final class Work {
                 .of(message.getAuditNotice().getJobId())
                 .ifPresent(it -> it.hear(from, message.getAuditNotice()));
         case SPECIMEN -> receive(from, message.getSpecimen());
+        case MAIL -> receive(from, message.getMail());
         case ITEM -> certifier.foldedItems().receive(from, message.getItem());
         case KIND_NOT_SET -> ignoreUnknown();
       }
@@ -341,6 +354,17 @@ public final class Work {
       selfTest.receive(from, message);
     } else {
       quarantines.of(keptJob).ifPresent(it -> it.hear(from, message));
+    }
+  }
+
+  private void receive(Identity from, MailMessage message) {
+    switch (message.getKindCase()) {
+      case LETTER -> clerk.take(from, message.getLetter());
+      case RETRACTION -> clerk.take(from, message.getRetraction());
+      case BUNDLE -> quarantines.inbox.receive(from, message.getBundle());
+      case RECEIPT -> clerk.receive(from.peer(), message.getReceipt());
+      case RECEIPTS -> certifier.outbox.receive(message.getReceipts());
+      case KIND_NOT_SET -> ignoreUnknown();
     }
   }
 

@@ -40,6 +40,7 @@ public final class TrafficKinds {
       case LOAN -> name("work.loan.", work.getLoan().getKindCase());
       case HOME -> name("work.home.", work.getHome().getKindCase());
       case CHECK -> name("work.check.", work.getCheck().getKindCase());
+      case MAIL -> name("work.mail.", work.getMail().getKindCase());
       case SPECIMEN -> name("work.specimen.", work.getSpecimen().getKindCase());
       default -> name("work.", work.getKindCase());
     };

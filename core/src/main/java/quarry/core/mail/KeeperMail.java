@@ -1,4 +1,4 @@
-package quarry.core.checks;
+package quarry.core.mail;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ import quarry.model.Hash;
  */
 public final class KeeperMail {
   /** Twice a usual committee, since the list has changed since the keepers were picked. */
-  private static final int GUESSES = 16;
+  static final int GUESSES = 16;
 
   /** Most seats outlast a hand-over, and pass what they are told on to heirs. */
   private static final long FRESH_MS = 60_000;
@@ -33,6 +33,14 @@ public final class KeeperMail {
     void find(Hash jobId, Consumer<List<PeerId>> done);
   }
 
+  /** A committee's size, and how many of it must know a thing to keep the others from deciding. */
+  public record Bench(int seats, int quorum) {}
+
+  /** Says how a job's committee is made up. */
+  public interface Benches {
+    Bench of(Job job, int alwaysOnKeepers);
+  }
+
   private static final class Seats {
     List<PeerId> peers = List.of();
 
@@ -44,54 +52,68 @@ public final class KeeperMail {
   private final Members members;
   private final Lru<Hash, Seats> byJob = new Lru<>(MAX_JOBS);
   private Lookup lookup = (_, _) -> {};
+  private Benches benches = (_, _) -> new Bench(GUESSES, GUESSES);
 
-  KeeperMail(Clock clock, Members members) {
+  public KeeperMail(Clock clock, Members members) {
     this.clock = clock;
     this.members = members;
   }
 
-  public void lookUpBy(Lookup lookup) {
+  public void lookUpBy(Lookup lookup, Benches benches) {
     this.lookup = lookup;
+    this.benches = benches;
   }
 
   /** The likeliest first. For word that keepers ask for if they miss it. */
   public List<PeerId> guesses(Job job) {
-    return members.surest(Job.keepersKey(job.id().a()), GUESSES).stream()
-        .map(Member::peer)
-        .toList();
+    return likeliest(job.id()).stream().map(Member::peer).toList();
+  }
+
+  List<Member> likeliest(Hash jobId) {
+    return members.surest(Job.keepersKey(jobId.a()), GUESSES);
+  }
+
+  Bench benchOf(Job job, List<Member> likeliest) {
+    return benches.of(job, (int) likeliest.stream().filter(Member::isAlwaysOn).count());
+  }
+
+  /** None unless they have lately been looked up. */
+  List<PeerId> seatsIfKnown(Hash jobId) {
+    Seats known = byJob.get(jobId);
+    return known == null ? List.of() : known.peers;
   }
 
   /** Gives the action the guesses at once, and then the keepers that were not among them. */
-  void tell(Job job, Consumer<PeerId> action) {
+  public void tell(Job job, Consumer<PeerId> action) {
     List<PeerId> guesses = guesses(job);
     guesses.forEach(action);
-    missedBy(guesses, job, missed -> missed.forEach(action));
+    missedBy(guesses, job.id(), missed -> missed.forEach(action));
   }
 
   /** Gives the keepers that are not among the guesses, once, and maybe at once. */
-  public void missedBy(List<PeerId> guesses, Job job, Consumer<List<PeerId>> done) {
+  public void missedBy(List<PeerId> guesses, Hash jobId, Consumer<List<PeerId>> done) {
     if (guesses.size() >= members.size()) {
       done.accept(List.of());
       return;
     }
     Consumer<List<PeerId>> told =
         peers -> done.accept(peers.stream().filter(it -> !guesses.contains(it)).toList());
-    Seats known = byJob.get(job.id());
+    Seats known = byJob.get(jobId);
     if (known != null && known.waiting != null) {
       known.waiting.add(told);
     } else if (known != null) {
       told.accept(known.peers);
     } else {
       Seats seats = new Seats();
-      byJob.put(job.id(), seats);
+      byJob.put(jobId, seats);
       List<Consumer<List<PeerId>>> waiting = new ArrayList<>(List.of(told));
       seats.waiting = waiting;
       lookup.find(
-          job.id(),
+          jobId,
           found -> {
             seats.waiting = null;
             seats.peers = found;
-            clock.after(found.isEmpty() ? RETRY_MS : FRESH_MS, () -> byJob.remove(job.id(), seats));
+            clock.after(found.isEmpty() ? RETRY_MS : FRESH_MS, () -> byJob.remove(jobId, seats));
             waiting.forEach(it -> it.accept(seats.peers));
           });
     }

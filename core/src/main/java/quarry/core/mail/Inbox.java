@@ -1,0 +1,261 @@
+package quarry.core.mail;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import quarry.core.cache.Lru;
+import quarry.core.identity.Identity;
+import quarry.core.identity.Person;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.RateLimit;
+import quarry.core.kernel.Timings;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hash;
+import quarry.model.Malformed;
+import quarry.wire.MailMessage;
+import quarry.wire.MailMessage.Bundle;
+import quarry.wire.MailMessage.Letter;
+import quarry.wire.SpecimenMessage;
+
+/**
+ * A keeper's letters. Nearly all that can be retracted soon are, so those lie unopened for a while,
+ * and cost no verifying. They are opened at once when their job has an outcome.
+ */
+public final class Inbox {
+  static final long UNOPENED_MS = Timings.STRANDED_MS;
+
+  /** Beyond this the oldest are opened early, so that forgeries take no true letter's place. */
+  private static final int MAX_UNOPENED_BYTES = 32 << 20;
+
+  /** Or a clerk could fill a job's places with old notices. */
+  private static final long MAX_DATE_ERROR_MS = 60_000;
+
+  /** In twice that time. Beyond it letters get no receipt, and their hosts come themselves. */
+  private static final int MAX_SEEN = 400_000;
+
+  private static final int REMEMBERED = 4096;
+
+  /** An honest clerk sends one full bundle a second at most. */
+  private static final double MS_PER_LETTER = 500.0 / Letters.MAX_PER_BUNDLE;
+
+  private static final long BURST_MS = 2_000;
+
+  /** This peer as a keeper. */
+  public interface Reader {
+    boolean keeps(Hash jobId);
+
+    boolean hasEnded(Hash jobId);
+
+    /** Whether it is about to judge an outcome of the job. */
+    boolean isJudging(Hash jobId);
+
+    /** Whether it would make use of the word, if that were the writer's. It verifies nothing. */
+    boolean wants(Hash jobId, Identity writer, SpecimenMessage word);
+
+    void read(Hash jobId, Identity writer, SpecimenMessage word);
+  }
+
+  private record Unopened(Hash job, Letter letter, long dueMs) {}
+
+  private record Opened(Hash job, Identity writer, ByteString basis) {}
+
+  private final Env env;
+  private final Reader reader;
+  private final StoredLetters stored;
+  private final Lru<Person, RateLimit> rations = new Lru<>(REMEMBERED);
+
+  /** By their names, the oldest first. */
+  private final Map<Long, Unopened> unopened = new LinkedHashMap<>(0);
+
+  /** By their seals. */
+  private final Lru<ByteString, Opened> opened = new Lru<>(REMEMBERED);
+
+  /** The names of recent letters, and the seals of recent retractions. */
+  private Set<Long> seen = new HashSet<>(0);
+
+  private Set<Long> seenBefore = Set.of();
+  private int unopenedBytes;
+  private boolean isPolling;
+
+  public Inbox(Env env, Reader reader) {
+    this.env = env;
+    this.reader = reader;
+    stored = new StoredLetters(env);
+  }
+
+  /** Takes back what lay unopened before a restart. */
+  public void start() {
+    for (Bundle row : stored.restore()) {
+      row.getSecretsList().forEach(this::retract);
+      for (Letter letter : row.getLettersList()) {
+        long name = Letters.nameOf(letter);
+        note(name);
+        putAside(name, letter);
+      }
+    }
+  }
+
+  public void receive(Identity clerk, Bundle bundle) {
+    int count = bundle.getLettersCount() + bundle.getSecretsCount();
+    Malformed.unless(
+        count <= Letters.MAX_PER_BUNDLE
+            && bundle.getSerializedSize() <= 2 * Letters.MAX_BUNDLE_BYTES,
+        "a bundle is padded");
+    RateLimit ration =
+        rations.computeIfAbsent(clerk.person(), _ -> new RateLimit(MS_PER_LETTER, BURST_MS));
+    if (!ration.hasRoom(env.clock().nowMs()) || seen.size() >= MAX_SEEN) {
+      env.monitor().count("mail_rationed", 1);
+      return;
+    }
+    ration.charge(env.clock().nowMs(), Math.max(count, bundle.getSerializedSize() >> 9));
+
+    for (ByteString secret : bundle.getSecretsList()) {
+      if (retract(Hash.from(secret).bytes())) {
+        stored.addSecret(secret);
+      }
+    }
+    List<Long> taken = new ArrayList<>();
+    List<Long> misdated = new ArrayList<>();
+    for (Letter letter : bundle.getLettersList()) {
+      Hash job = Hash.from(letter.getJobId());
+      long name = Letters.nameOf(letter);
+      if (!reader.keeps(job)) {
+        if (reader.hasEnded(job)) {
+          taken.add(name);
+        }
+      } else if (isMisdated(letter)) {
+        misdated.add(name);
+      } else {
+        taken.add(name);
+        take(job, name, letter);
+      }
+    }
+    if (bundle.getLettersCount() > 0) {
+      var answer = MailMessage.newBuilder().setReceipt(Letters.receipt(taken, misdated, env));
+      WorkMessages.send(env, clerk.peer(), answer);
+    }
+  }
+
+  private boolean isMisdated(Letter letter) {
+    long wallMs = env.clock().wallMs();
+    return letter.getDatedMs() < wallMs - MAX_DATE_ERROR_MS
+        || letter.getDatedMs() > wallMs + MAX_DATE_ERROR_MS;
+  }
+
+  private void take(Hash job, long name, Letter letter) {
+    if (!note(name)) {
+      return;
+    } else if (letter.getSeal().isEmpty() || reader.isJudging(job)) {
+      open(job, letter);
+    } else {
+      stored.add(letter);
+      putAside(name, letter);
+    }
+  }
+
+  private void putAside(long name, Letter letter) {
+    long dueMs = env.clock().nowMs() + UNOPENED_MS;
+    if (unopened.putIfAbsent(name, new Unopened(Hash.from(letter.getJobId()), letter, dueMs))
+        == null) {
+      unopenedBytes += letter.getSerializedSize();
+      openDue();
+    }
+  }
+
+  private void openDue() {
+    while (!unopened.isEmpty()) {
+      Iterator<Unopened> oldest = unopened.values().iterator();
+      Unopened next = oldest.next();
+      if (next.dueMs() > env.clock().nowMs() && unopenedBytes <= MAX_UNOPENED_BYTES) {
+        break;
+      }
+      oldest.remove();
+      unopenedBytes -= next.letter().getSerializedSize();
+      open(next.job(), next.letter());
+    }
+    if (!unopened.isEmpty() && !isPolling) {
+      isPolling = true;
+      env.clock()
+          .atTick(() -> {
+            isPolling = false;
+            openDue();
+          });
+    }
+  }
+
+  /** Before an outcome is judged, or another keeper is told what this one knows. */
+  public void openAll(Hash jobId) {
+    List<Letter> letters =
+        unopened.values().stream()
+            .filter(it -> it.job().equals(jobId))
+            .map(Unopened::letter)
+            .toList();
+    unopened.values().removeIf(it -> it.job().equals(jobId));
+    unopenedBytes -= letters.stream().mapToInt(Letter::getSerializedSize).sum();
+    letters.forEach(letter -> open(jobId, letter));
+  }
+
+  private void open(Hash job, Letter letter) {
+    try {
+      if (!letter.getSeal().isEmpty() && isSeen(Hash.from(letter.getSeal()).a())) {
+        return;
+      }
+      SpecimenMessage word = Letters.bodyOf(letter);
+      if (reader.wants(job, Identity.of(letter.getSignature().getSigner()), word)) {
+        env.monitor().count("mail_opened", 1);
+        Identity writer = Letters.writerOf(letter, env);
+        if (env.trust().admits(writer)) {
+          reader.read(job, writer, word);
+          if (!letter.getSeal().isEmpty()) {
+            opened.putIfAbsent(letter.getSeal(), new Opened(job, writer, word.getBasis()));
+          }
+        }
+      }
+    } catch (Malformed forged) {
+      // Its writer may be to blame and not its clerk, so the rest of its bundle stands.
+      env.monitor().count("mail_forged", 1);
+    }
+  }
+
+  /** Says whether that is news. */
+  private boolean retract(ByteString secret) {
+    ByteString seal = Letters.sealOf(secret);
+    Opened known = opened.remove(seal);
+    if (known != null) {
+      var word =
+          SpecimenMessage.newBuilder().setBasis(known.basis()).setDropped(known.job().bytes());
+      reader.read(known.job(), known.writer(), word.build());
+    }
+    return note(Hash.from(seal).a());
+  }
+
+  private boolean isSeen(long mark) {
+    return seen.contains(mark) || seenBefore.contains(mark);
+  }
+
+  /** Says whether it is new. It is remembered for as long as a letter's date can hold. */
+  private boolean note(long mark) {
+    if (seen.isEmpty() && seenBefore.isEmpty()) {
+      forgetLater();
+    }
+    return !seenBefore.contains(mark) && seen.add(mark);
+  }
+
+  private void forgetLater() {
+    env.clock()
+        .after(
+            2 * MAX_DATE_ERROR_MS,
+            () -> {
+              seenBefore = seen;
+              seen = new HashSet<>(0);
+              if (!seenBefore.isEmpty()) {
+                forgetLater();
+              }
+            });
+  }
+}

@@ -1,0 +1,239 @@
+package quarry.core.mail;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import quarry.core.identity.PeerId;
+import quarry.core.job.Job;
+import quarry.core.kernel.Clock;
+import quarry.core.kernel.Env;
+import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Member;
+import quarry.core.members.Members;
+import quarry.model.Malformed;
+import quarry.wire.MailMessage;
+import quarry.wire.MailMessage.Letter;
+import quarry.wire.MailMessage.Receipt;
+import quarry.wire.SpecimenMessage;
+
+/**
+ * A host's word for a job's keepers. In a small grid it goes straight to them. In a large one it
+ * goes to two clerks, then to four more, and straight to the keepers only if their receipts are
+ * still missing.
+ */
+public final class Outbox {
+  /** On top of a clerk's round, for the keepers' answers. */
+  private static final long ANSWER_MS = 1_500;
+
+  /**
+   * Slow keepers look like lying clerks. So the last resort is spread over this long for each peer
+   * of the grid, and its rate does not grow with the grid.
+   */
+  private static final long SPREAD_MS_PER_PEER = 2;
+
+  /** Word that may turn out to be needless. */
+  public interface Notice {
+    /** Whoever has got it straight from this peer is sent the message. */
+    void retract(SpecimenMessage.Builder message);
+  }
+
+  private final Env env;
+  private final Members members;
+  private final KeeperMail mail;
+
+  /** By the names of their letters. */
+  private final Map<Long, Posting> awaited = new HashMap<>(0);
+
+  public Outbox(Env env, Members members, KeeperMail mail) {
+    this.env = env;
+    this.members = members;
+    this.mail = mail;
+  }
+
+  /** How much later word may reach the keepers for going through clerks. */
+  public long delayMs() {
+    return members.mayOmitPeers() ? patienceMs() + Clerks.roundMs(members) : 0;
+  }
+
+  private long patienceMs() {
+    return Clerks.roundMs(members) + ANSWER_MS;
+  }
+
+  /** Keepers open it only if it has not been retracted soon, or when the job has an outcome. */
+  public Notice tellForNow(Job job, SpecimenMessage.Builder word) {
+    Posting posting = new Posting(job, word);
+    posting.isRetractable = true;
+    posting.send();
+    return posting;
+  }
+
+  public void tell(Job job, SpecimenMessage.Builder word) {
+    new Posting(job, word).send();
+  }
+
+  /** For word that keepers ask for if they miss it, and believe of f + 1 others. */
+  public void tellSome(Job job, SpecimenMessage.Builder word) {
+    Posting posting = new Posting(job, word);
+    posting.isAskedFor = true;
+    posting.send();
+  }
+
+  /** The same with no clerk, for what is rare and urgent. */
+  public void tellSomeNow(Job job, SpecimenMessage.Builder word) {
+    mail.guesses(job).stream()
+        .limit(members.mayOmitPeers() ? someOf(job).seats() : Long.MAX_VALUE)
+        .forEach(keeper -> WorkMessages.send(env, keeper, word));
+  }
+
+  private static KeeperMail.Bench someOf(Job job) {
+    return new KeeperMail.Bench(2 * job.collusion() + 2, 2 * job.collusion() + 1);
+  }
+
+  public void receive(MailMessage.Receipts answer) {
+    Malformed.unless(answer.getReceiptsCount() <= 2 * KeeperMail.GUESSES, "too many receipts");
+    for (Receipt receipt : answer.getReceiptsList()) {
+      Posting posting = awaited.get(answer.getLetter());
+      if (posting != null) {
+        posting.hear(receipt);
+      }
+    }
+  }
+
+  private final class Posting implements Notice {
+    final Job job;
+    final SpecimenMessage.Builder word;
+    final Set<PeerId> holders = new HashSet<>(0);
+    final Set<PeerId> doubtersOfDate = new HashSet<>(0);
+
+    /** Those who have got the word from this peer itself, in order. */
+    final List<PeerId> toldStraight = new ArrayList<>(0);
+
+    boolean isAskedFor;
+    boolean isRetractable;
+    boolean isRetracted;
+    ByteString secret = ByteString.EMPTY;
+    Letter letter = Letter.getDefaultInstance();
+    long name;
+
+    /** The likeliest holders of seats, whose receipts alone count. */
+    List<PeerId> seats = List.of();
+
+    List<PeerId> clerks = List.of();
+    int asked;
+    Clock.Timer next = () -> {};
+
+    Posting(Job job, SpecimenMessage.Builder word) {
+      this.job = job;
+      this.word = word;
+    }
+
+    void send() {
+      List<Member> guesses = members.mayOmitPeers() ? mail.likeliest(job.id()) : List.of();
+      clerks =
+          guesses.isEmpty() ? List.of() : Clerks.of(job.id(), guesses.getFirst(), members, env);
+      if (clerks.size() < Clerks.AT_ONCE) {
+        tellStraight();
+        return;
+      }
+      KeeperMail.Bench bench = isAskedFor ? someOf(job) : mail.benchOf(job, guesses);
+      seats = guesses.stream().limit(bench.seats()).map(Member::peer).toList();
+      // A seat stays where it is when a closer machine comes back.
+      long alwaysOn = isAskedFor ? 0 : guesses.stream().filter(Member::isAlwaysOn).count();
+      ByteString body = word.build().toByteString();
+      secret = isRetractable ? Letters.secretFor(body, env) : secret;
+      letter =
+          Letters.signed(
+              Letter.newBuilder()
+                  .setJobId(job.id().bytes())
+                  .setBody(body)
+                  .setDatedMs(env.clock().wallMs())
+                  .setSeal(secret.isEmpty() ? secret : Letters.sealOf(secret))
+                  .setReaders((int) Math.max(seats.size(), alwaysOn))
+                  .setNeeded(bench.quorum()),
+              env);
+      name = Letters.nameOf(letter);
+      awaited.put(name, this);
+      env.monitor().count("mail_letters", 1);
+      ask(Clerks.AT_ONCE);
+      next = env.clock().after(patienceMs(), this::askSpares);
+    }
+
+    private void ask(int upTo) {
+      for (; asked < Math.min(upTo, clerks.size()); asked++) {
+        WorkMessages.send(env, clerks.get(asked), MailMessage.newBuilder().setLetter(letter));
+      }
+    }
+
+    private void askSpares() {
+      env.monitor().count("mail_spares_asked", 1);
+      ask(clerks.size());
+      long spreadMs = isAskedFor ? 0 : env.random().nextLong(SPREAD_MS_PER_PEER * members.size());
+      next = env.clock().after(patienceMs() + spreadMs, this::giveUpOnClerks);
+    }
+
+    private void giveUpOnClerks() {
+      stop();
+      if (!isAskedFor) {
+        env.monitor().count("mail_past_clerks", 1);
+        tellStraight();
+      }
+    }
+
+    private void tellStraight() {
+      if (isAskedFor) {
+        tellSomeNow(job, word);
+        return;
+      }
+      mail.tell(
+          job,
+          keeper -> {
+            if (!isRetracted && !holders.contains(keeper)) {
+              toldStraight.add(keeper);
+              WorkMessages.send(env, keeper, word);
+            }
+          });
+    }
+
+    void hear(Receipt receipt) {
+      PeerId keeper = PeerId.from(receipt.getKeeper());
+      boolean isTaken = receipt.getTakenList().contains(name);
+      if (!seats.contains(keeper)
+          || holders.contains(keeper)
+          || !(isTaken || receipt.getMisdatedList().contains(name))) {
+        return;
+      }
+      Malformed.unless(
+          Letters.isShort(receipt) && Letters.isSigned(receipt, env), "a receipt is forged");
+      (isTaken ? holders : doubtersOfDate).add(keeper);
+      if (holders.size() >= letter.getNeeded()) {
+        stop();
+      } else if (doubtersOfDate.size() > seats.size() - letter.getNeeded()) {
+        stop();
+        tellStraight();
+      }
+    }
+
+    private void stop() {
+      next.cancel();
+      awaited.remove(name, this);
+    }
+
+    @Override
+    public void retract(SpecimenMessage.Builder message) {
+      isRetracted = true;
+      stop();
+      toldStraight.forEach(keeper -> WorkMessages.send(env, keeper, message));
+      var retraction = MailMessage.newBuilder();
+      retraction
+          .getRetractionBuilder()
+          .setJobId(job.id().bytes())
+          .setSecret(secret)
+          .setReaders(letter.getReaders());
+      clerks.subList(0, asked).forEach(clerk -> WorkMessages.send(env, clerk, retraction));
+    }
+  }
+}
