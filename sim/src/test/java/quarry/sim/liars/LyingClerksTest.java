@@ -1,0 +1,328 @@
+package quarry.sim.liars;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import quarry.core.kernel.WorkMessages;
+import quarry.model.Hasher;
+import quarry.sim.faults.Faults;
+import quarry.sim.faults.Misconduct;
+import quarry.sim.grid.Fleet;
+import quarry.sim.grid.Grid;
+import quarry.sim.grid.Host;
+import quarry.sim.grid.Order;
+import quarry.sim.jobs.JobSpec;
+import quarry.sim.jobs.Shape;
+import quarry.sim.world.Machine;
+import quarry.sim.world.SimNetwork;
+import quarry.wire.MailMessage;
+import quarry.wire.Message;
+import quarry.wire.SpecimenMessage;
+import quarry.wire.StepReport;
+
+/**
+ * A faulty host gets no checks, tells of one of its runs, and is destroyed. Only the keepers can
+ * catch it. The grid is just large enough to have clerks. All times are simulated.
+ */
+class LyingClerksTest {
+  private static final int PEERS = 132;
+  private static final int ALWAYS_ON = 12;
+  private static final int LEAF_MS = 4000;
+
+  private final Grid grid = Grid.fast(1, new Fleet(PEERS, 3, 1, 1, 1), i -> i < ALWAYS_ON);
+  private final SimNetwork network = grid.world().network();
+  private final Faults faults = new Faults(grid);
+  private final List<Host> alwaysOn = List.copyOf(grid.hosts().subList(0, ALWAYS_ON));
+
+  /** Those to whom the host has given its first letter, in order. */
+  private final List<Machine> clerks = new ArrayList<>();
+
+  private final Set<Machine> toldStraight = new HashSet<>();
+  private MailMessage.Letter letter;
+  private Order order;
+  private Host host;
+
+  @Test
+  void honestClerksDeliverForAHostThatIsGoneAtOnce() {
+    start();
+    awaitLetter();
+    vanishAfter(50);
+
+    assertCaught();
+    assertThat(toldStraight).isEmpty();
+  }
+
+  @Test
+  void aHostWithItsReceiptsAsksNobodyElse() {
+    start();
+    awaitLetter();
+    vanishAfter(10_000);
+
+    assertThat(clerks).hasSize(2);
+    assertThat(toldStraight).isEmpty();
+  }
+
+  @Test
+  void oneHonestClerkIsEnough() {
+    start();
+    network.filter((from, _, message) -> clerks.indexOf(from) != 0 || !isBundle(message));
+    awaitLetter();
+    vanishAfter(50);
+
+    assertCaught();
+  }
+
+  @Test
+  void sparesDeliverIfTheFirstClerksRestart() {
+    start();
+    SimNetwork.Undo delay = network.filter((_, _, message) -> !isBundle(message));
+    awaitLetter();
+    grid.world().runFor(100);
+    List.copyOf(clerks).forEach(it -> faults.crash(grid.hostOf(it), true, 1000));
+    delay.undo();
+    vanishAfter(3000);
+
+    assertCaught();
+    assertThat(toldStraight).isEmpty();
+  }
+
+  @Test
+  void theHostTellsTheKeepersItselfIfAllClerksWithhold() {
+    start();
+    network.filter((_, _, message) -> !isBundle(message));
+    awaitLetter();
+    vanishAfter(6000);
+
+    assertThat(clerks).hasSize(6);
+    assertCaught();
+  }
+
+  @Test
+  void orIfTheyDeliverToTooFew() {
+    start();
+    Set<Machine> few = new HashSet<>();
+    network.filter((_, to, message) ->
+        !isBundle(message) || few.contains(to) || (few.size() < 6 && few.add(to)));
+    awaitLetter();
+    vanishAfter(6000);
+
+    assertThat(toldStraight).hasSizeGreaterThanOrEqualTo(ALWAYS_ON - few.size());
+    assertCaught();
+  }
+
+  @Test
+  void orIfTheyForgeReceipts() {
+    start();
+    network.filter((from, _, message) -> !isBundle(message));
+    awaitLetter();
+    long name = Hasher.of("letter name 1").add(letter.toByteString()).hash().a();
+    for (Host keeper : alwaysOn) {
+      var forged = MailMessage.newBuilder();
+      forged
+          .getReceiptsBuilder()
+          .setLetter(name)
+          .addReceiptsBuilder()
+          .setKeeper(keeper.machine().id().bytes())
+          .addTaken(name)
+          .setSignature(letter.getSignature().getBytes());
+      WorkMessages.send(clerks.getFirst().env(), host.machine().id(), forged);
+    }
+    vanishAfter(6000);
+
+    assertCaught();
+  }
+
+  @Test
+  void aClerkCannotRetractOrShadowALetter() {
+    start();
+    SimNetwork.Undo delay =
+        network.filter((from, _, it) -> !isBundle(it) || !clerks.contains(from));
+    awaitLetter();
+    var forged = MailMessage.newBuilder();
+    forged
+        .getBundleBuilder()
+        .addSecrets(letter.getSeal())
+        .addLetters(letter.toBuilder().setBody(ByteString.EMPTY))
+        .addLetters(letter.toBuilder().setNeeded(1));
+    tellKeepers(grid.hosts().get(PEERS - 1), forged);
+    grid.world().runFor(500);
+    delay.undo();
+    vanishAfter(2500);
+
+    assertCaught();
+    assertThat(toldStraight).isEmpty();
+  }
+
+  @Test
+  void anUnopenedLetterOutlivesABlackout() {
+    start();
+    awaitLetter();
+    vanishAfter(3000);
+    assertThat(grid.world().log().count("mail_opened")).isZero();
+    faults.blackout(2000);
+
+    assertCaught();
+  }
+
+  @Test
+  void aLetterThatComesJustBeforeTheOutcomeIsOpenedForIt() {
+    start();
+    SimNetwork.Undo loss = network.filter((_, _, message) -> !isBundle(message));
+    awaitLetter();
+    vanishAfter(50);
+    boolean[] hasOutcome = {false};
+    ByteString root = order.chain().job().rootId().bytes();
+    network.filter((_, _, message) -> {
+      hasOutcome[0] |=
+          message.getWork().getLoan().getResult().getCertified().getTaskId().equals(root);
+      return true;
+    });
+    await(() -> hasOutcome[0]);
+    loss.undo();
+    var bundle = MailMessage.newBuilder();
+    bundle.getBundleBuilder().addLetters(letter);
+    grid.world().runFor(500);
+    tellKeepers(grid.hostOf(clerks.getFirst()), bundle);
+
+    assertCaught();
+  }
+
+  @Test
+  void aHostWhoseClockIsWrongTellsTheKeepersItself() {
+    start();
+    faults.shiftWallClock(host, 120_000, Integer.MAX_VALUE);
+    awaitLetter();
+    vanishAfter(2400);
+
+    assertCaught();
+  }
+
+  @Test
+  void aFloodAtTheClerksHoldsNoOtherLetterUp() {
+    start();
+    SimNetwork.Undo delay =
+        network.filter((from, _, it) -> !from.equals(host.machine()) || !it.getWork().hasMail());
+    awaitLetter();
+    Machine liar = grid.hosts().get(PEERS - 1).machine();
+    for (int i = 0; i < 5000; i++) {
+      var junk = MailMessage.newBuilder();
+      junk.getRetractionBuilder()
+          .setJobId(letter.getJobId())
+          .setSecret(Hasher.of("junk").add(i).hash().bytes())
+          .setReaders(Integer.MAX_VALUE);
+      clerks.forEach(it -> WorkMessages.send(liar.env(), it.id(), junk));
+    }
+    grid.world().runFor(2000);
+    delay.undo();
+    var again = MailMessage.newBuilder().setLetter(letter);
+    List.copyOf(clerks).forEach(it -> WorkMessages.send(host.machine().env(), it.id(), again));
+    vanishAfter(200);
+    grid.world().runFor(2000);
+    network.filter((_, _, message) -> !isBundle(message));
+
+    assertThat(grid.world().log().count("mail_rationed")).isGreaterThan(9000);
+    assertCaught();
+  }
+
+  @Test
+  void keepersThatDoNotAnswerGetFewerBundles() {
+    start();
+    network.filter((_, _, message) -> !message.getWork().getMail().hasReceipt());
+    awaitLetter();
+    Machine clerk = clerks.getFirst();
+    int[] bundles = {0};
+    network.filter((from, to, message) -> {
+      bundles[0] +=
+          from.equals(clerk) && to == alwaysOn.getFirst().machine() && isBundle(message) ? 1 : 0;
+      return true;
+    });
+    for (int i = 0; i < 40; i++) {
+      var again = MailMessage.newBuilder().setLetter(letter);
+      WorkMessages.send(host.machine().env(), clerk.id(), again);
+      grid.world().runFor(500);
+    }
+
+    assertThat(bundles[0]).isBetween(2, 4);
+  }
+
+  /** The host comes when the job is under way. Only the keepers and a few others have cores. */
+  private void start() {
+    grid.start();
+    grid.hosts().subList(2 * ALWAYS_ON, PEERS).forEach(it -> it.peer().work().setSlots(0));
+    order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 180, LEAF_MS), 1);
+    grid.world().runFor(10_000);
+    host = grid.addHost(1);
+    Misconduct.changeReports(host, LyingClerksTest::falsified);
+    network.filter((from, to, message) -> !from.equals(host.machine()) || isLetOut(to, message));
+  }
+
+  /** Of its runs, only the first that it tells of is ever seen. */
+  private boolean isLetOut(Machine to, Message message) {
+    MailMessage mail = message.getWork().getMail();
+    SpecimenMessage word = message.getWork().getSpecimen();
+    if (mail.hasLetter()) {
+      letter = letter == null && isOfALeaf(mail.getLetter()) ? mail.getLetter() : letter;
+      if (mail.getLetter().equals(letter) && !clerks.contains(to)) {
+        clerks.add(to);
+      }
+      return mail.getLetter().equals(letter);
+    } else if (word.hasDispute()) {
+      return letter != null && word.toByteString().equals(letter.getBody()) && toldStraight.add(to);
+    }
+    return !message.getWork().getCheck().hasRequest();
+  }
+
+  private static boolean isOfALeaf(MailMessage.Letter letter) {
+    try {
+      var item = SpecimenMessage.parseFrom(letter.getBody()).getDispute().getItem();
+      return item.getCpuMicros() >= 1000L * LEAF_MS;
+    } catch (IOException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static boolean isBundle(Message message) {
+    return message.getWork().getMail().hasBundle();
+  }
+
+  private void awaitLetter() {
+    host.start();
+    await(() -> letter != null);
+  }
+
+  private void vanishAfter(long ms) {
+    grid.world().runFor(ms);
+    faults.destroy(host, true);
+    assertThat(grid.world().log().count("lies_proven")).isZero();
+  }
+
+  private void tellKeepers(Host from, MailMessage.Builder message) {
+    alwaysOn.forEach(it -> WorkMessages.send(from.machine().env(), it.machine().id(), message));
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(grid.world().runUntil(condition, 600_000)).isTrue();
+  }
+
+  private void assertCaught() {
+    await(order::isClosed);
+    assertThat(alwaysOn.getFirst().peer().work().lies().convictions())
+        .anyMatch(it -> it.liar().peer().equals(host.machine().id()));
+    assertThat(grid.report("lying clerks").violations()).isEmpty();
+  }
+
+  private static StepReport falsified(StepReport truth) {
+    StepReport.Builder told = truth.toBuilder();
+    if (truth.getOutcome().hasValue()) {
+      told.getOutcomeBuilder().setValue(Misconduct.falsify(truth.getOutcome().getValue(), 1));
+    }
+    return told.build();
+  }
+}
