@@ -120,7 +120,7 @@ class LyingClerksTest {
   @Test
   void orIfTheyForgeReceipts() {
     start();
-    network.filter((from, _, message) -> !isBundle(message));
+    network.filter((_, _, message) -> !isBundle(message));
     awaitLetter();
     long name = Hasher.of("letter name 1").add(letter.toByteString()).hash().a();
     for (Host keeper : alwaysOn) {
@@ -240,7 +240,9 @@ class LyingClerksTest {
     int[] bundles = {0};
     network.filter((from, to, message) -> {
       bundles[0] +=
-          from.equals(clerk) && to == alwaysOn.getFirst().machine() && isBundle(message) ? 1 : 0;
+          from.equals(clerk) && to.equals(alwaysOn.getFirst().machine()) && isBundle(message)
+              ? 1
+              : 0;
       return true;
     });
     for (int i = 0; i < 40; i++) {
