@@ -93,8 +93,7 @@ final class SimCommand implements Callable<Integer> {
     Problem.requireRange("--seeds", seeds, 1, 1_000_000);
     Problem.requireRange("--threads", threads, 1, 1024);
     if (fleet != null && Demand.of(name).isEmpty()) {
-      throw Problem.usage(
-          "--duration, --bell-at, --cut-at and --without are only for fleet and fleet-heavy");
+      throw Problem.usage("--duration, --bell-at, --cut-at and --without are only for the fleets");
     }
     FleetOptions options = fleet == null ? FleetOptions.USUAL : fleet.options();
     try {

@@ -19,6 +19,13 @@ public final class Scenarios {
 
   private static final int USUAL_FLEET_PEERS = 200;
 
+  private static final int FULL_PEERS = 30_000;
+
+  /** Five jobs, of which one has inputs and one goes in rounds. */
+  private static final int MAGNIFIED_PEERS = 750;
+
+  private static final int MIN_MAGNIFIED_PEERS = 300;
+
   private Scenarios() {}
 
   public static List<Scenario> all() {
@@ -31,6 +38,10 @@ public final class Scenarios {
             Demand.HEAVY.scenario(),
             "fleet with a researcher for five peers, and jars of up to 20 MB",
             settings -> fleet(Demand.HEAVY, settings)),
+        new Scenario(
+            Demand.MAGNIFIED.scenario(),
+            "a small fleet whose keepers bear the load of 30,000 peers",
+            Scenarios::magnified),
         new Scenario(
             "campus",
             "a full grid with mixed jobs, liars, pauses, roaming and 5% churn an hour",
@@ -103,13 +114,22 @@ public final class Scenarios {
   }
 
   private static Report fleet(Demand demand, Settings settings) {
-    int peers = settings.peersOr(USUAL_FLEET_PEERS);
-    if (peers < FleetScript.MIN_PEERS) {
-      throw new Settings.Unfit("fleet needs " + FleetScript.MIN_PEERS + " peers or more");
-    }
     return FleetRun.play(
-        FleetScript.write(demand, peers, settings.seed(), settings.collusion(), settings.fleet()),
-        settings.progress());
+        script(demand, settings, USUAL_FLEET_PEERS, FleetScript.MIN_PEERS), settings.progress());
+  }
+
+  private static Report magnified(Settings settings) {
+    FleetScript script = script(Demand.MAGNIFIED, settings, MAGNIFIED_PEERS, MIN_MAGNIFIED_PEERS);
+    return FleetRun.playAsIf(FULL_PEERS, script, settings.progress());
+  }
+
+  private static FleetScript script(Demand demand, Settings settings, int usual, int least) {
+    int peers = settings.peersOr(usual);
+    if (peers < least) {
+      throw new Settings.Unfit(demand.scenario() + " needs " + least + " peers or more");
+    }
+    return FleetScript.write(
+        demand, peers, settings.seed(), settings.collusion(), settings.fleet());
   }
 
   public static Optional<Scenario> find(String name) {

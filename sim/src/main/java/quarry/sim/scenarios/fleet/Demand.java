@@ -3,13 +3,18 @@ package quarry.sim.scenarios.fleet;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What the researchers ask of the fleet. Each is a scenario, on the same machines. */
+/** What the researchers ask of the fleet. Each is a scenario. */
 public enum Demand {
   /** The shares and the jars of a real cooperative, at any size of grid. */
   USUAL("fleet", 300_000, 2_000_000),
 
   /** Shares of five machines, and jars that nobody has pruned. */
-  HEAVY("fleet-heavy", 2_000_000, Demand.LARGEST_CODE_BYTES);
+  HEAVY("fleet-heavy", 2_000_000, Demand.LARGEST_CODE_BYTES),
+
+  /**
+   * The shares of the full grid at any size, whose load the keepers bear: see {@link Magnifier}.
+   */
+  MAGNIFIED("fleet-magnified", 300_000, 2_000_000);
 
   static final long LARGEST_CODE_BYTES = 20_000_000;
 
@@ -46,6 +51,7 @@ public enum Demand {
   int researchers(int peers) {
     return switch (this) {
       case USUAL -> Math.max(MIN_RESEARCHERS, peers / PEERS_PER_RESEARCHER);
+      case MAGNIFIED -> Math.ceilDiv(peers, PEERS_PER_RESEARCHER);
       case HEAVY -> Math.min(FULL_RESEARCHERS, peers / HEAVY_PEERS_PER_RESEARCHER);
     };
   }

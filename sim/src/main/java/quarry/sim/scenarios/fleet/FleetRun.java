@@ -63,8 +63,23 @@ public final class FleetRun {
   }
 
   public static Report play(FleetScript script, Consumer<String> progress) {
+    return play(new FleetRun(script), progress);
+  }
+
+  /** For {@link Demand#MAGNIFIED}: the keepers bear the load of a grid of so many peers. */
+  public static Report playAsIf(int peers, FleetScript script, Consumer<String> progress) {
     FleetRun run = new FleetRun(script);
-    Progress told = new Progress(run.grid, run.zeroMs, script.collusion(), run.threads, progress);
+    List<Host> alwaysOn =
+        run.seated.stream().filter(it -> run.roleOf(it) == Role.DEDICATED).toList();
+    double times = (double) peers / run.seated.size();
+    long quietMs = run.options.idleMs() / 2;
+    run.at(-quietMs, () -> Magnifier.begin(run.world, alwaysOn, times, quietMs));
+    return play(run, progress);
+  }
+
+  private static Report play(FleetRun run, Consumer<String> progress) {
+    Progress told =
+        new Progress(run.grid, run.zeroMs, run.script.collusion(), run.threads, progress);
     told.tellLater();
     return run.play(told).put("wall_s", told.wallS());
   }

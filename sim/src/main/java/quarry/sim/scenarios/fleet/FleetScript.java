@@ -25,7 +25,7 @@ public record FleetScript(
   public static FleetScript write(
       Demand demand, int peers, long seed, int collusion, FleetOptions options) {
     SplittableRandom random = new SplittableRandom(seed);
-    List<Seat> seats = Seat.draw(peers, options, random.split());
+    List<Seat> seats = Seat.draw(peers, demand, options, random.split());
     return new FleetScript(
         seed,
         collusion,

@@ -22,16 +22,23 @@ public record Seat(
   /** One committee. */
   private static final int MIN_STEADY = 8;
 
+  /** So many that the dedicated ones are excused from other duties, as in a large grid. */
+  static final int MAGNIFIED_STEADY = 240;
+
   private static final double NAT_SHARE = 0.8;
   private static final double STEADY_MBIT = 100;
   private static final double DESKTOP_MBIT = 50;
   private static final double MIN_LAPTOP_MBIT = 5;
   private static final double MAX_LAPTOP_MBIT = 20;
 
-  /** The dedicated ones come first, each on a campus of its own. */
-  static List<Seat> draw(int peers, FleetOptions options, RandomGenerator random) {
+  /** The dedicated ones come first, each on a campus of its own. Magnified, they host nothing. */
+  static List<Seat> draw(int peers, Demand demand, FleetOptions options, RandomGenerator random) {
     List<Integer> campuses = zipfCampuses(peers, random);
-    int steady = Math.max(MIN_STEADY, Math.ceilDiv(peers * Hazards.ALWAYS_ON_PERCENT, 100));
+    boolean isMagnified = demand == Demand.MAGNIFIED;
+    int steady =
+        Math.max(
+            isMagnified ? MAGNIFIED_STEADY : MIN_STEADY,
+            Math.ceilDiv(peers * Hazards.ALWAYS_ON_PERCENT, 100));
     List<Seat> seats = new ArrayList<>();
     for (int i = 0; i < peers; i++) {
       Role role = i < peers * (1 - LAPTOP_SHARE) ? Role.DESKTOP : Role.LAPTOP;
@@ -44,14 +51,15 @@ public record Seat(
             case DESKTOP -> DESKTOP_MBIT;
             case LAPTOP -> random.nextDouble(MIN_LAPTOP_MBIT, MAX_LAPTOP_MBIT);
           };
+      int cores = random.nextInt(1, MAX_CORES + 1);
       seats.add(
           new Seat(
               role == Role.DEDICATED ? i % CAMPUSES : campuses.get(i),
               role,
-              random.nextInt(1, MAX_CORES + 1),
+              isMagnified && role == Role.DEDICATED ? 0 : cores,
               StrictMath.pow(SPEED_SPREAD, random.nextDouble(-1, 1)),
               mbit,
-              options.has(Ingredient.NAT) && peers - i <= peers * NAT_SHARE));
+              options.has(Ingredient.NAT) && i >= steady && peers - i <= peers * NAT_SHARE));
     }
     return List.copyOf(seats);
   }
