@@ -292,6 +292,7 @@ public final class Batcher implements Prover {
   }
 
   private void enqueue(Node node, OwnEvidence ownEvidence) {
+    jobQueue.changed();
     if (queue.isEmpty()) {
       due = false;
       awaited = false;

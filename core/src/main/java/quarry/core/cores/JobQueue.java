@@ -38,6 +38,7 @@ public final class JobQueue {
   int briefLoansOwed;
 
   Consumer<Boolean> shelving = _ -> {};
+  Runnable changing = () -> {};
   LongSupplier graphBytes = () -> 0;
   LongSupplier heapBytes = () -> 0;
   long crampedUntilMs = Long.MIN_VALUE;
@@ -83,6 +84,11 @@ public final class JobQueue {
   /** Has one of its users cost events nothing for a while. End that before the user closes it. */
   public void setShelved(boolean isShelved) {
     shelving.accept(isShelved);
+  }
+
+  /** The job has other things to run, to lend or to have checked than it had. */
+  public void changed() {
+    changing.run();
   }
 
   public SearchBounds leads() {

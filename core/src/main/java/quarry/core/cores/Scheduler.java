@@ -53,6 +53,7 @@ public final class Scheduler {
   private Predicate<JobQueue> isThrottled = _ -> false;
   private InputFetcher inputFetcher;
   private long serial;
+  private long changes;
   private int fetching;
 
   /** {@code settle} ends each event that begins here. It must call {@link #fill}. */
@@ -88,6 +89,11 @@ public final class Scheduler {
     return slots;
   }
 
+  /** Rises whenever a job has {@linkplain JobQueue#changed changed}. */
+  public long changes() {
+    return changes;
+  }
+
   /** A free core serves the researcher of the lowest rank. */
   public void rankBy(ToLongFunction<OwnerId> rank) {
     this.rank = rank;
@@ -114,6 +120,7 @@ public final class Scheduler {
         Objects.requireNonNullElseGet(
             shelf.get(job.id()), () -> new JobQueue(job, serial++, env.clock()));
     jobQueue.shelving = isShelved -> setShelved(jobQueue, isShelved);
+    jobQueue.changing = () -> changes++;
     for (JobQueue other : jobQueues.values()) {
       if (other.job.owner().equals(job.owner())) {
         jobQueue.isLatest &= job.body().getCreatedMs() >= other.job.body().getCreatedMs();
@@ -253,6 +260,7 @@ public final class Scheduler {
 
   /** Pauses a running step and frees its slot, or lets it go on. */
   public void setResting(QueuedStep queuedStep, boolean resting) {
+    changes += queuedStep.resting == resting ? 0 : 1;
     queuedStep.resting = resting;
   }
 
@@ -325,11 +333,12 @@ public final class Scheduler {
   }
 
   private @Nullable QueuedStep next(JobQueue jobQueue, boolean free) {
-    if (!heapBudget.admits(jobQueue)
+    boolean hasSlot = free || slots.yieldsTo(jobQueue);
+    if ((!hasSlot && jobQueue.queue.first().kind == QueuedStep.Kind.ORDINARY)
+        || !heapBudget.admits(jobQueue)
         || !tenancy.admits(jobQueue.job.owner(), jobQueue.attainedMicros())) {
       return null;
     }
-    boolean hasSlot = free || slots.yieldsTo(jobQueue);
     int looked = 0;
     for (QueuedStep queuedStep : jobQueue.queue) {
       if (looked++ == LOOKAHEAD

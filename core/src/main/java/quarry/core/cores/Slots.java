@@ -127,12 +127,9 @@ public final class Slots {
   }
 
   public boolean yieldsTo(JobQueue jobQueue) {
-    if (isFullOf(jobQueue)) {
-      return false;
-    }
     // Its running steps count, or a job of long steps would interrupt itself.
     long micros = jobQueue.attainedMicros() + 1000 * longestRunMs(jobQueue);
-    return yieldsTo(jobQueue.job.owner(), jobQueue.priority(), micros);
+    return yieldsTo(jobQueue.job.owner(), jobQueue.priority(), micros) && !isFullOf(jobQueue);
   }
 
   /** Whether a check this short starts at once, beside the slots or in place of a long step. */

@@ -76,6 +76,15 @@ public final class Lender {
     return loans.get(ticket);
   }
 
+  public static boolean areAllHeld(LoanMessage.Report report) {
+    for (LoanMessage.Report.Entry entry : report.getEntriesList()) {
+      if (entry.getStage() == LoanMessage.Stage.NOT_HELD) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public void reported(Identity from, LoanMessage.Report report) {
     for (LoanMessage.Report.Entry entry : report.getEntriesList()) {
       boolean held = entry.getStage() != LoanMessage.Stage.NOT_HELD;

@@ -435,6 +435,7 @@ final class Place implements QueuedStep.Errand {
     state = next;
     sinceMs += tookMs;
     placement.shelf.remove(this);
+    jobContext.jobQueue().changed();
     if (timer != null) {
       timer.cancel();
       timer = null;

@@ -81,6 +81,20 @@ final class StealableTasks implements Offering {
   }
 
   void setDue(Place place, BackupDeadline.Due due) {
+    int before = dueMarks(place);
+    markDue(place, due);
+    if (dueMarks(place) != before) {
+      jobQueue.changed();
+    }
+  }
+
+  private int dueMarks(Place place) {
+    return (late.contains(place) ? 1 : 0)
+        + (overdue.contains(place) || oldSeats.contains(place) ? 2 : 0)
+        + (pressing.contains(place) ? 4 : 0);
+  }
+
+  private void markDue(Place place, BackupDeadline.Due due) {
     late.remove(place);
     overdue.remove(place);
     pressing.remove(place);
@@ -108,7 +122,7 @@ final class StealableTasks implements Offering {
     ready.remove(place);
     speculative.remove(place);
     seats.remove(place);
-    setDue(place, BackupDeadline.Due.NOTHING);
+    markDue(place, BackupDeadline.Due.NOTHING);
   }
 
   int speculativeCount() {

@@ -439,7 +439,11 @@ final class KeptRoot implements LendableTask, Offering {
         now == BackupDeadline.Due.AN_IDLE_CORE
             && lending.isFull()
             && lending.loans().stream().anyMatch(it -> it.hasSpawned() || it.isChecking());
+    BackupDeadline.Due before = due;
     due = holders.review() || leavesIt ? BackupDeadline.Due.NOTHING : now;
+    if (due != before) {
+      jobQueue.changed();
+    }
     changed.run();
     if (hasHolderOnTime()) {
       turn.end();

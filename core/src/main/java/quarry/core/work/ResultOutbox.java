@@ -34,6 +34,10 @@ final class ResultOutbox {
     byLender.computeIfAbsent(lender, _ -> new ArrayList<>()).add(result);
   }
 
+  boolean isEmpty() {
+    return byLender.isEmpty();
+  }
+
   void flush(WorkMatcher workMatcher) {
     byLender.forEach((lender, results) -> {
       Job job = patrons.remove(lender);

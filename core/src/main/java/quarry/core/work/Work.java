@@ -58,13 +58,17 @@ import quarry.wire.WorkMessage;
 
 /**
  * Wires the work core together: this peer as holder, lender, home and checker. Every event, be it a
- * message, a timer or a step's report, changes state and then ends in {@link #settle}.
+ * message, a timer or a step's report, changes state and then ends in {@link #settle}. Only a
+ * routine message that has changed no job does not.
  */
 public final class Work {
   /** One question about an end goes to each of the job's keepers. */
   private static final int REPEATS_PER_END = 8;
 
   private static final int LEAST_REPEATS = 32;
+
+  /** Time alone changes which step should have a core, so no settling holds for longer. */
+  private static final long SETTLED_MS = 50;
 
   private final Env env;
   private final CpuMeter meter;
@@ -95,6 +99,7 @@ public final class Work {
   private @Nullable WorkMatcher finder;
   private @Nullable KeeperRecords keepers;
   private long awakeAtMs;
+  private long settledMs = Long.MIN_VALUE;
   private boolean ticking;
   private boolean waking;
   private boolean settling;
@@ -241,6 +246,7 @@ public final class Work {
   }
 
   public void receive(Identity from, WorkMessage message) {
+    long changes = scheduler.changes();
     try {
       meter.hear(from.peer(), message);
       switch (message.getKindCase()) {
@@ -260,8 +266,35 @@ public final class Work {
         case KIND_NOT_SET -> ignoreUnknown();
       }
     } finally {
-      settle();
+      if (isRoutine(message) && scheduler.changes() == changes && isStillSettled()) {
+        lender.flush();
+        noticeSleep();
+      } else {
+        settle();
+      }
     }
+  }
+
+  /**
+   * Only while every core is at work. A search for work or for checkers goes by the millisecond.
+   */
+  private boolean isStillSettled() {
+    return holdings.results.isEmpty()
+        && scheduler.slots().hasSteps()
+        && scheduler.idleSlots() == 0
+        && env.clock().nowMs() < settledMs + SETTLED_MS;
+  }
+
+  /** Whether it is of a kind that comes all the time, and seldom concerns a core or a thief. */
+  private static boolean isRoutine(WorkMessage message) {
+    return switch (message.getKindCase()) {
+      case HOME -> !message.getHome().hasFound() && !message.getHome().hasFetched();
+      case LOAN ->
+          message.getLoan().hasRenew()
+              || (message.getLoan().hasReport()
+                  && Lender.areAllHeld(message.getLoan().getReport()));
+      default -> false;
+    };
   }
 
   public void unreachable(PeerId peer) {
@@ -379,6 +412,7 @@ public final class Work {
       return;
     }
     settling = true;
+    settledMs = env.clock().nowMs();
     try {
       List<JobShare> shares = List.copyOf(holdings.shares());
       shares.forEach(JobShare::settle);
