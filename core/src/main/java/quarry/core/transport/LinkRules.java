@@ -54,6 +54,9 @@ public final class LinkRules {
 
   public static final int PACKET_HEADER_BYTES = 4;
 
+  /** What a frame grows by when it asks for a sign of life. */
+  public static final int ASK_BYTES = 2;
+
   /** How much of the credentials and submissions that it has sent a link can name by number. */
   public static final int GLOSSARY_BYTES = 64 << 10;
 

@@ -1,24 +1,48 @@
 package quarry.core.transport;
 
+import quarry.core.kernel.Clock;
+
 /**
  * The counters by which one end of a link notices silence, idleness and crowding. They count ticks,
  * so this machine's own sleep is never taken for the other's silence.
  *
  * <p>While a frame is unanswered, one end at least awaits a sign of life, and so finds out if the
- * link has broken.
+ * link has broken. The frame itself asks for that sign, and whatever the other end next sends is
+ * one. Only if it has nothing to send by its second tick does the sign cost a frame.
  */
 public final class LinkTimers {
   /** What a tick asks of the link. */
   public enum Due {
     NOTHING,
     PING,
+    PONG,
     BREAK
+  }
+
+  /** What a frame asks of its reader. */
+  public enum Ask {
+    NOTHING,
+    /** If the reader awaits a sign too, their frames have crossed, and each is the other's. */
+    SIGN_UNLESS_CROSSED,
+    /** The frame is itself the sign that the reader awaits. */
+    SIGN
   }
 
   /** A peer that is far past its cap on links ends them after as few idle ticks as these. */
   private static final int DISPLACED_WITHIN_TICKS = 3;
 
+  private static final int SUSPECT_TICKS = LinkRules.PING_AFTER_TICKS + 1;
+
+  private final Clock clock;
   private boolean awaitingSign;
+
+  /** Whether the other end knows that, so that no ping is needed. */
+  private boolean hasAsked;
+
+  private long askedMs;
+
+  /** In how many ticks the other end must get a sign, or 0 if it has asked for none. */
+  private int signDueTicks;
 
   /** Whether a frame is being handled whose sender awaits a sign. An answer to it needs none. */
   private boolean answering;
@@ -35,6 +59,10 @@ public final class LinkTimers {
   private int crowdedThereTicks;
   private int crowdedHereTicks;
 
+  public LinkTimers(Clock clock) {
+    this.clock = clock;
+  }
+
   public int idleTicks() {
     return idleTicks;
   }
@@ -47,9 +75,14 @@ public final class LinkTimers {
     return idleTicks / (1.0 + ticks - idleTicks);
   }
 
-  /** Whether a ping has gone unanswered. */
+  /** Whether a sign of life is overdue. */
   public boolean isSuspect() {
-    return silentTicks > LinkRules.PING_AFTER_TICKS;
+    // The other end's ticks may fall just before this one's, and its sign needs time to come.
+    boolean isOnItsWay =
+        hasAsked
+            && silentTicks == SUSPECT_TICKS
+            && clock.nowMs() - askedMs < SUSPECT_TICKS * LinkRules.TICK_MS;
+    return silentTicks >= SUSPECT_TICKS && !isOnItsWay;
   }
 
   public boolean isReadSlowly() {
@@ -61,9 +94,20 @@ public final class LinkTimers {
     return crowdedThereTicks > 0 || crowdedHereTicks > 0;
   }
 
-  public void sent(boolean expectsSign) {
+  /**
+   * Says what the frame is to ask.
+   *
+   * @param mayAsk false if the question would come late, or not be understood. A ping then follows
+   */
+  public Ask sent(boolean expectsSign, boolean mayAsk) {
+    boolean asks = expectsSign && !answering && !awaitingSign && mayAsk;
+    Ask ask = !asks ? Ask.NOTHING : signDueTicks > 0 ? Ask.SIGN : Ask.SIGN_UNLESS_CROSSED;
     idleTicks = 0;
     awaitingSign |= expectsSign && !answering;
+    hasAsked = mayAsk && (hasAsked || asks);
+    askedMs = asks ? clock.nowMs() : askedMs;
+    signDueTicks = 0;
+    return ask;
   }
 
   /**
@@ -71,7 +115,11 @@ public final class LinkTimers {
    *
    * @param hasUnsent while frames are queued, the other end must keep showing that it reads them
    */
-  public void heard(boolean hasUnsent, Runnable handler) {
+  public void heard(Ask ask, boolean hasUnsent, Runnable handler) {
+    if (signDueTicks == 0 && (ask == Ask.SIGN || (ask == Ask.SIGN_UNLESS_CROSSED && !hasAsked))) {
+      signDueTicks = LinkRules.PING_AFTER_TICKS;
+    }
+    hasAsked = false;
     answering = !awaitingSign;
     awaitingSign = hasUnsent;
     silentTicks = 0;
@@ -136,6 +184,11 @@ public final class LinkTimers {
     if (silentTicks >= LinkRules.BROKEN_AFTER_TICKS) {
       return Due.BREAK;
     }
-    return silentTicks == LinkRules.PING_AFTER_TICKS ? Due.PING : Due.NOTHING;
+    boolean pongs = signDueTicks == 1;
+    signDueTicks = Math.max(0, signDueTicks - 1);
+    if (silentTicks == (hasAsked ? SUSPECT_TICKS : LinkRules.PING_AFTER_TICKS)) {
+      return Due.PING;
+    }
+    return pongs ? Due.PONG : Due.NOTHING;
   }
 }

@@ -9,6 +9,7 @@ import quarry.core.kernel.Clock;
 import quarry.core.kernel.RateLimit;
 import quarry.core.kernel.SlowSenderDetector;
 import quarry.core.transport.Connection;
+import quarry.core.transport.LinkRules;
 import quarry.core.transport.LinkTimers;
 import quarry.peer.keys.Address;
 import quarry.wire.Frame;
@@ -40,6 +41,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   record Met(Wire wire, Identity other, Hello hello, Hello.Purpose purpose, boolean dialled) {}
 
   private static final int STALLED_AFTER_TICKS = 30;
+  private static final int ASKS_FROM_PROTOCOL = 7;
 
   /** A part of a large frame is only copied, and holding it up would hold up heartbeats too. */
   private static final double PART_COST = 0.1;
@@ -55,7 +57,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
   private final Listener listener;
   private final SlowSenderDetector slowSenderDetector = new SlowSenderDetector();
 
-  private final LinkTimers timers = new LinkTimers();
+  private final LinkTimers timers;
   private int stalledTicks;
   private int missingBytes;
 
@@ -71,6 +73,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
     dialled = met.dialled();
     openedMs = clock.nowMs();
     this.clock = clock;
+    timers = new LinkTimers(clock);
     this.rate = rate;
     this.listener = listener;
   }
@@ -134,7 +137,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
     return retired;
   }
 
-  /** Whether a ping has gone unanswered. */
+  /** Whether a sign of life is overdue. */
   @Override
   public boolean isSuspect() {
     return timers.isSuspect();
@@ -174,9 +177,30 @@ final class Link implements Connection<Frame>, Wire.Reader {
   @Override
   public void send(Frame frame) {
     // A client may be stopped at a terminal for as long as its user likes.
-    timers.sent(!isClient());
+    LinkTimers.Ask ask = timers.sent(!isClient(), mayAskWith(frame));
     sendCrowdedNews();
-    wire.send(frame);
+    wire.send(
+        switch (ask) {
+          case NOTHING -> frame;
+          case SIGN_UNLESS_CROSSED ->
+              frame.toBuilder().setAsk(Frame.Ask.SIGN_UNLESS_CROSSED).build();
+          case SIGN -> frame.toBuilder().setAsk(Frame.Ask.SIGN).build();
+        });
+  }
+
+  /** A ping is answered anyway, and a large frame is read only when all of it has come. */
+  private boolean mayAskWith(Frame frame) {
+    return hello.getNewestVersion() >= ASKS_FROM_PROTOCOL
+        && !(frame.hasSignal() && frame.getSignal() == Signal.PING)
+        && Packets.isSmall(frame.getSerializedSize() + LinkRules.ASK_BYTES);
+  }
+
+  private static LinkTimers.Ask askOf(@Nullable Frame frame) {
+    return switch (frame == null ? Frame.Ask.NOTHING : frame.getAsk()) {
+      case NOTHING, UNRECOGNIZED -> LinkTimers.Ask.NOTHING;
+      case SIGN_UNLESS_CROSSED -> LinkTimers.Ask.SIGN_UNLESS_CROSSED;
+      case SIGN -> LinkTimers.Ask.SIGN;
+    };
   }
 
   /** Keeps the link open at both ends and in the routers between, and finds out if it is dead. */
@@ -213,6 +237,8 @@ final class Link implements Connection<Frame>, Wire.Reader {
     }
     if (due == LinkTimers.Due.PING && !byeSent) {
       wire.send(signal(Signal.PING));
+    } else if (due == LinkTimers.Due.PONG && !byeSent) {
+      wire.send(signal(Signal.PONG));
     }
     if (sendsSlowly() && !isClient() && !byeSent) {
       // Its own ping waits behind what it is sending.
@@ -239,7 +265,7 @@ final class Link implements Connection<Frame>, Wire.Reader {
     if (frame != null && frame.getSignal() == Signal.CROWDED) {
       timers.heardCrowded();
     } else {
-      timers.heard(!isClient() && wire.hasUnsent(), () -> handle(frame));
+      timers.heard(askOf(frame), !isClient() && wire.hasUnsent(), () -> handle(frame));
     }
   }
 

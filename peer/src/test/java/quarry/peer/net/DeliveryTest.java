@@ -11,7 +11,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quarry.core.kernel.Network;
+import quarry.core.kernel.Protocols;
 import quarry.core.kernel.RateLimit;
+import quarry.core.transport.LinkRules;
 import quarry.peer.Metrics;
 import quarry.wire.Message;
 
@@ -27,6 +29,34 @@ class DeliveryTest extends NodeFixture {
     assertThat(b.metrics.counter("net_dials")).isZero();
     a.send(a, "self");
     assertThat(a.next()).isEqualTo(text(a, "self"));
+  }
+
+  @Test
+  void aMessageWithNoAnswerGetsASignOfLifeWithoutAPing() throws Exception {
+    Node a = listed("a");
+    Node b = listed("b");
+    a.send(b, "deposit");
+    b.next();
+    long framesOfA = a.metrics.counter("net_frames_sent");
+    long heard = a.metrics.counter("net_bytes_received");
+    a.tick(LinkRules.PING_AFTER_TICKS);
+    b.tick(LinkRules.PING_AFTER_TICKS);
+    eventually("the sign comes", () -> a.metrics.counter("net_bytes_received") > heard);
+    a.tick(LinkRules.BROKEN_AFTER_TICKS);
+    assertThat(a.metrics.counter("net_frames_sent")).isEqualTo(framesOfA);
+    assertThat(a.links()).isOne();
+  }
+
+  @Test
+  void aPeerOfTheLastReleaseIsPingedForIt() throws Exception {
+    Node a = listed("a");
+    spoken = new Protocols(6, 6);
+    Node b = listed("b");
+    a.send(b, "deposit");
+    b.next();
+    long heard = a.metrics.counter("net_bytes_received");
+    a.tick(LinkRules.PING_AFTER_TICKS);
+    eventually("the ping is answered", () -> a.metrics.counter("net_bytes_received") > heard);
   }
 
   @Test

@@ -8,6 +8,7 @@ import quarry.core.kernel.SlowSenderDetector;
 import quarry.core.transport.Connection;
 import quarry.core.transport.LinkRules;
 import quarry.core.transport.LinkTimers;
+import quarry.core.transport.LinkTimers.Ask;
 import quarry.sim.transport.Frame.Signal;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Socket;
@@ -30,7 +31,7 @@ final class Link implements Connection<Frame> {
   /** Only its own machine's events may touch it. The acceptor's is known before it is read. */
   private @Nullable Link otherEnd;
 
-  private final LinkTimers timers = new LinkTimers();
+  private final LinkTimers timers;
   private long arrivingUntilMs = Long.MIN_VALUE;
   private long slowUntilMs = Long.MIN_VALUE;
   private State state = State.OPEN;
@@ -51,6 +52,7 @@ final class Link implements Connection<Frame> {
     this.dialledHere = dialledHere;
     machine = owner.machine;
     openedMs = owner.clock.nowMs();
+    timers = new LinkTimers(owner.clock);
   }
 
   static boolean isSmall(int frameBytes) {
@@ -129,8 +131,7 @@ final class Link implements Connection<Frame> {
 
   @Override
   public void send(Frame frame) {
-    timers.sent(true);
-    write(frame);
+    write(frame, timers.sent(true, frame != Signal.PING && isSmall(frame.bytes())));
   }
 
   @Override
@@ -158,13 +159,19 @@ final class Link implements Connection<Frame> {
     }
     if (due == LinkTimers.Due.PING && isOpen()) {
       write(Signal.PING);
+    } else if (due == LinkTimers.Due.PONG && isOpen()) {
+      write(Signal.PONG);
     }
     if (sendsSlowly() && isOpen()) {
       write(Signal.SLOW);
     }
   }
 
-  private void write(Frame frame) {
+  private void write(Signal signal) {
+    write(signal, Ask.NOTHING);
+  }
+
+  private void write(Frame frame, Ask ask) {
     if (socket.isReset() || machine.line().isShut()) {
       owner.clock.after(socket.roundTripUs() / 1000, this::breakOff);
       return;
@@ -183,6 +190,7 @@ final class Link implements Connection<Frame> {
     // The signal shares the frame's write and its TLS record, and so costs only its bytes.
     boolean saysCrowded = timers.takeCrowdedNews();
     bytes += saysCrowded ? LinkRules.PACKET_HEADER_BYTES + Signal.CROWDED.bytes() : 0;
+    bytes += ask == Ask.NOTHING ? 0 : LinkRules.ASK_BYTES;
     int wireBytes = bytes + packets * (LinkRules.PACKET_HEADER_BYTES + RECORD_BYTES);
     String kind = frame.kind();
     String sentAs = kind;
@@ -199,9 +207,9 @@ final class Link implements Connection<Frame> {
           receivedAs,
           wireBytes,
           ms -> reader.expect(wireBytes, ms),
-          () -> reader.read(frame, saysCrowded));
+          () -> reader.read(frame, ask, saysCrowded));
     } else {
-      socket.send(sentAs, receivedAs, wireBytes, () -> reader.read(frame, saysCrowded));
+      socket.send(sentAs, receivedAs, wireBytes, () -> reader.read(frame, ask, saysCrowded));
     }
   }
 
@@ -214,7 +222,7 @@ final class Link implements Connection<Frame> {
     }
   }
 
-  private void read(Frame frame, boolean saysCrowded) {
+  private void read(Frame frame, Ask ask, boolean saysCrowded) {
     if (otherEnd == null) {
       // A cut has swallowed the end of the handshake.
       return;
@@ -230,7 +238,7 @@ final class Link implements Connection<Frame> {
             timers.heardCrowded();
           }
           if (frame != Signal.CROWDED) {
-            timers.heard(false, () -> handle(frame));
+            timers.heard(ask, false, () -> handle(frame));
           }
         });
   }
