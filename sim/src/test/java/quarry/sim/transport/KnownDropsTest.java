@@ -13,6 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.transport.LinkRules;
+import quarry.sim.grid.Daemon.Terms;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.SetUp;
@@ -48,16 +49,23 @@ class KnownDropsTest {
   }
 
   private void assertItIsLeft() {
-    Grid grid = Wired.grid(new World(SetUp.SEED), 16, i -> i < 14 ? Wired.OPEN : Wired.NAT);
+    // The two would soon leave a loaded relay, whether it lies or not.
+    Terms roomy = Wired.OPEN.withCaps(1L << 40, Wired.OPEN.diskBytes());
+    Grid grid = Wired.grid(new World(SetUp.SEED), 16, i -> i < 14 ? roomy : Wired.NAT);
     Machine sender = grid.hosts().get(14).machine();
     Machine addressee = grid.hosts().get(15).machine();
     Map<Host, Integer> envelopes = new LinkedHashMap<>();
     Set<Host> liars = new HashSet<>();
+    // A liar that drops a request for a receipt, or its answer, gives itself away.
+    long[] sparesUntilMs = {0};
     for (Host relay : grid.hosts()) {
       relay
           .daemon()
           .dropEnvelopesWhile(
-              () -> envelopes.merge(relay, 1, Integer::sum) % 41 == 0 && liars.contains(relay));
+              () ->
+                  grid.world().nowMs() >= sparesUntilMs[0]
+                      && envelopes.merge(relay, 1, Integer::sum) % 41 == 0
+                      && liars.contains(relay));
     }
     int[] answered = {0};
     grid.world()
@@ -65,6 +73,9 @@ class KnownDropsTest {
         .filter((from, to, message) -> {
           if (from.equals(addressee) && to.equals(sender) && message.getMembers().hasLength()) {
             answered[0]++;
+          }
+          if (message.getMembers().getRouting().hasReceiptQuery()) {
+            sparesUntilMs[0] = grid.world().nowMs() + 500;
           }
           // Or the two would find each other on their campus's network.
           return !message.getMembers().getRouting().hasWays();
