@@ -61,11 +61,10 @@ class KnownDropsTest {
     for (Host relay : grid.hosts()) {
       relay
           .daemon()
-          .dropEnvelopesWhile(
-              () ->
-                  grid.world().nowMs() >= sparesUntilMs[0]
-                      && envelopes.merge(relay, 1, Integer::sum) % 41 == 0
-                      && liars.contains(relay));
+          .dropEnvelopesWhile(() ->
+              grid.world().nowMs() >= sparesUntilMs[0]
+                  && envelopes.merge(relay, 1, Integer::sum) % 41 == 0
+                  && liars.contains(relay));
     }
     int[] answered = {0};
     grid.world()
