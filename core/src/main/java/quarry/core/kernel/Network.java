@@ -45,6 +45,14 @@ public interface Network {
     return false;
   }
 
+  /**
+   * A hint for the next message to {@code to}: the relay has a link to it, which may spare a search
+   * for one of its own relays. Says whether the hint is of use.
+   */
+  default boolean suggestRelay(PeerId to, PeerId relay) {
+    return false;
+  }
+
   /** This network in all else, whose messages go to {@code sender} in its place. */
   default Network sendingBy(Network sender) {
     Network real = this;
@@ -57,6 +65,11 @@ public interface Network {
       @Override
       public int newestProtocol() {
         return real.newestProtocol();
+      }
+
+      @Override
+      public boolean suggestRelay(PeerId to, PeerId relay) {
+        return real.suggestRelay(to, relay);
       }
 
       @Override

@@ -99,7 +99,21 @@ final class Lookups implements Network {
       pending.waiting.add(message);
     } else {
       env.network().send(to, message);
+      if (unlistedPeerCache.takeDueLookup(to)) {
+        seek(to);
+      }
     }
+  }
+
+  /** Only in place of a look-up, so a false hint cannot turn a way that works aside. */
+  @Override
+  public boolean suggestRelay(PeerId to, PeerId relay) {
+    boolean isOfUse =
+        needsLookup(to) && !searches.containsKey(to) && env.network().suggestRelay(to, relay);
+    if (isOfUse) {
+      unlistedPeerCache.suggested(to);
+    }
+    return isOfUse;
   }
 
   @Override

@@ -17,6 +17,9 @@ final class UnlistedPeerCache {
   /** After this long with no sign of a peer, it may have slept and woken elsewhere. */
   private static final long CURRENT_MS = 60_000;
 
+  /** A relay that a third peer suggested is tried for so long, and carries an exchange as long. */
+  private static final long SUGGESTED_MS = 2_000;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   static final class Acquaintance {
@@ -32,6 +35,9 @@ final class UnlistedPeerCache {
     long soughtMs = NEVER;
     private long heardMs = NEVER;
     private long currentMs = NEVER;
+
+    /** When a relay was suggested, unless it has been looked up since. */
+    private long suggestedMs = NEVER;
 
     /** Whether the ways in its entry have failed since a registrar last gave it. */
     boolean hasFailed;
@@ -67,6 +73,20 @@ final class UnlistedPeerCache {
     it.signMs = clock.nowMs();
     it.heardMs = it.signMs;
     it.currentMs = isCurrent(it) ? it.signMs : NEVER;
+  }
+
+  void suggested(PeerId peer) {
+    of(peer).suggestedMs = clock.nowMs();
+  }
+
+  /** Whether an exchange has outlasted a suggested relay's turn. It says so once. */
+  boolean takeDueLookup(PeerId peer) {
+    Acquaintance it = get(peer);
+    if (it == null || it.suggestedMs == NEVER || isSuggested(it)) {
+      return false;
+    }
+    it.suggestedMs = NEVER;
+    return !isCurrent(it);
   }
 
   /** A registrar has it now. */
@@ -105,13 +125,21 @@ final class UnlistedPeerCache {
       it.hasFailed = true;
       it.signMs = NEVER;
       it.heardMs = NEVER;
+      it.suggestedMs = NEVER;
       it.currentMs = NEVER;
     }
   }
 
   /** Whether a message to it is likely to arrive with no look-up. */
   boolean hasWayTo(Acquaintance it) {
-    return isCurrent(it) || clock.nowMs() - it.heardMs < WAY_BACK_MS || hasStandingRelays(it);
+    return isCurrent(it)
+        || clock.nowMs() - it.heardMs < WAY_BACK_MS
+        || hasStandingRelays(it)
+        || isSuggested(it);
+  }
+
+  private boolean isSuggested(Acquaintance it) {
+    return clock.nowMs() - it.suggestedMs < SUGGESTED_MS;
   }
 
   /** A peer behind NAT keeps its relays wherever it wakes, and they say at once if it has gone. */

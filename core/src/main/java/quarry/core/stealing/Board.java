@@ -163,6 +163,9 @@ final class Board implements BoardReporter.Source {
       relist(child, idle);
       child.notice.setIdleVersion(report.getIdleVersion());
     }
+    if (from != null && child.wanted > 0 && !child.onlyBackups) {
+      leaveToOwnTakers(child);
+    }
     if (report.hasUsage()) {
       child.usage = report.getUsage();
       Usage grid = totals();
@@ -174,6 +177,18 @@ final class Board implements BoardReporter.Source {
     }
     Quota.trim(children, MAX_CHILDREN, each -> each.identity.owner());
     match(List.of(), child);
+  }
+
+  /**
+   * A lower board that still wants names has given out its own. Its tasks may be made up, so each
+   * name is left to it only once.
+   */
+  private void leaveToOwnTakers(Child board) {
+    for (Idle name : board.idle) {
+      if (board.canUse(name)) {
+        given.putIfAbsent(name.getPeer(), new Given(0, env.clock().nowMs() + REST_MS));
+      }
+    }
   }
 
   private void tellTotals(Child board, BoardPosition its, Usage grid) {
@@ -351,7 +366,8 @@ final class Board implements BoardReporter.Source {
       Child taker =
           isResting(name.getValue()) ? null : nextInTurn(hungry, name.getValue(), name.getKey());
       if (taker != null) {
-        give(taker, name.getValue());
+        boolean areBothPeers = !taker.notice.hasFrom() && !name.getKey().notice.hasFrom();
+        give(taker, name.getValue().toBuilder().setIsLinked(areBothPeers).build());
       }
     }
   }

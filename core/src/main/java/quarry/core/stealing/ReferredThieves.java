@@ -34,7 +34,7 @@ final class ReferredThieves {
   /** An answer may take this long, with the dial. No stranger gets two offers within it. */
   private static final long ANSWER_MS = 500;
 
-  private record Named(Idle name, long expiresMs) {}
+  private record Named(Idle name, PeerId board, long expiresMs) {}
 
   private static final class Tree {
     /** The newest, and so the likeliest to be idle still, comes last. */
@@ -92,11 +92,11 @@ final class ReferredThieves {
     return false;
   }
 
-  void named(int tree, List<Idle> thieves) {
+  void named(int tree, PeerId board, List<Idle> thieves) {
     ArrayDeque<Named> names = trees.get(tree).names;
     for (Idle name : thieves.reversed()) {
       namedMs = env.clock().nowMs();
-      names.addLast(new Named(name, namedMs + NAME_LIFE_MS));
+      names.addLast(new Named(name, board, namedMs + NAME_LIFE_MS));
       if (names.size() > Board.MAX_NAMES) {
         names.removeFirst();
       }
@@ -132,14 +132,14 @@ final class ReferredThieves {
       if (tree == null) {
         return;
       }
-      Idle name = tree.names.removeLast().name();
-      PeerId thief = PeerId.from(name.getPeer());
+      Named named = tree.names.removeLast();
+      PeerId thief = PeerId.from(named.name().getPeer());
       if (!thief.equals(env.self().peer())
           && invited.putIfAbsent(thief, new Invitation(tree, env.clock().nowMs())) == null) {
         tree.credit--;
         tree.open++;
         unanswered++;
-        send(name, offer);
+        send(named, offer);
       }
     }
   }
@@ -180,10 +180,14 @@ final class ReferredThieves {
     return best;
   }
 
-  private void send(Idle name, Offer offer) {
+  private void send(Named named, Offer offer) {
+    Idle name = named.name();
     if (name.getVia().isEmpty()) {
-      StealingMessages.send(
-          env, PeerId.from(name.getPeer()), StealingMessage.newBuilder().setOffer(offer));
+      PeerId thief = PeerId.from(name.getPeer());
+      if (name.getIsLinked()) {
+        env.network().suggestRelay(thief, named.board());
+      }
+      StealingMessages.send(env, thief, StealingMessage.newBuilder().setOffer(offer));
     } else {
       Introduction.Builder via = Introduction.newBuilder().setThief(name.getPeer()).setOffer(offer);
       StealingMessages.send(

@@ -425,7 +425,7 @@ public final class Stealing implements WorkMatcher {
     if (notice.hasFrom()) {
       boards.noticed(board, notice);
     } else if (listings.get(tree).heard(board, notice)) {
-      victim.named(tree, notice.getThievesList());
+      victim.named(tree, board, notice.getThievesList());
       if (notice.hasUsage()) {
         shares.heard(tree, notice.getUsage());
         shareRebalancer.counted(victim.findsIdlePeers());

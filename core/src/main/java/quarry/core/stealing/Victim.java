@@ -236,8 +236,8 @@ final class Victim {
     referredThieves.passed(thief);
   }
 
-  void named(int tree, List<Idle> thieves) {
-    referredThieves.named(tree, thieves);
+  void named(int tree, PeerId board, List<Idle> thieves) {
+    referredThieves.named(tree, board, thieves);
   }
 
   private void requested(PeerId thief) {

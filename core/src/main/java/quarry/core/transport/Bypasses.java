@@ -107,6 +107,10 @@ final class Bypasses {
     return pair == null ? null : pair.heardThrough;
   }
 
+  void suggestRelay(PeerId peer, PeerId relay) {
+    pairs.computeIfAbsent(peer, _ -> new Pair()).heardThrough = relay;
+  }
+
   /** The message is about to go through a relay. True if it is held back for a better way. */
   boolean holds(PeerId to, Message message) {
     if (own == null) {

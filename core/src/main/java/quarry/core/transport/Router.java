@@ -101,6 +101,15 @@ public abstract class Router<L extends Connection<F>, F> {
     }
   }
 
+  /** The relay serves like one through which the peer has written, if there is a link to it. */
+  public final boolean suggestRelay(PeerId to, PeerId relay) {
+    if (!routes.isLinked(relay)) {
+      return false;
+    }
+    bypasses.suggestRelay(to, relay);
+    return true;
+  }
+
   private boolean isDirect(PeerId to) {
     L link = routes.linkTo(to);
     return link == null ? routes.looksDiallable(to) : !link.isSuspect();

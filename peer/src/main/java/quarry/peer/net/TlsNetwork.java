@@ -135,6 +135,11 @@ public final class TlsNetwork implements Network {
   }
 
   @Override
+  public boolean suggestRelay(PeerId to, PeerId relay) {
+    return relaying.suggestRelay(to, relay);
+  }
+
+  @Override
   public Set<PeerId> slowSenders() {
     Stream<PeerId> direct = routes.inUse().stream().filter(Link::sendsSlowly).map(Link::peer);
     return Stream.concat(direct, relaying.slowSenders().stream()).collect(Collectors.toSet());

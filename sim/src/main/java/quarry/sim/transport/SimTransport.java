@@ -119,6 +119,11 @@ public final class SimTransport implements Network {
   }
 
   @Override
+  public boolean suggestRelay(PeerId to, PeerId relay) {
+    return relaying.suggestRelay(to, relay);
+  }
+
+  @Override
   public Set<PeerId> slowSenders() {
     Set<PeerId> slow = new LinkedHashSet<>(relaying.slowSenders());
     links.addSlowSendersTo(slow);
