@@ -19,12 +19,13 @@ import quarry.wire.StealingMessage.Pass;
 import quarry.wire.StealingMessage.Watch;
 
 /**
- * Asks for work for idle cores, never for more tasks than it can start.
+ * Asks for work for idle cores.
  *
  * <p>It tries those of its {@link Lifelines} that may have work in turn, and then falls silent.
  *
  * <p>A request holds its cores until the answer comes, and offers must be passed up meanwhile. So
- * it asks on a guess only at first, and after that sends watches, which hold nothing.
+ * it asks on a guess only at first, and after that sends watches, which hold nothing. Once offers
+ * have come to nothing for a while, it takes up several at a time, and gives back what is too much.
  */
 final class Thief {
   static final int MAX_TASKS_ASKED = 16;
@@ -64,6 +65,14 @@ final class Thief {
   /** A loan is still welcome this long after it was asked for. */
   private static final long WELCOME_MS = 5_000;
 
+  /** Offers go stale, and one request after another would use up the two seconds. */
+  private static final long RACE_AFTER_MS = 400;
+
+  private static final int MAX_RACING = 3;
+
+  /** An offer that comes so long after the last says nothing of those before. */
+  private static final long OFFER_GAP_MS = 1_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Pending(int tasks, long deadlineMs) {}
@@ -79,6 +88,12 @@ final class Thief {
 
   private final Map<PeerId, Pending> pending = new LinkedHashMap<>(4);
   private final Lru<PeerId, Pending> welcome = new Lru<>(Lifelines.SMALL_GRID);
+
+  /** The lenders that were asked for cores for which others were asked too. */
+  private final Lru<PeerId, Boolean> racing = new Lru<>(Lifelines.SMALL_GRID);
+
+  private long racesFromMs = NEVER;
+  private long offeredMs = Long.MIN_VALUE;
   private int guesses;
   private @Nullable PeerId patron;
   private boolean pledged;
@@ -160,7 +175,7 @@ final class Thief {
     } else {
       onlyFor = List.of();
     }
-    if (!hasUnclaimedSlot()) {
+    if (!hasUnclaimedSlot() && !(passedUp != null && mayRace())) {
       return;
     }
     if (asksOnlyColleagues()) {
@@ -170,6 +185,8 @@ final class Thief {
     passedUp = null;
     if (offer != null && !pending.containsKey(offer.victim())) {
       ask(offer.victim());
+      return;
+    } else if (!hasUnclaimedSlot()) {
       return;
     }
     PeerId guess =
@@ -204,7 +221,12 @@ final class Thief {
       lifelines.keep(victim);
     }
     boolean crossesPledge = pledged && victim.equals(patron) && !offer.getOnlyBackups();
-    if (hasUnclaimedSlot()
+    if (idleSlots() > 0 && !offer.getOnlyBackups()) {
+      long nowMs = env.clock().nowMs();
+      racesFromMs = offeredMs > nowMs - OFFER_GAP_MS ? racesFromMs : nowMs + RACE_AFTER_MS;
+      offeredMs = nowMs;
+    }
+    if ((hasUnclaimedSlot() || (!offer.getOnlyBackups() && mayRace()))
         && !crossesPledge
         && !pending.containsKey(victim)
         && (!offer.getOnlyBackups() || takesBackups())) {
@@ -218,6 +240,16 @@ final class Thief {
       }
       pass(victim);
     }
+  }
+
+  private boolean mayRace() {
+    if (racesFromMs == NEVER || idleSlots() == 0 || pending.size() >= MAX_RACING) {
+      return false;
+    } else if (racesFromMs > env.clock().nowMs()) {
+      earliestTimer.ringBy(racesFromMs);
+      return false;
+    }
+    return true;
   }
 
   private void pass(PeerId victim) {
@@ -244,6 +276,10 @@ final class Thief {
     Pending asked = welcome.remove(lender);
     if (asked != null && asked.tasks() > 1) {
       welcome.put(lender, new Pending(asked.tasks() - 1, asked.deadlineMs()));
+    }
+    if (racing.containsKey(lender) && idleSlots() == 0) {
+      settle(lender, 1);
+      return false;
     }
     return asked != null && asked.deadlineMs() > env.clock().nowMs();
   }
@@ -280,6 +316,8 @@ final class Thief {
 
   private void endSpell() {
     passedUp = null;
+    racesFromMs = NEVER;
+    offeredMs = Long.MIN_VALUE;
     guesses = 0;
     anyJobFromMs = NEVER;
     onlyFor = List.of();
@@ -327,7 +365,8 @@ final class Thief {
   }
 
   private void ask(PeerId victim) {
-    int tasks = Math.min(unclaimedSlots(), MAX_TASKS_ASKED);
+    boolean isRace = !hasUnclaimedSlot();
+    int tasks = Math.clamp(unclaimedSlots(), 1, MAX_TASKS_ASKED);
     Ask.Builder ask = Ask.newBuilder();
     idleMs().ifPresent(ask::setIdleMs);
     ask(
@@ -337,11 +376,16 @@ final class Thief {
             .setHeapMib(room.heapMib())
             .addAllFullFor(room.fullFor())
             .addAllOnlyFor(onlyFor));
+    if (isRace) {
+      env.monitor().count("stealing_requests_raced", 1);
+      pending.keySet().forEach(lender -> racing.put(lender, true));
+    }
   }
 
   private void ask(PeerId victim, Ask.Builder ask) {
     ask.addAllLoaded(fetches.preferredJobs())
         .setAwaitsBoards(idleSinceMs > env.clock().nowMs() - BOARDS_CHOOSE_MS);
+    racing.remove(victim);
     long deadlineMs = env.clock().nowMs() + ANSWER_MS;
     pending.put(victim, new Pending(ask.getTasks(), deadlineMs));
     welcome.put(victim, new Pending(ask.getTasks(), deadlineMs + WELCOME_MS));
