@@ -73,6 +73,14 @@ final class ColdLoans {
     return fromMs <= nowMs;
   }
 
+  /** From when a cold peer may have the job's tasks, if no peer has them yet. */
+  long strangersFromMs(Demand demand) {
+    OnOffer offer = offers.get(demand.job().id());
+    return offer == null || !offer.isUnheld() || isFirstOfItsResearcher(demand)
+        ? Long.MIN_VALUE
+        : offer.sinceMs() + waitMs(offer, demand);
+  }
+
   private boolean isFirstOfItsResearcher(Demand demand) {
     return demand.attainedMicros() == 0
         && !warmPeers.has(env.self().peer(), demand.researcher())

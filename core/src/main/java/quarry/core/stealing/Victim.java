@@ -41,6 +41,9 @@ final class Victim {
 
   private static final long RETRY_MS = 50;
 
+  /** Boards are asked for names so long before those may be used. */
+  private static final long NAMES_AHEAD_MS = 300;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Parked(OwnerId owner, boolean near, Room room, long idleSinceMs, long fromMs) {}
@@ -68,6 +71,10 @@ final class Victim {
   private int backups;
   private int seats;
   private long spareSinceMs = NEVER;
+
+  /** An earlier offer to a stranger would only hold its core for a request that is refused. */
+  private long strangersFromMs;
+
   private long fedIdleMs = Long.MIN_VALUE;
 
   Victim(
@@ -91,8 +98,11 @@ final class Victim {
     referredThieves = new ReferredThieves(env);
   }
 
+  /** Since when it has had a use for the boards' names, or will have. */
   long spareSinceMs() {
-    return spareSinceMs;
+    return strangersFromMs > spareSinceMs + NAMES_AHEAD_MS && spareSinceMs != NEVER
+        ? strangersFromMs - NAMES_AHEAD_MS
+        : spareSinceMs;
   }
 
   /** Whether boards may yet name idle peers, or are naming some that take its tasks. */
@@ -151,7 +161,9 @@ final class Victim {
     tasks = 0;
     backups = 0;
     seats = 0;
+    strangersFromMs = Lifelines.isSmallGrid(members) ? Long.MIN_VALUE : NEVER;
     for (Surplus spare : surplus) {
+      strangersFromMs = Math.min(strangersFromMs, coldLoans.strangersFromMs(spare.demand()));
       tasks += spare.tasks();
       backups += spare.backups();
       seats += spare.seats();
@@ -342,7 +354,9 @@ final class Victim {
     int wanted = Math.min(Math.max(tasks + seats, 1) + (late ? SPARE_OFFERS : 0), MAX_OPEN_OFFERS);
     while (tasks > 0 && open.size() < wanted && offerToParked(nowMs)) {}
     // Parked thieves may all have found work since, so late tasks do not wait for their answers.
-    referredThieves.invite(onOffer(), late ? wanted : wanted - open.size(), late);
+    if (nowMs >= strangersFromMs) {
+      referredThieves.invite(onOffer(), late ? wanted : wanted - open.size(), late);
+    }
     if (referredThieves.hasNames() || parked.values().stream().anyMatch(this::mayFit)) {
       earliestTimer.ringBy(nowMs + RETRY_MS);
     }
