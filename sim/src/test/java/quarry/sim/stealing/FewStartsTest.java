@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.identity.OwnerId;
+import quarry.core.stealing.Workload;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -43,6 +44,30 @@ class FewStartsTest {
     researcher.submit(TINY, collusion);
     finish(grid);
     assertThat(hostsOf(researcher, grid)).hasSize(collusion + 1);
+  }
+
+  @Test
+  void strangersAreOfferedNoTasksThatTheyWouldBeRefused() {
+    Grid grid = grid(100);
+    // Until then addresses are new, and offers go by way of introductions.
+    grid.world().runFor(25_000);
+    Set<List<Machine>> offers = new HashSet<>();
+    int[] refused = {0};
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          if (message.getStealing().hasOffer()) {
+            offers.add(List.of(from, to));
+          } else if (message.getStealing().hasShortfall() && offers.remove(List.of(from, to))) {
+            Workload lender = grid.hosts().get(from.index()).peer().work().workload();
+            refused[0] += lender.surplus().stream().anyMatch(it -> it.unheld() > 0) ? 1 : 0;
+          }
+          return true;
+        });
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 400, 20_000), 1);
+    grid.world().runFor(6_000);
+    assertThat(grid.hosts()).allMatch(host -> host.machine().startedSteps() > 0);
+    assertThat(refused[0]).isLessThan(100);
   }
 
   @Test

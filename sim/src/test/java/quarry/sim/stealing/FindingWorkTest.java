@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +140,101 @@ class FindingWorkTest {
     asked.clear();
     pair.get(0).receive(pair.get(1).machine().identity(), OFFER);
     assertThat(asked).containsExactly(pair.get(1).machine());
+  }
+
+  @Test
+  void aLenderThatKeepsOfferingAndNeverAnswersDoesNotKeepAThiefFromOthers() {
+    Field field = busy(16);
+    List<Pool> peers = field.draw(3);
+    Pool thief = peers.get(0);
+    Machine liar = peers.get(1).machine();
+    field.world().network().filter((_, to, it) -> !(to.equals(liar) && it.hasStealing()));
+    thief.hold(thief.slots() - 1);
+    Batch task = task(field);
+    for (int ms = 0; ms < 3_000; ms += 20) {
+      thief.receive(liar.identity(), offerOf(1_000));
+      if (ms == 1_000) {
+        peers.get(2).submit(task);
+      }
+      field.world().runFor(20);
+    }
+    assertThat(task.isDone()).isTrue();
+  }
+
+  @Test
+  void aThiefThatHasAskedSeveralLendersForOneCoreKeepsOneLoan() {
+    Field field = busy(16);
+    field.world().network().setGeography(FAR_APART);
+    List<Pool> peers = field.draw(4);
+    Pool thief = peers.get(0);
+    Machine liar = peers.get(1).machine();
+    field.world().network().filter((_, to, it) -> !(to.equals(liar) && it.hasStealing()));
+    thief.hold(thief.slots() - 1);
+    for (int ms = 0; ms < 2_000; ms += 20) {
+      thief.receive(liar.identity(), offerOf(1_000));
+      field.world().runFor(20);
+    }
+    for (Pool lender : peers.subList(2, 4)) {
+      lender.submit(longTasks(field.newResearcher(), 1));
+      thief.receive(lender.machine().identity(), offerOf(1));
+    }
+    field.world().runFor(1_000);
+    assertThat(thief.idleSlots()).isZero();
+    assertThat(field.tally().loansToBusy()).isZero();
+    assertThat(peers.subList(2, 4)).filteredOn(it -> !it.surplus().isEmpty()).hasSize(1);
+  }
+
+  private static Message offerOf(int tasks) {
+    var offer = StealingMessage.Offer.newBuilder().setTasks(tasks);
+    return Message.newBuilder().setStealing(StealingMessage.newBuilder().setOffer(offer)).build();
+  }
+
+  @Test
+  void anIdlePeerIsFirstNamedOnlyToLendersOfItsOwnBoards() {
+    Field field = busy(PEERS);
+    Pool thief = field.draw(1).getFirst();
+    OwnerId researcher = field.newResearcher();
+    field.pools().stream()
+        .filter(pool -> !pool.equals(thief))
+        .forEach(pool -> pool.submit(longTasks(researcher, 10)));
+    field.world().runFor(2_000);
+    List<Machine> namedBy = new ArrayList<>();
+    field
+        .world()
+        .network()
+        .filter((from, _, message) -> {
+          StealingMessage.Notice notice = message.getStealing().getNotice();
+          if (notice.hasFrom() && notice.getThievesCount() > 0) {
+            namedBy.add(from);
+          }
+          return !from.equals(thief.machine()) || !message.getStealing().hasAsk();
+        });
+    thief.hold(thief.slots() - 1);
+    field.world().runFor(600);
+    assertThat(namedBy).isEmpty();
+    field.world().runFor(1_000);
+    assertThat(namedBy).isNotEmpty();
+  }
+
+  @Test
+  void madeUpTasksAtAllItsBoardsDoNotKeepAnIdlePeerFromARealOne() {
+    Field field = busy(PEERS);
+    List<Pool> pair = farApart(field);
+    for (Pool pool : field.pools()) {
+      boolean sharesBoard =
+          IntStream.range(0, 3)
+              .anyMatch(tree ->
+                  field.boardsAbove(pool, tree).equals(field.boardsAbove(pair.get(0), tree)));
+      if (sharesBoard && !pair.contains(pool) && pool.machine().index() % 8 == 0) {
+        pool.refuse(_ -> true);
+        pool.submit(longTasks(field.newResearcher(), 30));
+      }
+    }
+    Batch task = task(field);
+    pair.get(1).submit(task);
+    field.world().runFor(2_000);
+    pair.get(0).hold(pair.get(0).slots() - 1);
+    assertThat(field.world().runUntil(task::isDone, 2_000)).isTrue();
   }
 
   @Test

@@ -15,8 +15,11 @@ import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.grid.SetUp;
+import quarry.sim.history.Waits;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.liars.Cast;
+import quarry.sim.liars.Lie;
 import quarry.sim.world.Mix;
 
 /** Open bugs that keep a task or a job waiting with no fault. All times are simulated. */
@@ -36,6 +39,19 @@ class KnownWaitsTest {
     }
 
     assertThat(longestMs).isLessThan(20_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lender bars whomever its own lender names, unproven",
+      withExceptions = AssertionError.class)
+  void aLiarCannotKeepAnHonestPeerFromTheOnlyJob() {
+    Grid grid = new Grid(SetUp.SEED, Fleet.uniform(16));
+    Cast.alone(grid.hosts().getLast(), Lie.FALSE_SUSPECTS, 0);
+    Waits waits = grid.start().measureWaits();
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 200, 10_000), 1);
+    SetUp.require(grid.finish(600_000), "the job ends");
+    assertThat(waits.spread(grid.world().nowUs()).max()).isLessThan(2);
   }
 
   @Test
