@@ -1,0 +1,3 @@
+# Long waits for work, and offers to strangers
+
+Figures follow.
