@@ -61,10 +61,15 @@ public final class Liar {
   }
 
   /**
-   * Results that go together get a message each, so that each can be a lie. The counts of CPU time
+   * Results and bundles that go together get a message each, so that each can be a lie. The counts of CPU time
    * are left behind, or each message that is built anew without them would pass for a lie.
    */
   private static List<Message> apart(Message whole) {
+    if (whole.getKeepers().hasBundle()) {
+      return whole.getKeepers().getBundle().getPartsList().stream()
+          .map(part -> Message.newBuilder().setKeepers(part).build())
+          .toList();
+    }
     Message truth =
         whole.hasWork()
             ? whole.toBuilder()

@@ -18,6 +18,15 @@ sealed interface Frame {
   /** What it counts as in the meters of its two ends. */
   String kind();
 
+  /** Empty if it has none. */
+  default Message carried() {
+    return switch (this) {
+      case Direct it -> it.message();
+      case Relayed it when it.message() != null -> it.message();
+      default -> Message.getDefaultInstance();
+    };
+  }
+
   private static int bytesOf(Message message) {
     return FIELD_BYTES + message.getSerializedSize() + SimNetwork.bytesLeftOut(message);
   }

@@ -10,6 +10,7 @@ import quarry.core.transport.LinkRules;
 import quarry.core.transport.LinkTimers;
 import quarry.core.transport.LinkTimers.Ask;
 import quarry.sim.transport.Frame.Signal;
+import quarry.sim.world.Costs;
 import quarry.sim.world.Machine;
 import quarry.sim.world.Socket;
 
@@ -284,6 +285,7 @@ final class Link implements Connection<Frame> {
   private void spendOn(Frame frame) {
     boolean isOwn =
         frame instanceof Frame.Direct || (frame instanceof Frame.Relayed && !isPassedOn(frame));
-    machine.spend(machine.world().costs().messageUs() / (isOwn ? 1 : 3));
+    Costs costs = machine.world().costs();
+    machine.spend(isOwn ? costs.messageUs(frame.carried()) : costs.messageUs() / 3);
   }
 }

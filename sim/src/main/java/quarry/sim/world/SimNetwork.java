@@ -149,7 +149,7 @@ public final class SimNetwork {
     }
     from.port.meter(from.lane.nowUs, size);
     long leavesUs =
-        leave(from.port, sender.spend(world.costs().messageUs()), size, isBulk(message));
+        leave(from.port, sender.spend(world.costs().messageUs(message)), size, isBulk(message));
     for (Machine other : from.port.closeSpareLinks(from.lane.nowUs)) {
       from.lane.tell(other.lane, () -> other.port.links.remove(from));
     }
@@ -255,7 +255,7 @@ public final class SimNetwork {
       if (link != null) {
         link.lastUsedUs = lane.nowUs;
       }
-      long messageUs = process.machine.world().costs().messageUs();
+      long messageUs = process.machine.world().costs().messageUs(message);
       process.spend(messageUs + (isBulk(message) ? 0 : (long) (size * DOWNLINK_US_PER_BYTE)));
       lane.trace((long) from.index() << 32 | size);
       process.program.receive(from.identity(), message);

@@ -134,6 +134,7 @@ public final class SeatManager implements CommitteeSeat.Holder {
     fellows = new Fellows(keeperContext, budget);
     handOvers = new HandOverQueue(keeperContext.env().clock());
     turns = new SeatTurns(keeperContext, budget, handOvers, this::tick);
+    keeperContext.outbox().countSeatsBy(tenures::size);
     admission.yieldWhile(turns::isFarBehind);
     ticks =
         Repeater.onBeat(
