@@ -19,6 +19,9 @@ public final class Timings {
   /** All but the first keepers of a job renew the loan of its root this seldom. */
   public static final int LATER_KEEPERS_TICKS = 4;
 
+  /** And up to so many times more seldom, while nobody is in doubt about its holder. */
+  public static final int QUIET_ROOT_STRETCH = 4;
+
   /** A holder that only keeps the proof of a hint hears from its lender this seldom. */
   public static final int PARKED_RENEWAL_TICKS = 30;
 

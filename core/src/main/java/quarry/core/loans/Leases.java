@@ -26,6 +26,10 @@ public final class Leases {
   private static final int MAX_LAPSED = 8;
   private static final int MAX_JUNIOR_MERGES = 6;
 
+  /** A lender that names a longer gap gains nothing that it could not have by renewing. */
+  private static final int MAX_RENEWAL_TICKS =
+      Math.max(JobPace.MOST_TICKS, Timings.QUIET_ROOT_STRETCH * Timings.LATER_KEEPERS_TICKS);
+
   /** Ticks and renewals come at the same rate, so one silent tick is usual. */
   private static final int MISSED_RENEWAL_TICKS = 2;
 
@@ -162,7 +166,7 @@ public final class Leases {
         claims.putFirst(ticket, claim);
         heir = null;
       }
-      claim.renewalTicks = Math.clamp(terms.getRenewalTicks(), 1, JobPace.MOST_TICKS);
+      claim.renewalTicks = Math.clamp(terms.getRenewalTicks(), 1, MAX_RENEWAL_TICKS);
       claim.silentTicks = 1 - claim.renewalTicks;
       claim.resting = terms.getResting();
       claim.served = terms.getServed();

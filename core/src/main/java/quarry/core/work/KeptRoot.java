@@ -52,6 +52,11 @@ final class KeptRoot implements LendableTask, Offering {
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
   private static final long VALUE_WATCH_MS = 5_000;
+  private static final int VACANT_OFFER_TICKS = 3;
+  private static final int BACKUP_OFFER_TICKS = 30;
+
+  /** Keepers speak of a root at their usual pace for so long after any news of it. */
+  private static final long STIRRED_MS = 15_000;
 
   /** In this order, except that an outcome which is unserved or discredited is sought again. */
   private sealed interface State {}
@@ -108,11 +113,19 @@ final class KeptRoot implements LendableTask, Offering {
   private boolean hasBeenHeld;
   private long retryAtMs;
   private long lostMs;
+
+  /** When it last changed hands, or a keeper was in doubt about its holder. */
+  private long stirredMs;
+
   private long askAgainMs = Long.MAX_VALUE;
   private int vacantTicks;
+
+  /** For how long it has been offered to any core. */
+  private int offeredTicks;
+
   private int falseLeads;
   private int holdersLost;
-  private int ticks;
+  private int unannouncedTicks;
   private int told;
   private final StartupDetector startupDetector;
 
@@ -142,6 +155,7 @@ final class KeptRoot implements LendableTask, Offering {
     holders = new RootHolders(env.clock(), services.standing(), lending, job.collusion());
     turn = new LendingTurn(env.clock(), job.collusion(), () -> tellOthers(ByteString.EMPTY));
     retryAtMs = env.clock().nowMs();
+    stirredMs = retryAtMs;
   }
 
   void setKeepers(List<PeerId> committee, Consumer<Fact> certified) {
@@ -190,6 +204,11 @@ final class KeptRoot implements LendableTask, Offering {
   boolean isStarved() {
     return !lending.loans().isEmpty()
         && lending.loans().stream().allMatch(loan -> loan.progress().getRunning() == 0);
+  }
+
+  /** Whether thieves have had their time to come for it. A root with no holder cannot wait long. */
+  boolean isPassedOver() {
+    return offeredTicks >= (isVacant() ? VACANT_OFFER_TICKS : BACKUP_OFFER_TICKS);
   }
 
   boolean isFirst() {
@@ -250,12 +269,14 @@ final class KeptRoot implements LendableTask, Offering {
     if (!committee.contains(from.peer()) || !(state instanceof Lending)) {
       return;
     } else if (message.getHolder().isEmpty()) {
+      stirredMs = env.clock().nowMs();
       lending.loans().stream()
           .findFirst()
           .ifPresent(loan -> tell(from.peer(), loan.holder().bytes()));
       return;
     }
     PeerId holder = PeerId.from(message.getHolder());
+    stirredMs = lending.isHeldBy(holder) ? stirredMs : env.clock().nowMs();
     if (message.getOnTime() && lending.loans().stream().anyMatch(Loan::isConfirmed)) {
       turn.object(from.peer());
     }
@@ -313,6 +334,7 @@ final class KeptRoot implements LendableTask, Offering {
     Progress progress = progress();
     jobQueue.attained(progress.getCpuMicros());
     quarantine.tick(progress);
+    offeredTicks = onOffer || due == BackupDeadline.Due.ANY_CORE ? offeredTicks + 1 : 0;
     if (state instanceof Returned || env.clock().nowMs() < retryAtMs) {
       return;
     } else if (!lending.loans().isEmpty()) {
@@ -339,11 +361,19 @@ final class KeptRoot implements LendableTask, Offering {
   private void announce() {
     Loan newest = lending.loans().getLast();
     boolean lacksFollower = lending.loans().size() > 1 && !newest.isAdopted();
-    if (++ticks % (lacksFollower ? Timings.MERGE_TICKS : Timings.ANNOUNCE_TICKS) == 0
-        && (lacksFollower || rank() == 0)
-        && newest.isConfirmed()) {
+    if (++unannouncedTicks
+        < (lacksFollower ? Timings.MERGE_TICKS : stretch() * Timings.ANNOUNCE_TICKS)) {
+      return;
+    }
+    unannouncedTicks = 0;
+    if ((lacksFollower || rank() == 0) && newest.isConfirmed()) {
       tellOthers(newest.holder().bytes());
     }
+  }
+
+  /** How many times more seldom keepers speak of a root that stays where it is. */
+  private int stretch() {
+    return Math.clamp((env.clock().nowMs() - stirredMs) / STIRRED_MS, 1, Timings.QUIET_ROOT_STRETCH);
   }
 
   @Override
@@ -378,6 +408,8 @@ final class KeptRoot implements LendableTask, Offering {
     turn.end();
     onOffer = false;
     vacantTicks = 0;
+    offeredTicks = 0;
+    stirredMs = env.clock().nowMs();
     holders.lent();
     lending.lend(thief.peer(), lost);
     lost = List.of();
@@ -419,7 +451,7 @@ final class KeptRoot implements LendableTask, Offering {
   /** Whichever of the first two lies, a true report is fresh. */
   @Override
   public int renewalTicks() {
-    return rank() < WATCHFUL_KEEPERS ? 1 : Timings.LATER_KEEPERS_TICKS;
+    return rank() < WATCHFUL_KEEPERS ? 1 : stretch() * Timings.LATER_KEEPERS_TICKS;
   }
 
   @Override
@@ -491,6 +523,8 @@ final class KeptRoot implements LendableTask, Offering {
     falseLeads =
         loan.isConfirmed() && nowMs - loan.sinceMs() >= Timings.LASTING_MS ? 0 : falseLeads + 1;
     lostMs = nowMs;
+    stirredMs = nowMs;
+    offeredTicks = 0;
     askAgainMs = nowMs + Timings.TICK_MS;
     vacantTicks = loan.isConfirmed() && falseLeads < MAX_FALSE_LEADS ? 0 : vacantTicks;
     // Every keeper hears of it, and only the first must lend the root again.

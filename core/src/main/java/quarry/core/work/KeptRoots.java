@@ -17,6 +17,12 @@ import quarry.wire.Progress;
 
 /** The roots of the jobs of which this peer is a keeper. */
 final class KeptRoots implements Roots {
+  /** With so many, the dozen keepers of a large grid would each hold two. */
+  private static final int MANY = 20;
+
+  /** A job that has had less has few hosts, and its root is soon backed up. */
+  private static final long BEGUN_MICROS = 2_000_000;
+
   private final PacedTicks<KeptRoot> rounds;
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
   private final RootTurns turns;
@@ -54,6 +60,18 @@ final class KeptRoots implements Roots {
   boolean isHeldBack(Job job) {
     KeptRoot root = roots.get(job.id());
     return root != null && turns.isHeldBack(root);
+  }
+
+  /**
+   * Whether this keeper should not hold the job's root, if the grid has many others who could. A
+   * holder answers all the job's keepers and its largest loans, which costs more than keeping it.
+   */
+  boolean leavesToThieves(Job job) {
+    KeptRoot root = roots.get(job.id());
+    return roots.size() >= MANY
+        && root != null
+        && root.jobQueue().attainedMicros() >= BEGUN_MICROS
+        && !root.isPassedOver();
   }
 
   void tick(int messages) {
