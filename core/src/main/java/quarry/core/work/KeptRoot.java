@@ -211,6 +211,11 @@ final class KeptRoot implements LendableTask, Offering {
     return offeredTicks >= (isVacant() ? VACANT_OFFER_TICKS : BACKUP_OFFER_TICKS);
   }
 
+  /** Whether this machine has the job's runtime and memory. */
+  boolean fitsHere() {
+    return env.workers().canRun(job());
+  }
+
   boolean isFirst() {
     return rank() == 0;
   }
@@ -683,7 +688,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private boolean wouldTake() {
-    return env.workers().canRun(job())
+    return fitsHere()
         && isAccepting.test(jobQueue)
         && job().reliesOn(env.self(), env.trust());
   }

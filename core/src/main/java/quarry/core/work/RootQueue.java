@@ -24,6 +24,9 @@ final class RootQueue {
     final SequencedSet<KeptRoot> asleep = new LinkedHashSet<>(2);
     int awake;
     long turn;
+
+    /** Until then, the place of a root that is taken goes to the next of this lane. */
+    long keepsUntilTick;
   }
 
   private record Place(Lane lane, long sinceTick) {}
@@ -74,8 +77,12 @@ final class RootQueue {
     }
     waiting.remove(lane);
     lane.asleep.remove(root);
-    lane.awake -= awake.remove(root) == null ? 0 : 1;
+    boolean wasAwake = awake.remove(root) != null;
+    lane.awake -= wasAwake ? 1 : 0;
     requeue(lane);
+    if (wasAwake && ticks < lane.keepsUntilTick && !lane.asleep.isEmpty()) {
+      wake(lane, lane.asleep.getFirst());
+    }
     if (lane.awake == 0 && lane.asleep.isEmpty()) {
       lanes.remove(likeness);
     }
@@ -102,6 +109,9 @@ final class RootQueue {
     waiting.remove(lane);
     lane.asleep.remove(root);
     lane.awake++;
+    if (ticks >= lane.keepsUntilTick) {
+      lane.keepsUntilTick = ticks + STAY_TICKS + 1;
+    }
     awake.put(root, new Place(lane, ticks));
     requeue(lane);
     moved.accept(root);

@@ -3,6 +3,7 @@ package quarry.core.work;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,6 +18,9 @@ final class RootTurns {
   /** For those that an earlier keeper should lend. It may be silent, or lie. */
   private static final int OTHERS_PLACES = 8;
 
+  /** For those that this machine could not run. Perhaps none can, and they would keep the rest out. */
+  private static final int UNFIT_PLACES = 8;
+
   /** The run queue knows of so many, which tells it whose workers will be needed again. */
   private static final int MAX_LISTED = 64;
 
@@ -25,10 +29,12 @@ final class RootTurns {
 
   private final RootQueue own = new RootQueue(OWN_PLACES, this::changed);
   private final RootQueue others = new RootQueue(OTHERS_PLACES, this::changed);
+  private final RootQueue unfit = new RootQueue(UNFIT_PLACES, this::changed);
+  private final List<RootQueue> queues = List.of(own, others, unfit);
   private final StarvedRoots starved = new StarvedRoots();
   private final SequencedSet<KeptRoot> changed = new LinkedHashSet<>();
   private final Set<KeptRoot> ticking = new TreeSet<>(OLDEST_FIRST);
-  private final Set<KeptRoot> offering = new TreeSet<>(OLDEST_FIRST);
+  private final SequencedSet<KeptRoot> offering = new TreeSet<>(OLDEST_FIRST);
 
   /** The root is new, or may have gained or lost a holder, a backup or its first keeper. */
   void changed(KeptRoot root) {
@@ -36,10 +42,9 @@ final class RootTurns {
   }
 
   void remove(KeptRoot root) {
-    own.remove(root);
-    others.remove(root);
+    queues.forEach(queue -> queue.remove(root));
     changed.remove(root);
-    starved.set(root, false);
+    starved.remove(root);
     ticking.remove(root);
     offering.remove(root);
     root.jobQueue().setShelved(false);
@@ -54,9 +59,9 @@ final class RootTurns {
   /** Those that are due a tick. */
   Collection<KeptRoot> tick() {
     sort();
-    own.tick();
-    others.tick();
+    queues.forEach(RootQueue::tick);
     sort();
+    starved.tick(offering);
     return ticking;
   }
 
@@ -78,12 +83,13 @@ final class RootTurns {
 
   private void sort(KeptRoot root) {
     boolean isVacant = root.isVacant();
-    RootQueue queue = isVacant && root.isFirst() ? own : others;
-    (queue.equals(own) ? others : own).remove(root);
-    if (isVacant) {
-      queue.add(root);
-    } else {
-      queue.remove(root);
+    RootQueue queue = !root.isFirst() ? others : root.fitsHere() ? own : unfit;
+    for (RootQueue any : queues) {
+      if (isVacant && any.equals(queue)) {
+        any.add(root);
+      } else {
+        any.remove(root);
+      }
     }
     boolean isOffering = isVacant ? queue.isAwake(root) : root.isOverdue();
     starved.set(root, root.isStarved());

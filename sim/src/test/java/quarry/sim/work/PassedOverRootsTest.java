@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Order;
@@ -26,9 +25,6 @@ class PassedOverRootsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lanes that nobody can run take the places in turn",
-      withExceptions = AssertionError.class)
   void andBesideThoseOfManyResearchers() {
     assertThat(tinyJobsEndBesideUnfitOnes(200, 1)).isTrue();
   }
@@ -39,9 +35,6 @@ class PassedOverRootsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "all but the latest wait for an idle core",
-      withExceptions = AssertionError.class)
   void andTheirManyLongOnes() {
     assertThat(tinyJobsEndBehind(90)).isTrue();
   }
