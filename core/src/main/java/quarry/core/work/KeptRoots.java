@@ -20,8 +20,11 @@ final class KeptRoots implements Roots {
   /** With so many, the dozen keepers of a large grid would each hold two. */
   private static final int MANY = 20;
 
-  /** A job that has had less has few hosts, and its root is soon backed up. */
+  /** A job that has had less may be small, and starts soonest on its keeper. */
   private static final long BEGUN_MICROS = 2_000_000;
+
+  /** Many jobs may begin at once, and each then calls its first hosts. */
+  private static final int MOST_HELD = 2;
 
   private final PacedTicks<KeptRoot> rounds;
   private final Map<Hash, KeptRoot> roots = new LinkedHashMap<>();
@@ -66,12 +69,13 @@ final class KeptRoots implements Roots {
    * Whether this keeper should not hold the job's root, if the grid has many others who could. A
    * holder answers all the job's keepers and its largest loans, which costs more than keeping it.
    */
-  boolean leavesToThieves(Job job) {
+  boolean leavesToThieves(Job job, Collection<Holding> holdings) {
     KeptRoot root = roots.get(job.id());
     return roots.size() >= MANY
         && root != null
-        && root.jobQueue().attainedMicros() >= BEGUN_MICROS
-        && !root.isPassedOver();
+        && !root.isPassedOver()
+        && (root.jobQueue().attainedMicros() >= BEGUN_MICROS
+            || holdings.stream().filter(Holding::isJobRoot).count() >= MOST_HELD);
   }
 
   void tick(int messages) {

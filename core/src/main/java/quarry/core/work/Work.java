@@ -525,7 +525,7 @@ public final class Work {
 
   private boolean wouldHost(JobQueue root) {
     return holdings.isAccepting()
-        && !(finder().isGridLarge() && roots.leavesToThieves(root.job()))
+        && !(finder().isGridLarge() && roots.leavesToThieves(root.job(), holdings.all()))
         && (offers.idleSlots() > 0 || !roots.isHeldBack(root.job()))
         && (scheduler.isWarm(root.job().owner()) || !hasWaitingLoan())
         && finder().isWorthHosting(new Demand(root.job(), root.attainedMicros()));
