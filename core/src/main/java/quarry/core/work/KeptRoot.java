@@ -55,7 +55,7 @@ final class KeptRoot implements LendableTask, Offering {
   private static final int VACANT_OFFER_TICKS = 3;
   private static final int BACKUP_OFFER_TICKS = 30;
 
-  /** Keepers speak of a root at their usual pace for so long after any news of it. */
+  /** Keepers speak of a root one step more seldom for each such time without a loss. */
   private static final long STIRRED_MS = 15_000;
 
   /** In this order, except that an outcome which is unserved or discredited is sought again. */
@@ -114,7 +114,7 @@ final class KeptRoot implements LendableTask, Offering {
   private long retryAtMs;
   private long lostMs;
 
-  /** When it last changed hands, or a keeper was in doubt about its holder. */
+  /** When this keeper or another last had no holder for it. */
   private long stirredMs;
 
   private long askAgainMs = Long.MAX_VALUE;
@@ -274,14 +274,13 @@ final class KeptRoot implements LendableTask, Offering {
     if (!committee.contains(from.peer()) || !(state instanceof Lending)) {
       return;
     } else if (message.getHolder().isEmpty()) {
-      stirredMs = env.clock().nowMs();
+      stirredMs = message.getHasNone() ? env.clock().nowMs() : stirredMs;
       lending.loans().stream()
           .findFirst()
           .ifPresent(loan -> tell(from.peer(), loan.holder().bytes()));
       return;
     }
     PeerId holder = PeerId.from(message.getHolder());
-    stirredMs = lending.isHeldBy(holder) ? stirredMs : env.clock().nowMs();
     if (message.getOnTime() && lending.loans().stream().anyMatch(Loan::isConfirmed)) {
       turn.object(from.peer());
     }
@@ -376,9 +375,10 @@ final class KeptRoot implements LendableTask, Offering {
     }
   }
 
-  /** How many times more seldom keepers speak of a root that stays where it is. */
+  /** How many times more seldom keepers speak of a root whose one holder nobody misses. */
   private int stretch() {
-    return Math.clamp((env.clock().nowMs() - stirredMs) / STIRRED_MS, 1, Timings.QUIET_ROOT_STRETCH);
+    long quietMs = lending.loans().size() == 1 ? env.clock().nowMs() - stirredMs : 0;
+    return Math.clamp(quietMs / STIRRED_MS, 1, Timings.QUIET_ROOT_STRETCH);
   }
 
   @Override
@@ -414,7 +414,6 @@ final class KeptRoot implements LendableTask, Offering {
     onOffer = false;
     vacantTicks = 0;
     offeredTicks = 0;
-    stirredMs = env.clock().nowMs();
     holders.lent();
     lending.lend(thief.peer(), lost);
     lost = List.of();
@@ -752,6 +751,7 @@ final class KeptRoot implements LendableTask, Offering {
     var message = LoanMessage.Root.newBuilder().setJobId(job().id().bytes()).setHolder(holder);
     // A second run of a first step needs no follower.
     message.setOnTime(hasHolderOnTime() && lending.loans().stream().anyMatch(Loan::hasSpawned));
+    message.setHasNone(lending.loans().isEmpty());
     told++;
     WorkMessages.send(env, keeper, LoanMessage.newBuilder().setRoot(message));
   }
