@@ -246,6 +246,11 @@ public final class CommitteeSeat {
     return !reconfiguration.isQueued() && !keeperFailureDetector.lost().isEmpty();
   }
 
+  /** Whether it is this keeper that would invite the heirs. */
+  public boolean isFirstInTurn() {
+    return reconfiguration.turn(keeperFailureDetector.lost()) == 0;
+  }
+
   private void stir() {
     stirredBeat = fellows.beats();
     holder.stirred(this);

@@ -28,6 +28,8 @@ final class SeatTurns {
   /** In the order in which they draw on the budget. */
   private enum Line {
     VOTING(256),
+    /** Short-handed, and first in turn. The queue can only put the worst first if it has them all. */
+    LEADING(256),
     SHORT_HANDED(256),
     ASKING(256),
     /** Its committee has yet to meet. */
@@ -59,6 +61,7 @@ final class SeatTurns {
   private Conditions conditions;
   private long listDigest;
   private long beats;
+  private boolean hasHandedOver;
 
   SeatTurns(
       KeeperContext keeperContext,
@@ -84,6 +87,11 @@ final class SeatTurns {
     put(seat, Line.POSTPONED);
   }
 
+  /** A committee has decided on its successor. */
+  void handedOver() {
+    hasHandedOver = true;
+  }
+
   void stir(CommitteeSeat seat) {
     if (places.containsKey(seat)) {
       stirred.add(seat);
@@ -100,8 +108,11 @@ final class SeatTurns {
 
   /** Whether a new job would wait for seconds, if it had to be handed over now. */
   boolean isFarBehind() {
-    return handOvers.isCrowded()
-        && handOvers.waiting() + seatsIn(Line.SHORT_HANDED).size() > FAR_BEHIND;
+    return handOvers.isCrowded() && handOvers.waiting() + shortHanded() > FAR_BEHIND;
+  }
+
+  private int shortHanded() {
+    return seatsIn(Line.LEADING).size() + seatsIn(Line.SHORT_HANDED).size();
   }
 
   /** No seat has two ticks in one beat. */
@@ -114,7 +125,7 @@ final class SeatTurns {
       stirred.addAll(seatsIn(Line.HEIRLESS));
     }
     listDigest = keeperContext.members().digest();
-    int shortBefore = seatsIn(Line.SHORT_HANDED).size();
+    int shortBefore = shortHanded();
     while (!stirred.isEmpty()) {
       CommitteeSeat seat = stirred.removeFirst();
       Line line = busyLineOf(seat);
@@ -122,7 +133,9 @@ final class SeatTurns {
         put(seat, line);
       }
     }
-    handOvers.expect(seatsIn(Line.SHORT_HANDED).size() - shortBefore);
+    // Seats that have been short-handed for long may have no heirs, unless others are finding some.
+    handOvers.expect(shortHanded() - (hasHandedOver ? 0 : shortBefore));
+    hasHandedOver = false;
     beats++;
     for (Line line : Line.values()) {
       if (line != Line.POSTPONED || !handOvers.isCrowded()) {
@@ -133,7 +146,7 @@ final class SeatTurns {
 
   /** One seat of each line may overdraw the budget, so that no line waits for ever. */
   private void serve(Line line) {
-    boolean isSlowed = handOvers.isCrowded() && line != Line.SHORT_HANDED;
+    boolean isSlowed = handOvers.isCrowded() && line != Line.LEADING && line != Line.SHORT_HANDED;
     long dueBeat = beats - (isSlowed ? CROWDED_BEATS_PER_TICK : 1);
     int leftBefore = budget.left();
     List<CommitteeSeat> due =
@@ -155,8 +168,10 @@ final class SeatTurns {
   private static Line busyLineOf(CommitteeSeat seat) {
     if (seat.isDeciding()) {
       return Line.VOTING;
+    } else if (!seat.isShortHanded()) {
+      return Line.ASKING;
     }
-    return seat.isShortHanded() ? Line.SHORT_HANDED : Line.ASKING;
+    return seat.isFirstInTurn() ? Line.LEADING : Line.SHORT_HANDED;
   }
 
   private static Line restingLineOf(CommitteeSeat seat) {
