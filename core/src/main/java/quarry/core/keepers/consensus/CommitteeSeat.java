@@ -246,9 +246,9 @@ public final class CommitteeSeat {
     return !reconfiguration.isQueued() && !keeperFailureDetector.lost().isEmpty();
   }
 
-  /** Whether it is this keeper that would invite the heirs. */
-  public boolean isFirstInTurn() {
-    return reconfiguration.turn(keeperFailureDetector.lost()) == 0;
+  /** Whether it has lost several keepers. */
+  public boolean isExposed() {
+    return keeperFailureDetector.lost().cardinality() > 1;
   }
 
   private void stir() {

@@ -159,7 +159,7 @@ final class Reconfiguration {
   }
 
   /** Those that stay come first, and then those that have warned, since all may be going. */
-  int turn(BitSet lost) {
+  private int turn(BitSet lost) {
     int size = committee.shape().fullSize();
     if (!lost.get(self)) {
       return self - lost.get(0, self).cardinality();

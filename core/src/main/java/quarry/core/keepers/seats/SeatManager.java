@@ -505,8 +505,9 @@ public final class SeatManager implements CommitteeSeat.Holder {
   public void decided(Chain chain, Decision decision) {
     boolean handover = decision.getMotion().hasSuccessor();
     keeperContext.env().monitor().count(handover ? "keepers_handovers" : "keepers_ends", 1);
-    if (handover) {
-      turns.handedOver();
+    CommitteeSeat tenure = tenures.get(chain.id());
+    if (handover && tenure != null) {
+      turns.handedOver(tenure);
     }
     adopt(chain.then(decision), keeperContext.self(), keeperContext.wallMs());
   }

@@ -25,11 +25,18 @@ final class SeatTurns {
   /** Seeing to more hand-overs than this takes seconds. */
   private static final int FAR_BEHIND = 256;
 
+  /** While so many seats are exposed, every keeper leaves the other hand-overs for later. */
+  private static final int MANY_EXPOSED = 64;
+
+  /** Exposed seats that find no heirs for so long hold up no others. */
+  private static final int EXPOSED_FIRST_BEATS = 6;
+
   /** In the order in which they draw on the budget. */
   private enum Line {
+    /** An exposed seat has lost several keepers, so the next loss may strand its job. */
+    EXPOSED_VOTING(256),
     VOTING(256),
-    /** Short-handed, and first in turn. The queue can only put the worst first if it has them all. */
-    LEADING(256),
+    EXPOSED(256),
     SHORT_HANDED(256),
     ASKING(256),
     /** Its committee has yet to meet. */
@@ -63,6 +70,9 @@ final class SeatTurns {
   private long beats;
   private boolean hasHandedOver;
 
+  /** Until then the exposed seats are getting on, or have only just begun. */
+  private long exposedFirstUntilBeat;
+
   SeatTurns(
       KeeperContext keeperContext,
       RepeatBudget budget,
@@ -87,9 +97,12 @@ final class SeatTurns {
     put(seat, Line.POSTPONED);
   }
 
-  /** A committee has decided on its successor. */
-  void handedOver() {
+  /** Its committee has decided on a successor. */
+  void handedOver(CommitteeSeat seat) {
     hasHandedOver = true;
+    if (seat.isExposed()) {
+      exposedFirstUntilBeat = beats + EXPOSED_FIRST_BEATS;
+    }
   }
 
   void stir(CommitteeSeat seat) {
@@ -112,7 +125,7 @@ final class SeatTurns {
   }
 
   private int shortHanded() {
-    return seatsIn(Line.LEADING).size() + seatsIn(Line.SHORT_HANDED).size();
+    return seatsIn(Line.EXPOSED).size() + seatsIn(Line.SHORT_HANDED).size();
   }
 
   /** No seat has two ticks in one beat. */
@@ -126,6 +139,7 @@ final class SeatTurns {
     }
     listDigest = keeperContext.members().digest();
     int shortBefore = shortHanded();
+    int exposedBefore = seatsIn(Line.EXPOSED).size();
     while (!stirred.isEmpty()) {
       CommitteeSeat seat = stirred.removeFirst();
       Line line = busyLineOf(seat);
@@ -136,18 +150,39 @@ final class SeatTurns {
     // Seats that have been short-handed for long may have no heirs, unless others are finding some.
     handOvers.expect(shortHanded() - (hasHandedOver ? 0 : shortBefore));
     hasHandedOver = false;
+    if (seatsIn(Line.EXPOSED).size() - exposedBefore > MANY_EXPOSED) {
+      exposedFirstUntilBeat = beats + EXPOSED_FIRST_BEATS;
+    }
     beats++;
     for (Line line : Line.values()) {
-      if (line != Line.POSTPONED || !handOvers.isCrowded()) {
+      if (!isPutOff(line)) {
         serve(line);
       }
     }
   }
 
+  private boolean isPutOff(Line line) {
+    return switch (line) {
+      case SHORT_HANDED ->
+          beats < exposedFirstUntilBeat && seatsIn(Line.EXPOSED).size() > MANY_EXPOSED;
+      case POSTPONED -> handOvers.isCrowded();
+      default -> false;
+    };
+  }
+
+  /** The last exposed seats may have split their votes, and must not wait for all the others. */
+  private boolean isSlowed(Line line) {
+    return handOvers.isCrowded()
+        && switch (line) {
+          case EXPOSED, SHORT_HANDED -> false;
+          case EXPOSED_VOTING -> seatsIn(Line.EXPOSED).size() > MANY_EXPOSED;
+          default -> true;
+        };
+  }
+
   /** One seat of each line may overdraw the budget, so that no line waits for ever. */
   private void serve(Line line) {
-    boolean isSlowed = handOvers.isCrowded() && line != Line.LEADING && line != Line.SHORT_HANDED;
-    long dueBeat = beats - (isSlowed ? CROWDED_BEATS_PER_TICK : 1);
+    long dueBeat = beats - (isSlowed(line) ? CROWDED_BEATS_PER_TICK : 1);
     int leftBefore = budget.left();
     List<CommitteeSeat> due =
         seatsIn(line).stream()
@@ -167,11 +202,11 @@ final class SeatTurns {
 
   private static Line busyLineOf(CommitteeSeat seat) {
     if (seat.isDeciding()) {
-      return Line.VOTING;
+      return seat.isExposed() ? Line.EXPOSED_VOTING : Line.VOTING;
     } else if (!seat.isShortHanded()) {
       return Line.ASKING;
     }
-    return seat.isFirstInTurn() ? Line.LEADING : Line.SHORT_HANDED;
+    return seat.isExposed() ? Line.EXPOSED : Line.SHORT_HANDED;
   }
 
   private static Line restingLineOf(CommitteeSeat seat) {
