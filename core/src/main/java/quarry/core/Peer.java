@@ -24,6 +24,7 @@ import quarry.core.operator.UsageSurvey;
 import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.core.stealing.Stealing;
+import quarry.core.transport.Bundles;
 import quarry.core.work.Work;
 import quarry.model.Malformed;
 import quarry.wire.ClientReply;
@@ -67,7 +68,8 @@ public final class Peer {
       KeeperLimits keeperLimits) {
     this.env = env;
     membership = new Membership(env, rosters);
-    Env joined = env.withNetwork(membership.network());
+    Bundles bundles = new Bundles(env.withNetwork(membership.network()), membership.members());
+    Env joined = env.withNetwork(membership.network().sendingBy(bundles));
     payloads = new PayloadStore(joined, membership.members());
     blobs = new BlobStore(joined, payloads);
     work =
@@ -76,6 +78,7 @@ public final class Peer {
     keepers =
         new Keepers(
             joined, membership.members(), blobs, payloads, work.roots(), work.gate(), keeperLimits);
+    bundles.countSeatsBy(keepers::seatCount);
     keepers.onEnd(new Acquittals(joined, membership.bulletins(), work.lies())::ended);
     work.fetchInputsBy(keepers.inputFetcher());
     publications = new Publications(joined, membership.members(), membership.bulletins(), payloads);
@@ -118,6 +121,9 @@ public final class Peer {
         case KEEPERS -> keepers.receive(from, message.getKeepers());
         case PAYLOADS -> payloads.receive(from, message.getPayloads());
         case USAGE -> usage.receive(from, message.getUsage());
+        // What is wrong with one job's part must not cost the other jobs theirs.
+        case BUNDLE ->
+            Bundles.open(message).forEach(part -> env.monitor().guard(() -> receive(from, part)));
         case CONCERN_NOT_SET -> env.monitor().count("peer_messages_unknown", 1);
       }
     } catch (Malformed e) {

@@ -41,7 +41,6 @@ import quarry.core.keepers.storage.InputShares;
 import quarry.core.keepers.storage.JobListIndex;
 import quarry.core.keepers.storage.KeeperContext;
 import quarry.core.keepers.storage.KeeperLimits;
-import quarry.core.keepers.storage.Outbox;
 import quarry.core.keepers.storage.RecordStore;
 import quarry.core.keepers.storage.SeatTokens;
 import quarry.core.keepers.storage.Undecided;
@@ -55,7 +54,6 @@ import quarry.core.work.KeeperRecords;
 import quarry.core.work.OutcomeGate;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
-import quarry.model.Malformed;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
 import quarry.wire.JobRecord;
@@ -121,7 +119,7 @@ public final class Keepers implements KeeperRecords {
       OutcomeGate gate,
       KeeperLimits keeperLimits) {
     keeperContext =
-        new KeeperContext(env, new DiskHealth(env), new Outbox(env, members), members, blobs, payloads, roots, gate);
+        new KeeperContext(env, new DiskHealth(env), members, blobs, payloads, roots, gate);
     SeatTokens tokens = new SeatTokens(keeperContext);
     recordStore = new RecordStore(keeperContext, tokens);
     payloads.countAsSpare(job -> recordStore.rank(job) == Chain.ENDED);
@@ -225,7 +223,6 @@ public final class Keepers implements KeeperRecords {
           seatManager.strandedOutcomes.receive(peer, message.getProposal());
         }
       }
-      case BUNDLE -> receive(from, message.getBundle());
       case INVITE -> seatAcceptance.receive(peer, message.getInvite());
       case ACCEPTANCE -> {
         KeepersMessage.Acceptance acceptance = message.getAcceptance();
@@ -398,6 +395,10 @@ public final class Keepers implements KeeperRecords {
     seatManager.tenures().forEach(tenure -> tenure.setLeaving(leaving, admission.challenge()));
   }
 
+  public int seatCount() {
+    return seatManager.seatCount();
+  }
+
   public boolean hasSeats() {
     return seatManager.hasSeats();
   }
@@ -447,23 +448,6 @@ public final class Keepers implements KeeperRecords {
                 jobListIndex
                     .list(OwnerId.from(ask.getOwnerKey()), ask.getPart())
                     .setCall(ask.getCall())));
-  }
-
-  /** What is wrong with one job's part must not cost the other jobs theirs. */
-  private void receive(Identity from, KeepersMessage.Bundle bundle) {
-    Malformed.unless(
-        bundle.getPartsCount() <= Outbox.MAX_PARTS
-            && bundle.getPartsList().stream().allMatch(Outbox::isOfCommittees),
-        "a bundle has too many parts, or one of another kind");
-    for (KeepersMessage part : bundle.getPartsList()) {
-      keeperContext.env().monitor().guard(() -> {
-        try {
-          receive(from, part);
-        } catch (Malformed e) {
-          keeperContext.env().monitor().event("peer_messages_malformed", from + ": " + e.getMessage());
-        }
-      });
-    }
   }
 
   /** A gateway asks again and again while a job is being saved. */

@@ -687,9 +687,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   private boolean wouldTake() {
-    return fitsHere()
-        && isAccepting.test(jobQueue)
-        && job().reliesOn(env.self(), env.trust());
+    return fitsHere() && isAccepting.test(jobQueue) && job().reliesOn(env.self(), env.trust());
   }
 
   /** Nothing can be certified then, whatever else the job's holders are waiting for. */

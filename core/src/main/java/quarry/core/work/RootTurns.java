@@ -18,7 +18,9 @@ final class RootTurns {
   /** For those that an earlier keeper should lend. It may be silent, or lie. */
   private static final int OTHERS_PLACES = 8;
 
-  /** For those that this machine could not run. Perhaps none can, and they would keep the rest out. */
+  /**
+   * For those that this machine could not run. Perhaps none can, and they would keep the rest out.
+   */
   private static final int UNFIT_PLACES = 8;
 
   /** The run queue knows of so many, which tells it whose workers will be needed again. */

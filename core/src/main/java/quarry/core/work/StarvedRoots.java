@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A keeper's jobs that have begun, and have no core now. Each costs its holders renewals, deposits
  * and a look in every event. A new job takes a core from any that has run, so a backlog of long
- * ones would all begin. While there are many, their like get only idle cores.
- * Those may be tiny, which only a run can show. So they are let through one at a time, on trial.
+ * ones would all begin. While there are many, their like get only idle cores. Those may be tiny,
+ * which only a run can show. So they are let through one at a time, on trial.
  */
 final class StarvedRoots {
   private static final int MANY = 48;

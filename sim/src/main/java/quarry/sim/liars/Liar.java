@@ -7,6 +7,7 @@ import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Network;
+import quarry.core.transport.Bundles;
 import quarry.sim.faults.Misconduct;
 import quarry.wire.LoanMessage;
 import quarry.wire.Message;
@@ -56,20 +57,18 @@ public final class Liar {
             env.network().send(to, told);
           }
         };
-    return env.withNetwork((to, truth) -> apart(truth).forEach(each -> lying.send(to, each)))
+    return env.withNetwork((to, truth) ->
+            Bundles.open(truth).stream()
+                .flatMap(part -> apart(part).stream())
+                .forEach(each -> lying.send(to, each)))
         .withWorkers(Misconduct.workers(env.workers(), new FalseSteps(liar)));
   }
 
   /**
-   * Results and bundles that go together get a message each, so that each can be a lie. The counts of CPU time
+   * Results that go together get a message each, so that each can be a lie. The counts of CPU time
    * are left behind, or each message that is built anew without them would pass for a lie.
    */
   private static List<Message> apart(Message whole) {
-    if (whole.getKeepers().hasBundle()) {
-      return whole.getKeepers().getBundle().getPartsList().stream()
-          .map(part -> Message.newBuilder().setKeepers(part).build())
-          .toList();
-    }
     Message truth =
         whole.hasWork()
             ? whole.toBuilder()

@@ -14,7 +14,13 @@ import quarry.wire.Message;
  * @param startUs to start a researcher's worker and warm it up. With 0 all share one
  */
 public record Costs(
-    long messageUs, long partUs, long signUs, long verifyUs, long loadUs, long loadUsPerCodeMb, long startUs) {
+    long messageUs,
+    long partUs,
+    long signUs,
+    long verifyUs,
+    long loadUs,
+    long loadUsPerCodeMb,
+    long startUs) {
 
   /** For tests of the protocols. Verifying and loading are free. */
   public static final Costs LIGHT = new Costs(200, 40, 0, 0, 0, 0);
@@ -33,7 +39,7 @@ public record Costs(
 
   /** At each end. The further parts of a bundle need no waking and no write, but are not free. */
   public long messageUs(Message message) {
-    return messageUs + partUs * Math.max(0, message.getKeepers().getBundle().getPartsCount() - 1);
+    return messageUs + partUs * Math.max(0, message.getBundle().getPartsCount() - 1);
   }
 
   public Costs withStartUs(long micros) {

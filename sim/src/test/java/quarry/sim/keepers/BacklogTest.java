@@ -10,8 +10,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Submitted;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.storage.KeeperLimits;
+import quarry.core.transport.Bundles;
 import quarry.sim.world.Costs;
 import quarry.sim.world.SimDisk;
+import quarry.wire.Message;
 
 /** Keepers with many jobs that wait. */
 class BacklogTest {
@@ -58,7 +60,7 @@ class BacklogTest {
         .world
         .network()
         .filter((_, _, message) -> {
-          sent.addAndGet(message.hasKeepers() ? 1 : 0);
+          sent.addAndGet((int) Bundles.open(message).stream().filter(Message::hasKeepers).count());
           return true;
         });
     bench.world.runFor(120_000);

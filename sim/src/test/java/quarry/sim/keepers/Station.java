@@ -23,6 +23,7 @@ import quarry.core.kernel.Env;
 import quarry.core.members.Member;
 import quarry.core.members.Membership;
 import quarry.core.payloads.PayloadStore;
+import quarry.core.transport.Bundles;
 import quarry.core.work.OutcomeGate;
 import quarry.core.work.Roots;
 import quarry.model.Hash;
@@ -155,15 +156,17 @@ final class Station implements Program, Roots {
     membership = new Membership(env, bench.world.rosters());
     payloads = new PayloadStore(env, membership.members());
     blobs = new BlobStore(env, payloads);
+    Bundles bundles = new Bundles(env, membership.members());
     keepers =
         new Keepers(
-            env,
+            env.withNetwork(env.network().sendingBy(bundles)),
             membership.members(),
             blobs,
             payloads,
             this,
             new OutcomeGate(env.clock(), new BenchEvidence(bench)),
             bench.limits);
+    bundles.countSeatsBy(keepers::seatCount);
     List<Member> contacts = new ArrayList<>();
     for (Station other : bench.up().reversed()) {
       if (!other.equals(this) && contacts.size() < 3) {
@@ -184,6 +187,7 @@ final class Station implements Program, Roots {
       switch (message.getConcernCase()) {
         case MEMBERS -> membership.receive(from, message.getMembers());
         case PAYLOADS -> payloads.receive(from, message.getPayloads());
+        case BUNDLE -> Bundles.open(message).forEach(part -> receive(from, part));
         default -> keepers.receive(from, message.getKeepers());
       }
     } catch (Malformed e) {

@@ -134,7 +134,6 @@ public final class SeatManager implements CommitteeSeat.Holder {
     fellows = new Fellows(keeperContext, budget);
     handOvers = new HandOverQueue(keeperContext.env().clock());
     turns = new SeatTurns(keeperContext, budget, handOvers, this::tick);
-    keeperContext.outbox().countSeatsBy(tenures::size);
     admission.yieldWhile(turns::isFarBehind);
     ticks =
         Repeater.onBeat(
@@ -187,6 +186,10 @@ public final class SeatManager implements CommitteeSeat.Holder {
 
   boolean isCrowded() {
     return handOvers.isCrowded();
+  }
+
+  public int seatCount() {
+    return tenures.size();
   }
 
   public boolean hasSeats() {

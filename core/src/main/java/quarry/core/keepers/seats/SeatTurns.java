@@ -2,11 +2,13 @@ package quarry.core.keepers.seats;
 
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.keepers.consensus.CommitteeSeat;
 import quarry.core.keepers.consensus.HandOverQueue;
@@ -65,6 +67,7 @@ final class SeatTurns {
   private final Map<Line, SequencedSet<CommitteeSeat>> lines = new EnumMap<>(Line.class);
   private final Map<CommitteeSeat, Place> places = new HashMap<>();
   private final SequencedSet<CommitteeSeat> stirred = new LinkedHashSet<>();
+  private final Set<CommitteeSeat> exposed = new HashSet<>(0);
   private Conditions conditions;
   private long listDigest;
   private long beats;
@@ -113,6 +116,7 @@ final class SeatTurns {
 
   void remove(CommitteeSeat seat) {
     stirred.remove(seat);
+    exposed.remove(seat);
     Place place = places.remove(seat);
     if (place != null) {
       seatsIn(place.line()).remove(seat);
@@ -139,7 +143,7 @@ final class SeatTurns {
     }
     listDigest = keeperContext.members().digest();
     int shortBefore = shortHanded();
-    int exposedBefore = seatsIn(Line.EXPOSED).size();
+    int exposedBefore = exposed.size();
     while (!stirred.isEmpty()) {
       CommitteeSeat seat = stirred.removeFirst();
       Line line = busyLineOf(seat);
@@ -150,7 +154,7 @@ final class SeatTurns {
     // Seats that have been short-handed for long may have no heirs, unless others are finding some.
     handOvers.expect(shortHanded() - (hasHandedOver ? 0 : shortBefore));
     hasHandedOver = false;
-    if (seatsIn(Line.EXPOSED).size() - exposedBefore > MANY_EXPOSED) {
+    if (exposed.size() - exposedBefore > MANY_EXPOSED) {
       exposedFirstUntilBeat = beats + EXPOSED_FIRST_BEATS;
     }
     beats++;
@@ -161,10 +165,13 @@ final class SeatTurns {
     }
   }
 
+  private boolean areManyExposed() {
+    return exposed.size() > MANY_EXPOSED && beats < exposedFirstUntilBeat;
+  }
+
   private boolean isPutOff(Line line) {
     return switch (line) {
-      case SHORT_HANDED ->
-          beats < exposedFirstUntilBeat && seatsIn(Line.EXPOSED).size() > MANY_EXPOSED;
+      case SHORT_HANDED -> areManyExposed();
       case POSTPONED -> handOvers.isCrowded();
       default -> false;
     };
@@ -175,7 +182,7 @@ final class SeatTurns {
     return handOvers.isCrowded()
         && switch (line) {
           case EXPOSED, SHORT_HANDED -> false;
-          case EXPOSED_VOTING -> seatsIn(Line.EXPOSED).size() > MANY_EXPOSED;
+          case EXPOSED_VOTING -> areManyExposed();
           default -> true;
         };
   }
@@ -219,6 +226,7 @@ final class SeatTurns {
       seatsIn(before.line()).remove(seat);
     }
     seatsIn(line).add(seat);
+    boolean _ = seat.isExposed() ? exposed.add(seat) : exposed.remove(seat);
   }
 
   private SequencedSet<CommitteeSeat> seatsIn(Line line) {

@@ -20,12 +20,12 @@ import quarry.model.Hash;
 import quarry.model.Hasher;
 import quarry.wire.Charter;
 import quarry.wire.KeepersMessage;
+import quarry.wire.Message;
 
 /** What the parts of a keeper share, and where things belong in the grid. */
 public record KeeperContext(
     Env env,
     DiskHealth disk,
-    Outbox outbox,
     Members members,
     BlobStore blobs,
     PayloadStore payloads,
@@ -67,7 +67,7 @@ public record KeeperContext(
     if (message.hasStand() && disk.isFailing()) {
       message.getStandBuilder().setUnwritable(true);
     }
-    outbox.send(to, message.build());
+    env.network().send(to, Message.newBuilder().setKeepers(message).build());
   }
 
   /** The peers that should keep jobs at this place, the best first. */
