@@ -17,19 +17,10 @@ import quarry.wire.ClientRequest;
 import quarry.wire.Fact;
 import quarry.wire.Progress;
 
-/**
- * Finds a job, and waits a while for its end. A gateway can hide an end, so the polls rotate. Each
- * new gateway dials the keepers, so they rotate only as often as the job's age calls for.
- */
+/** Finds a job, and waits a while for its end. A gateway can hide an end, so the polls rotate. */
 final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   private static final long POLL_MS = 3_000;
   private static final long SHORTEST_POLL_MS = 250;
-
-  /** A lying gateway can keep the end from a client for this part of the job's age. */
-  private static final int AGE_PER_STAY = 20;
-
-  /** Whatever the dates say. */
-  private static final long LONGEST_STAY_MS = 30_000;
 
   /** How long other gateways get to show the end, once one has offered an outcome without it. */
   private static final long SECOND_OPINIONS_MS = 4_500;
@@ -45,10 +36,6 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
   private final BitSet saidRunning = new BitSet();
   private @Nullable JobStatus firstWord;
   private int firstGateway;
-
-  /** When the try that is under way began. */
-  private long turnedMs;
-
   private boolean unanswered;
   private boolean isNobodyConvicted;
   private @Nullable SecondOpinions opinions;
@@ -74,11 +61,6 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
 
   @Override
   void attempt(int gateway) {
-    turnedMs = clock.nowMs();
-    poll(gateway);
-  }
-
-  private void poll(int gateway) {
     if (opinions == null && saidRunning.get(gateway)) {
       finish(giveUp(""));
       return;
@@ -161,20 +143,9 @@ final class JobPoller extends GatewayRetry<Answer<JobStatus>> {
     if (opinions == null) {
       allow(POLL_MS + LIMIT_MS);
     }
-    long ageMs = clock.wallMs() - chain.job().body().getCreatedMs();
-    // The last word on a running job comes from a gateway that has had no chance to hide its end.
-    boolean stays =
-        nowMs + POLL_MS <= turnedMs + Math.min(ageMs / AGE_PER_STAY, LONGEST_STAY_MS)
-            && nowMs + POLL_MS + PATIENCE_MS < untilMs;
     clock.after(
         Math.max(0, sentMs + SHORTEST_POLL_MS - nowMs),
-        () -> {
-          if (stays && turn == turn() && !isFinished()) {
-            poll(gateway);
-          } else {
-            moveOn(turn, "no peer answers any more");
-          }
-        });
+        () -> moveOn(turn, "no peer answers any more"));
   }
 
   /** Each command begins at the same gateway, where a liar could hide the end for ever. */
