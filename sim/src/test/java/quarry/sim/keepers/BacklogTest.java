@@ -53,6 +53,28 @@ class BacklogTest {
   }
 
   @Test
+  void theJobsThatLostTwoKeepersAreSafeBeforeMostOthersAreSeenTo() {
+    save(900);
+    bench.world.setCosts(new Costs(360, 240, 440, 0, 0, 0));
+    List<Station> lost = bench.stations.subList(8, 10);
+    long singly = jobsThatLack(1, lost);
+    lost.forEach(station -> station.machine.powerOff());
+    for (int s = 0; s < 30 && jobsThatLack(2, lost) > 32; s++) {
+      bench.world.runFor(1_000);
+    }
+    assertThat(jobsThatLack(1, lost)).isGreaterThan(singly / 2);
+  }
+
+  private long jobsThatLack(int keepers, List<Station> lost) {
+    return bench.stations.subList(0, 8).stream()
+        .flatMap(station -> station.keepers.seats().stream())
+        .filter(job -> keepers == lost.stream().filter(it -> job.committee().seatOf(it.machine.id()) >= 0).count())
+        .map(Chain::id)
+        .distinct()
+        .count();
+  }
+
+  @Test
   void seatsThatWaitCauseAlmostNoTraffic() {
     save(600);
     AtomicInteger sent = new AtomicInteger();
