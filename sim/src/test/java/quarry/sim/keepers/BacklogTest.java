@@ -68,7 +68,9 @@ class BacklogTest {
   private long jobsThatLack(int keepers, List<Station> lost) {
     return bench.stations.subList(0, 8).stream()
         .flatMap(station -> station.keepers.seats().stream())
-        .filter(job -> keepers == lost.stream().filter(it -> job.committee().seatOf(it.machine.id()) >= 0).count())
+        .filter(job ->
+            keepers
+                == lost.stream().filter(it -> job.committee().seatOf(it.machine.id()) >= 0).count())
         .map(Chain::id)
         .distinct()
         .count();

@@ -19,6 +19,7 @@ import quarry.sim.grid.Researcher;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Machine;
+import quarry.wire.LoanMessage;
 import quarry.wire.Message;
 
 /** What open jobs cost the few peers that keep them all. */
@@ -41,7 +42,8 @@ class CrowdedKeepersTest {
     grid = new Grid(1, Fleet.uniform(9));
     Host old = grid.hosts().getFirst();
     grid.forEveryHost(host ->
-        host.machine().wrap(env -> env.withNetwork(new Speaking(host.equals(old) ? 6 : 7, env.network()))));
+        host.machine()
+            .wrap(env -> env.withNetwork(new Speaking(host.equals(old) ? 6 : 7, env.network()))));
     grid.start().hosts().forEach(host -> host.peer().work().setSlots(0));
     submit(100);
     Host lost = grid.hosts().getLast();
@@ -55,7 +57,10 @@ class CrowdedKeepersTest {
     long[] stands =
         sent.stream()
             .filter(it -> !it.to().equals(old.machine()))
-            .mapToLong(it -> Bundles.open(it.message()).stream().filter(part -> part.getKeepers().hasStand()).count())
+            .mapToLong(it ->
+                Bundles.open(it.message()).stream()
+                    .filter(part -> part.getKeepers().hasStand())
+                    .count())
             .filter(count -> count > 0)
             .toArray();
     assertThat(LongStream.of(stands).average().orElseThrow()).isGreaterThan(4);
@@ -87,21 +92,28 @@ class CrowdedKeepersTest {
 
     Machine holder = renewals.getLast().to();
     grid.hosts().stream()
-        .filter(it -> it.machine().equals(holder) || keepers.subList(0, 2).contains(it.machine().id()))
+        .filter(
+            it -> it.machine().equals(holder) || keepers.subList(0, 2).contains(it.machine().id()))
         .forEach(it -> it.destroy(true));
-    assertThat(record(12_000, it -> renewsRoot(it, order) && !it.to().equals(holder)))
-        .isNotEmpty();
+    assertThat(record(12_000, it -> renewsRoot(it, order) && !it.to().equals(holder))).isNotEmpty();
   }
 
   @Test
-  void keepersOfALargeGridLeaveMostRootsToThieves() {
-    grid = Grid.fast(1, Fleet.uniform(80), index -> index < 8).start();
-    List<Order> orders = submit(48);
-    grid.world().runFor(30_000);
-    List<Machine> keepers = grid.hosts().stream().limit(8).map(Host::machine).toList();
-    List<Sent> renewals = record(2_000, it -> keepers.contains(it.to()));
-    assertThat(orders.stream().filter(order -> renewals.stream().anyMatch(it -> renewsRoot(it, order))).count())
-        .isLessThan(0);
+  void keepersOfALargeGridLeaveMostOfABurstOfRootsToThieves() {
+    grid = Grid.fast(1, new Fleet(80, 12, 8, 8, 1), index -> index < 8).start();
+    for (int i = 0; i < 64; i++) {
+      grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 1, 20_000).withSalt(i), 1);
+    }
+    List<Sent> firstLoans =
+        record(
+            3_000,
+            it -> {
+              LoanMessage.Lend lend = it.message().getWork().getLoan().getLend();
+              return lend.getEarlierCount() == 0
+                  && lend.hasTask()
+                  && lend.getTask().equals(lend.getSubmission().getBody().getRoot());
+            });
+    assertThat(firstLoans).hasSizeGreaterThan(32);
   }
 
   private long malformedIn(List<Message.Part.Builder> parts) {
