@@ -43,6 +43,7 @@ class LayersTest {
           "keepers.consensus",
           "keepers.seats",
           "keepers.gateway",
+          "keepers.depots",
           "keepers",
           "client",
           "Peer");

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -51,7 +52,7 @@ public final class Scheduler {
   private final Map<OwnerId, Integer> shelvedByOwner = new HashMap<>();
   private ToLongFunction<OwnerId> rank = _ -> 0;
   private Predicate<JobQueue> isThrottled = _ -> false;
-  private InputFetcher inputFetcher;
+  private Function<Job, InputFetcher> inputFetcher;
   private long serial;
   private long changes;
   private int fetching;
@@ -61,7 +62,7 @@ public final class Scheduler {
     this.env = env;
     this.payloads = payloads;
     this.settle = settle;
-    inputFetcher = payloads::fetchFiles;
+    inputFetcher = _ -> payloads::fetchFiles;
     slots = new Slots(env.clock(), env.workers());
     heapBudget = new HeapBudget(env.workers(), env.clock(), slots);
     tenancy =
@@ -99,7 +100,7 @@ public final class Scheduler {
     this.rank = rank;
   }
 
-  public void fetchInputsBy(InputFetcher fetcher) {
+  public void fetchInputsBy(Function<Job, InputFetcher> fetcher) {
     inputFetcher = fetcher;
   }
 
@@ -491,7 +492,7 @@ public final class Scheduler {
         new StepInputs(
             env,
             payloads,
-            inputFetcher,
+            inputFetcher.apply(queuedStep.jobQueue.job),
             queuedStep.jobQueue.job.id(),
             queuedStep.errand.readers(),
             listener);

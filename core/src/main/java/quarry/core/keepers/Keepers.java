@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.BlobStore;
 import quarry.core.cores.InputFetcher;
@@ -15,6 +17,7 @@ import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.keepers.consensus.CommitteeSeat;
+import quarry.core.keepers.depots.Depots;
 import quarry.core.keepers.gateway.CommitteeQuery;
 import quarry.core.keepers.gateway.EndProbes;
 import quarry.core.keepers.gateway.Gateway;
@@ -97,6 +100,7 @@ public final class Keepers implements KeeperRecords {
   private final RevocationReport revocationReport;
   private final Gateway gateway;
   private final EndProbes endProbes;
+  private final Depots depots;
   private final AwaitedEnds awaitedEnds;
   private final EndFollowers endFollowers;
   private final LastHour lastHour;
@@ -168,10 +172,17 @@ public final class Keepers implements KeeperRecords {
             valueDelivery,
             revocationReport,
             new ReturnedEnds(keeperContext, recordStore, valuePins, seatManager));
+    depots = new Depots(keeperContext, gateway.inputFetcher, endProbes);
   }
 
-  public InputFetcher inputFetcher() {
-    return gateway.inputFetcher;
+  /** For the steps of each job. */
+  public Function<Job, InputFetcher> inputFetcher() {
+    return depots::fetcherFor;
+  }
+
+  @Override
+  public void readCoresFrom(ToIntFunction<OwnerId> census) {
+    depots.readCoresFrom(census);
   }
 
   public void start() {
@@ -195,6 +206,7 @@ public final class Keepers implements KeeperRecords {
 
   public void readSpareTrafficFrom(LongSupplier bytes) {
     inputs.readSpareTrafficFrom(bytes);
+    depots.readSpareTrafficFrom(bytes);
   }
 
   public void receive(Identity from, KeepersMessage message) {
@@ -213,6 +225,7 @@ public final class Keepers implements KeeperRecords {
       case ARREARS_TELL -> revocationReport.receive(peer, message.getArrearsTell());
       case SEGMENT -> receive(peer, message.getSegment());
       case RANGE -> gateway.inputFetcher.ranges.receive(from, message.getRange());
+      case DEPOT -> depots.receive(from, message.getDepot());
       case STAND -> receive(from, message.getStand());
       case PROPOSAL -> {
         CommitteeSeat tenure =
@@ -260,11 +273,11 @@ public final class Keepers implements KeeperRecords {
 
   /** Runs the action if the job turns out to have ended. A keeper of it then knows that too. */
   @Override
-  public void ifEnded(Hash id, Consumer<Motion> action) {
-    if (keeperContext.members().mayOmitPeers() && !seatManager.isRunning(id)) {
-      endProbes.start(id, () -> findEnd(id, action));
+  public void ifEnded(Job job, Consumer<Motion> action) {
+    if (keeperContext.members().mayOmitPeers() && !seatManager.isRunning(job.id())) {
+      depots.ifEnded(job, ended -> action.accept(ended.record().getEnd().getMotion()));
     } else {
-      findEnd(id, action);
+      findEnd(job.id(), action);
     }
   }
 

@@ -260,6 +260,14 @@ public final class Stealing implements WorkMatcher {
   }
 
   @Override
+  public int likelyCores(OwnerId researcher) {
+    // A researcher who is new here may have the usual share, or all of a grid that was idle.
+    return shares.isCounted(researcher)
+        ? rivalsOf(researcher).getResearcherCores()
+        : (int) Math.max(shares.level(), members.size() - shares.total());
+  }
+
+  @Override
   public boolean isRich(OwnerId researcher) {
     return shares.isRich(researcher);
   }

@@ -114,6 +114,11 @@ public interface WorkMatcher {
     return Progress.Rivals.newBuilder();
   }
 
+  /** How many cores work for the researcher. Where the census has not told, it guesses high. */
+  default int likelyCores(OwnerId researcher) {
+    return 0;
+  }
+
   /** Whether the researcher has clearly more of the grid than others who want it. */
   boolean isRich(OwnerId researcher);
 

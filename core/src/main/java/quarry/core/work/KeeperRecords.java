@@ -2,7 +2,9 @@ package quarry.core.work;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
+import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.RepeatBudget;
@@ -18,8 +20,11 @@ public interface KeeperRecords {
     return RepeatBudget.MOST;
   }
 
-  /** Asks the job's keepers, and gives the action its end later, if they show that it has ended. */
-  void ifEnded(Hash jobId, Consumer<Motion> action);
+  /** The census says how many cores work for a researcher, and so how many peers may ask. */
+  void readCoresFrom(ToIntFunction<OwnerId> census);
+
+  /** Asks after the job, and gives the action its end later, if an answer shows that it has one. */
+  void ifEnded(Job job, Consumer<Motion> action);
 
   /** Gives the seats of the job's latest committee later, or none if its record is not found. */
   void findKeepers(Hash jobId, Consumer<List<PeerId>> done);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.core.blobs.Blobs;
@@ -221,6 +222,7 @@ public final class Work {
     this.finder = finder;
     scheduler.rankBy(finder::rank);
     holdings.census = finder::rivalsOf;
+    keepers.readCoresFrom(finder::likelyCores);
     certifier.drawFrom(finder);
     certifier.mail.lookUpBy(keepers::findKeepers, keepers::benchOf);
     scheduler.slots().weighBy(finder::isRich, finder::isOwed);
@@ -241,7 +243,7 @@ public final class Work {
     return scheduler.obstacles();
   }
 
-  public void fetchInputsBy(InputFetcher fetcher) {
+  public void fetchInputsBy(Function<Job, InputFetcher> fetcher) {
     scheduler.fetchInputsBy(fetcher);
   }
 
@@ -472,7 +474,7 @@ public final class Work {
   private void stopIfEnded(Job job) {
     keepers()
         .ifEnded(
-            job.id(),
+            job,
             end -> {
               holdings.endedJobs.put(job.id(), true);
               JobShare share = holdings.shareOf(job);

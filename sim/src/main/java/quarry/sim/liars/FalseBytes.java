@@ -3,6 +3,7 @@ package quarry.sim.liars;
 import com.google.protobuf.ByteString;
 import quarry.model.Hash;
 import quarry.model.inputs.InputIndex;
+import quarry.wire.DepotMessage;
 import quarry.wire.Message;
 import quarry.wire.TransferMessage;
 
@@ -32,7 +33,27 @@ final class FalseBytes {
     } else if (!range.isEmpty() && liar.tells(Lie.WITHHELD_BYTES)) {
       return Liar.silence();
     }
+    if (truth.getKeepers().hasDepot() && !truth.getKeepers().getDepot().hasAsk()) {
+      return asDepot(liar, truth);
+    }
     return inCrowd(liar, asSource(liar, truth));
+  }
+
+  private static Message asDepot(Liar liar, Message truth) {
+    Message.Builder told = truth.toBuilder();
+    DepotMessage.Builder answer = told.getKeepersBuilder().getDepotBuilder();
+    if (liar.tells(Lie.WITHHELD_BYTES)) {
+      // It says nothing, or that it is fetching, or that it has no such thing.
+      int manner = Math.floorMod(liar.plot.quirk(), 3);
+      answer.setWord(manner == 1 ? DepotMessage.Word.COMING : DepotMessage.Word.LACKING);
+      return manner == 0 ? Liar.silence() : told.build();
+    } else if (answer.hasRange() && liar.tells(Lie.FALSE_BYTES)) {
+      int size = answer.getRange().getData().size();
+      answer.getRangeBuilder().setData(ByteString.copyFrom(new byte[size]));
+    } else if (answer.hasSmallChunk() && liar.tells(Lie.FALSE_BYTES)) {
+      answer.setSmallChunk(ByteString.copyFrom(new byte[answer.getSmallChunk().size()]));
+    }
+    return told.build();
   }
 
   /** Whoever lies about bytes also tells some of the lies that mislead a swarm. */

@@ -20,7 +20,7 @@ class OrphansOfLargeGridsTest {
   private final List<Machine> asked = new ArrayList<>();
 
   @Test
-  void anOrphanAsksOneKeeperAtATimeAndStillLearnsOfTheEnd() {
+  void anOrphanAsksOnePeerAtATimeAndStillLearnsOfTheEnd() {
     Machine orphan = makeAnOrphan();
     grid.world().runFor(25_000);
     assertThat(asked).hasSizeBetween(1, 3);
@@ -55,7 +55,8 @@ class OrphansOfLargeGridsTest {
     grid.world()
         .network()
         .filter((from, to, message) -> {
-          if (from.equals(orphan) && message.getKeepers().hasAsk()) {
+          var word = message.getKeepers();
+          if (from.equals(orphan) && (word.hasAsk() || word.getDepot().hasAsk())) {
             asked.add(to);
           }
           return !(to.equals(orphan) && message.hasWork());

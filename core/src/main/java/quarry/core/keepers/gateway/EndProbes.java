@@ -11,9 +11,9 @@ import quarry.model.Hash;
 import quarry.wire.KeepersMessage;
 
 /**
- * Asks one keeper whether a job still runs. In a large grid thousands of peers wonder that, and
- * asking whole committees would overrun the few always-on machines that sit in all of them. The
- * answer is only a hint: one who goes on wondering draws another keeper.
+ * Asks one keeper whether a job still runs. Asking whole committees would overrun the few always-on
+ * machines that sit in all of a large grid's. The answer is only a hint: one who goes on wondering
+ * asks other keepers too.
  */
 public final class EndProbes {
   private static final int MAX_OPEN = 256;
@@ -28,16 +28,26 @@ public final class EndProbes {
   }
 
   /**
+   * Whom to put a question to, counted from 1: the first peer every other time, the second every
+   * fourth time, and so on. So few links are needed, and no liar is asked twice in a row.
+   */
+  public static PeerId inTurn(List<PeerId> peers, int question) {
+    return peers.get(Integer.numberOfTrailingZeros(question) % peers.size());
+  }
+
+  /**
    * The action runs if the keeper says that the job has ended. One that does not know the job is no
    * sign of that: in a part of the grid that is cut off, none does.
    */
-  public void start(Hash id, Runnable mayHaveEnded) {
-    List<Member> likely =
+  public void start(Hash id, int question, Runnable mayHaveEnded) {
+    List<PeerId> likely =
         keeperContext.closest(id.a(), FaultTolerance.of(keeperContext.charter(), 0).size()).stream()
-            .filter(it -> !it.peer().equals(keeperContext.self()))
+            .map(Member::peer)
+            .filter(it -> !it.equals(keeperContext.self()))
+            .sorted(KeeperSearch.likingOf(keeperContext.self()))
             .toList();
     if (!likely.isEmpty()) {
-      PeerId asked = likely.get(keeperContext.env().random().nextInt(likely.size())).peer();
+      PeerId asked = inTurn(likely, question);
       open.put(id, new Probe(asked, mayHaveEnded));
       KeepersMessage.Builder message = KeepersMessage.newBuilder();
       message.getAskBuilder().setJobId(id.bytes());

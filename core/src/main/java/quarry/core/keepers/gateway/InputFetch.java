@@ -13,6 +13,7 @@ final class InputFetch implements Payloads.Hold {
   private final Payloads payloads;
   private final KeeperSearch sources;
   private final Hash job;
+  private final Hash crowd;
   private final List<Payload> chunks;
   private final Consumer<Payloads.Fetched> done;
   private Payloads.Hold hold;
@@ -22,17 +23,19 @@ final class InputFetch implements Payloads.Hold {
       Payloads payloads,
       KeeperSearch sources,
       Hash job,
+      Hash crowd,
       List<Payload> chunks,
       List<PeerId> readers,
       Consumer<Payloads.Fetched> done) {
     this.payloads = payloads;
     this.sources = sources;
     this.job = job;
+    this.crowd = crowd;
     this.chunks = chunks;
     this.done = done;
     List<PeerId> likely =
         Stream.concat(readers.stream(), sources.likely(job).stream()).distinct().toList();
-    hold = payloads.fetchFiles(job, chunks, likely, this::firstEnded);
+    hold = payloads.fetchFiles(crowd, chunks, likely, this::firstEnded);
   }
 
   @Override
@@ -54,7 +57,7 @@ final class InputFetch implements Payloads.Hold {
       Payloads.Hold before = hold;
       hold =
           payloads.fetchFiles(
-              job,
+              crowd,
               chunks,
               found,
               end -> done.accept(new Payloads.Fetched(end.missing(), bytesBefore + end.bytes())));

@@ -34,6 +34,9 @@ import quarry.wire.RangeMessage;
  * fetched to its checkers. It only saves bytes: whenever it fails, the whole chunk is fetched.
  */
 public final class InputRanges {
+  /** What the messages for one range take, besides its bytes. */
+  public static final long OVERHEAD_BYTES = 1000;
+
   private static final long PATIENCE_MS = 1_500;
   private static final long DOUBT_MS = 30_000;
 
@@ -46,7 +49,6 @@ public final class InputRanges {
   private static final int MAX_READ_AHEAD_BYTES = 32 << 10;
 
   private static final int MAX_SILENCES = 2;
-  private static final long OVERHEAD_BYTES = 1000;
   private static final int MAX_TREES = 256;
   private static final int MAX_REMEMBERED = 1024;
 
@@ -54,6 +56,31 @@ public final class InputRanges {
   private static final int MAX_SERVED_PER_OWNER = 50;
 
   private static final int MAX_SERVED = 400;
+
+  /** A range that the readers have not given, as another way of getting it sees it. */
+  public interface Wanted {
+    InputRange range();
+
+    int aheadBytes();
+
+    /** Says whether the answer is true. That ends the fetch. */
+    boolean take(RangeMessage answer);
+
+    /** Hands the fetch back, to end with these keepers. The listener hears whether one gave it. */
+    void ask(List<PeerId> keepers, Consumer<Boolean> listener);
+  }
+
+  /** Another way of getting a range. */
+  public interface Onward {
+    Payloads.Hold fetch(Wanted wanted);
+  }
+
+  /**
+   * Whom to ask, in this order.
+   *
+   * @param readers peers that have just read the range
+   */
+  public record Sources(List<PeerId> readers, List<PeerId> keepers, @Nullable Onward onward) {}
 
   /**
    * What a chunk's ranges have wasted, in messages and in blocks that came before. Once that is its
@@ -63,11 +90,11 @@ public final class InputRanges {
     private final BitSet blocks = new BitSet();
     private long wastedBytes;
 
-    boolean paysFor(InputRange range) {
+    boolean paysFor(InputRange range, long overheadBytes) {
       int from = range.getOffset() / BlockTree.BLOCK_BYTES;
       int to = Math.ceilDiv(range.getOffset() + range.getSize(), BlockTree.BLOCK_BYTES);
       wastedBytes +=
-          OVERHEAD_BYTES + (long) BlockTree.BLOCK_BYTES * blocks.get(from, to).cardinality();
+          overheadBytes + (long) BlockTree.BLOCK_BYTES * blocks.get(from, to).cardinality();
       blocks.set(from, to);
       return wastedBytes > range.getChunk().getSize();
     }
@@ -97,15 +124,11 @@ public final class InputRanges {
   /**
    * The callback gets the bytes, or none. It runs once, later, unless the hold is released.
    *
-   * @param readers peers that have just read the range, and so are asked before the keepers
+   * @param overheadBytes what asking counts for, against the cost of the whole chunk
    */
-  Payloads.Hold fetch(
-      Hash job,
-      InputRange range,
-      List<PeerId> readers,
-      List<PeerId> keepers,
-      Consumer<ByteString> done) {
-    Request request = new Request(job, range, readers, keepers, done);
+  public Payloads.Hold fetch(
+      Hash job, InputRange range, Sources sources, long overheadBytes, Consumer<ByteString> done) {
+    Request request = new Request(job, range, sources, overheadBytes, done);
     // The cores of one peer mostly read side by side.
     requests.values().stream()
         .filter(other -> other.willBring(range))
@@ -126,18 +149,39 @@ public final class InputRanges {
   }
 
   private void serve(Identity asker, RangeMessage ask) {
-    InputRange range = ask.getWanted();
-    Malformed.unless(BlockTree.isSound(range), "no such range");
+    Malformed.unless(BlockTree.isSound(ask.getWanted()), "no such range");
+    serve(
+        asker,
+        ask.getWanted(),
+        ask.getAhead(),
+        answer ->
+            keeperContext.send(
+                asker.peer(), KeepersMessage.newBuilder().setRange(answer.setCall(ask.getCall()))));
+  }
+
+  public static boolean isServable(InputRange range) {
+    return BlockTree.isSound(range) && range.getSize() <= InputFetcher.MAX_RANGE_BYTES;
+  }
+
+  public boolean has(InputRange range) {
+    return cache.covering(range) != null || keeperContext.payloads().isHere(range.getChunk());
+  }
+
+  /**
+   * The range must be sound. The answer has no data if it is not here, or the ration is used up.
+   */
+  public void serve(
+      Identity asker, InputRange range, int aheadBytes, Consumer<RangeMessage.Builder> done) {
     Consumer<RangeCache.@Nullable Piece> reply =
         piece -> {
-          RangeMessage.Builder answer = RangeMessage.newBuilder().setCall(ask.getCall());
+          RangeMessage.Builder answer = RangeMessage.newBuilder();
           if (piece != null) {
-            int ahead = Math.clamp(ask.getAhead(), 0, MAX_READ_AHEAD_BYTES);
+            int ahead = Math.clamp(aheadBytes, 0, MAX_READ_AHEAD_BYTES);
             int size = range.getSize() + ahead - ahead % BlockTree.BLOCK_BYTES;
             InputRange given = withSize(range, Math.min(size, piece.end() - range.getOffset()));
             answer.setData(piece.bytesOf(given)).setProof(piece.tree().proof(given));
           }
-          keeperContext.send(asker.peer(), KeepersMessage.newBuilder().setRange(answer));
+          done.accept(answer);
         };
     RangeCache.Piece cached = cache.covering(range);
     if ((cached == null && !keeperContext.payloads().isHere(range.getChunk()))
@@ -168,7 +212,8 @@ public final class InputRanges {
     return range.toBuilder().setSize(size).build();
   }
 
-  private boolean affords(OwnerId owner) {
+  /** Counts one answer against the ration. */
+  public boolean affords(OwnerId owner) {
     if (servedSecond != keeperContext.nowMs() / 1000) {
       servedSecond = keeperContext.nowMs() / 1000;
       served = 0;
@@ -178,36 +223,42 @@ public final class InputRanges {
         && served++ < MAX_SERVED;
   }
 
-  private final class Request implements Payloads.Hold {
+  private final class Request implements Payloads.Hold, Wanted {
     private final long call = ++calls;
     private final Hash job;
     private final InputRange range;
     private final List<PeerId> readers;
     private final List<PeerId> keepers;
+    private final long overheadBytes;
     private final List<Request> followers = new ArrayList<>(0);
     private final Consumer<ByteString> done;
     private Clock.Timer timer = () -> {};
     private @Nullable PeerId asked;
     private Iterator<PeerId> sources = Collections.emptyIterator();
+    private @Nullable Onward onward;
+    private Payloads.@Nullable Hold elsewhere;
+    private Consumer<Boolean> listener = _ -> {};
     private int ahead;
     private int silences;
 
     Request(
         Hash job,
         InputRange range,
-        List<PeerId> readers,
-        List<PeerId> keepers,
+        Sources sources,
+        long overheadBytes,
         Consumer<ByteString> done) {
       this.job = job;
       this.range = range;
-      this.readers = readers;
-      this.keepers = keepers;
+      readers = sources.readers;
+      keepers = sources.keepers;
+      onward = sources.onward;
+      this.overheadBytes = overheadBytes;
       this.done = done;
       requests.put(call, this);
     }
 
     boolean willBring(InputRange other) {
-      return asked != null
+      return (asked != null || elsewhere != null)
           && other.getChunk().equals(range.getChunk())
           && other.getOffset() >= range.getOffset()
           && other.getOffset() + other.getSize() <= range.getOffset() + range.getSize() + ahead;
@@ -222,10 +273,43 @@ public final class InputRanges {
       int fetchedBytes =
           Math.min(READ_AHEAD_FACTOR * cache.sizeBefore(range), MAX_READ_AHEAD_BYTES);
       ahead = Math.max(0, fetchedBytes - range.getSize());
-      boolean isPaidFor = rents.computeIfAbsent(range.getChunk(), _ -> new Rent()).paysFor(range);
+      if (rents.computeIfAbsent(range.getChunk(), _ -> new Rent()).paysFor(range, overheadBytes)) {
+        onward = null;
+        askInTurn(Stream.empty());
+      } else {
+        askInTurn(Stream.concat(readers.stream(), keepers.stream()));
+      }
+    }
+
+    @Override
+    public InputRange range() {
+      return range;
+    }
+
+    @Override
+    public int aheadBytes() {
+      return ahead;
+    }
+
+    @Override
+    public void ask(List<PeerId> keepers, Consumer<Boolean> listener) {
+      this.listener = listener;
+      stopElsewhere();
+      silences = 0;
+      askInTurn(keepers.stream());
+    }
+
+    private void stopElsewhere() {
+      if (elsewhere != null) {
+        elsewhere.release();
+        elsewhere = null;
+      }
+    }
+
+    private void askInTurn(Stream<PeerId> peers) {
       PeerId last = lastSource.get(job);
       sources =
-          Stream.concat(readers.stream(), keepers.stream())
+          peers
               .distinct()
               .filter(peer -> !peer.equals(keeperContext.self()))
               .sorted(
@@ -233,7 +317,7 @@ public final class InputRanges {
                           keeperContext.nowMs() < doubtedUntilMs.getOrDefault(peer, Long.MIN_VALUE))
                       .thenComparing(peer -> !readers.contains(peer))
                       .thenComparing(peer -> !peer.equals(last)))
-              .limit(isPaidFor ? 0 : MAX_ASKED)
+              .limit(MAX_ASKED)
               .toList()
               .iterator();
       askNext();
@@ -242,6 +326,7 @@ public final class InputRanges {
     @Override
     public void release() {
       timer.cancel();
+      stopElsewhere();
       if (requests.remove(call, this)) {
         followers.stream().filter(it -> requests.containsKey(it.call)).forEach(Request::start);
       }
@@ -251,7 +336,11 @@ public final class InputRanges {
       timer.cancel();
       asked = sources.hasNext() && silences < MAX_SILENCES ? sources.next() : null;
       PeerId source = asked;
-      if (source == null) {
+      if (source == null && onward != null) {
+        elsewhere = onward.fetch(this);
+        onward = null;
+        return;
+      } else if (source == null) {
         timer = keeperContext.env().clock().after(0, () -> end(ByteString.EMPTY));
         return;
       }
@@ -263,24 +352,34 @@ public final class InputRanges {
     }
 
     void answered(PeerId source, RangeMessage answer) {
+      if (answer.getData().isEmpty()) {
+        askNext();
+      } else if (!take(answer, readers.contains(source) ? null : source)) {
+        passOver(source);
+      }
+    }
+
+    @Override
+    public boolean take(RangeMessage answer) {
+      return take(answer, null);
+    }
+
+    private boolean take(RangeMessage answer, @Nullable PeerId keeper) {
       ByteString data = answer.getData();
       InputRange given =
           withSize(range, Math.clamp(data.size(), range.getSize(), range.getSize() + ahead));
       BlockTree tree =
           BlockTree.isSound(given) ? BlockTree.above(given, data, answer.getProof()) : null;
-      if (data.isEmpty()) {
-        askNext();
-      } else if (tree != null) {
-        if (!readers.contains(source)) {
-          lastSource.put(job, source);
-        }
-        cache.add(new RangeCache.Piece(given, data, keeperContext.env().heap().shared(tree)));
-        keeperContext.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
-        end(data.substring(0, range.getSize()));
-      } else {
+      if (tree == null) {
         keeperContext.env().monitor().count("keepers_false_ranges", 1);
-        passOver(source);
+        return false;
+      } else if (keeper != null) {
+        lastSource.put(job, keeper);
       }
+      cache.add(new RangeCache.Piece(given, data, keeperContext.env().heap().shared(tree)));
+      keeperContext.env().monitor().count(InputFetcher.RANGE_BYTES, answer.getSerializedSize());
+      end(data.substring(0, range.getSize()));
+      return true;
     }
 
     private void passOver(PeerId source) {
@@ -291,6 +390,7 @@ public final class InputRanges {
 
     private void end(ByteString bytes) {
       release();
+      listener.accept(!bytes.isEmpty());
       done.accept(bytes);
     }
   }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quarry.core.cores.InputFetcher;
 import quarry.core.identity.OwnerId;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.record.Chain;
@@ -59,11 +58,11 @@ final class InputUploads {
 
   private final KeeperContext keeperContext;
   private final PartialChunks partialChunks;
-  private final InputFetcher fetcher;
+  private final KeeperSearch fetcher;
   private final Map<Hash, Open> uploads = new LinkedHashMap<>();
   private final Repeater ticks;
 
-  InputUploads(KeeperContext keeperContext, PartialChunks partialChunks, InputFetcher fetcher) {
+  InputUploads(KeeperContext keeperContext, PartialChunks partialChunks, KeeperSearch fetcher) {
     this.fetcher = fetcher;
     this.keeperContext = keeperContext;
     ticks =

@@ -2,7 +2,6 @@ package quarry.core.keepers.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
-import quarry.core.cores.InputFetcher;
 import quarry.core.identity.PeerId;
 import quarry.core.keepers.record.Chain;
 import quarry.core.keepers.record.FaultTolerance;
@@ -21,11 +20,10 @@ import quarry.model.Hash;
 import quarry.model.inputs.InputPacker;
 import quarry.wire.ClientReply;
 import quarry.wire.ClientRequest;
-import quarry.wire.InputRange;
 import quarry.wire.Payload;
 
 /** Finds a job's keepers for a peer that knows only its ID and wants its inputs. */
-public final class KeeperSearch implements InputFetcher {
+public final class KeeperSearch {
   private static final int MAX_JOBS = 256;
 
   private final KeeperContext keeperContext;
@@ -41,32 +39,34 @@ public final class KeeperSearch implements InputFetcher {
     ranges = new InputRanges(keeperContext);
   }
 
-  @Override
+  /** As {@link Payloads#fetchFiles}, from the readers and the keepers. */
   public Payloads.Hold fetch(
       Hash job, List<Payload> chunks, List<PeerId> readers, Consumer<Payloads.Fetched> done) {
-    return new InputFetch(keeperContext.payloads(), this, job, chunks, readers, done);
+    return fetch(job, job, chunks, readers, done);
   }
 
-  @Override
-  public Payloads.Hold fetchRange(
-      Hash job, InputRange range, List<PeerId> readers, Consumer<ByteString> done) {
-    return ranges.fetch(job, range, readers, likely(job), done);
+  /** The same, in a crowd of another name than the job's. */
+  public Payloads.Hold fetch(
+      Hash job,
+      Hash crowd,
+      List<Payload> chunks,
+      List<PeerId> readers,
+      Consumer<Payloads.Fetched> done) {
+    return new InputFetch(keeperContext.payloads(), this, job, crowd, chunks, readers, done);
   }
 
-  @Override
-  public Payloads.Hold fetchResult(Hash job, Consumer<ByteString> done) {
-    ResultFetch fetch = new ResultFetch(this, done);
-    Runnable found = () -> keeperContext.env().clock().after(0, () -> fetch.found(ended.get(job)));
+  /** Gives the job's record later, or null unless it is found to have ended. */
+  public void findEnd(Hash job, Consumer<@Nullable Chain> done) {
+    Runnable found = () -> keeperContext.env().clock().after(0, () -> done.accept(ended.get(job)));
     if (ended.get(job) == null) {
       search(job, _ -> found.run());
     } else {
       found.run();
     }
-    return fetch;
   }
 
   /** From the member list alone. */
-  List<PeerId> likely(Hash job) {
+  public List<PeerId> likely(Hash job) {
     int seats = FaultTolerance.of(keeperContext.charter(), 0).fullSize();
     return inOrder(job, seats, seats + FirstCommitteeSearch.SPARES);
   }
@@ -97,12 +97,14 @@ public final class KeeperSearch implements InputFetcher {
   }
 
   /** Each peer prefers the same few keepers in every job, so it needs few links, and all differ. */
+  static Comparator<PeerId> likingOf(PeerId self) {
+    return Comparator.comparingInt(peer -> (peer.hashCode() ^ self.hashCode()) * 0x9E3779B1);
+  }
+
   private List<PeerId> inOrder(Hash job, int seats, int reach) {
     List<PeerId> near = KeeperContext.peers(keeperContext.closest(job.a(), reach));
     List<PeerId> keepers = found.getOrDefault(job, near.subList(0, Math.min(seats, near.size())));
-    Comparator<PeerId> liking =
-        Comparator.comparingInt(
-            peer -> (peer.hashCode() ^ keeperContext.self().hashCode()) * 0x9E3779B1);
+    Comparator<PeerId> liking = likingOf(keeperContext.self());
     return Stream.concat(keepers.stream().sorted(liking), near.stream()).distinct().toList();
   }
 }

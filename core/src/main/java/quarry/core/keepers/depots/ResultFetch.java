@@ -1,21 +1,22 @@
-package quarry.core.keepers.gateway;
+package quarry.core.keepers.depots;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cores.InputFetcher;
 import quarry.core.keepers.record.Chain;
 import quarry.core.payloads.Payloads;
 import quarry.wire.Outcome;
 
 /** Brings the value of another job's end to this peer, for a step that reads it. */
 final class ResultFetch implements Payloads.Hold {
-  private final KeeperSearch sources;
+  private final InputFetcher sources;
   private final Consumer<ByteString> done;
   private Payloads.Hold hold = () -> {};
   private boolean released;
 
-  ResultFetch(KeeperSearch sources, Consumer<ByteString> done) {
+  ResultFetch(InputFetcher sources, Consumer<ByteString> done) {
     this.sources = sources;
     this.done = done;
   }
