@@ -11,6 +11,6 @@ The limit itself, from `atLeast` or `atMost`, counts as no bound. A score counts
 
 **Rejected.** Failing each position with such a score. That would refuse a game that marks a mate with `Integer.MAX_VALUE` and ends at a score of 35, which was right before.
 
-**Cost.** A game whose score is exactly the limit takes one more probe, which [can be far longer than all others](highest-score-searches-on.md).
+**Cost.** A game whose score is exactly the limit took one more probe, which [could be far longer than all others](highest-score-searches-on.md).
 
 **Test.** `SearchRulesTest.aScoreIsExactOrTheSearchNamesTheLimit`.

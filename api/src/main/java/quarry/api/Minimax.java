@@ -25,13 +25,13 @@ public interface Minimax<P> {
 
   /** The player is sure of this much. A lower score counts as this. The default is no bound. */
   default int atLeast(P position) {
-    return -MAX_SCORE;
+    return -Integer.MAX_VALUE;
   }
 
   /**
    * The player can get no more than this. A higher score counts as this. The default is no bound.
    */
   default int atMost(P position) {
-    return MAX_SCORE;
+    return Integer.MAX_VALUE;
   }
 }

@@ -56,7 +56,7 @@ final class Conference {
     this.game = game;
     this.order = order;
     engine = step.engine;
-    visit = new Visit(game, step.calls);
+    visit = new Visit(game, step);
     timer = new Timer(step, order);
     round = step.task.getConfer().getRound();
     next = step.task.getConfer().toBuilder().clearProven().clearIsAbove().build();

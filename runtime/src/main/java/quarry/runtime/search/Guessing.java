@@ -87,7 +87,7 @@ final class Guessing {
     this.team = team;
     this.timer = timer;
     calls = step.calls;
-    visit = new Visit(game, calls);
+    visit = new Visit(game, step);
     print = calls.printWith(team.secret);
     scope = print.scope(Fingerprint.Use.POSITION);
     scores = new Scores(step, 0);

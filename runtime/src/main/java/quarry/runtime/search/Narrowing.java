@@ -47,11 +47,13 @@ final class Narrowing {
   }
 
   StepReport.Builder run() {
-    Visit root = new Visit(game, calls);
+    Visit root = new Visit(game, step);
     Object start = step.start();
     boolean isMoveFound = false;
     if (!root.bounds(start)) {
       return failure(root);
+    } else if (root.isLimitABound && !step.task.getCapped()) {
+      return passTo(step.task.toBuilder().setCapped(true));
     }
     thresholds = new Thresholds(root.least, root.most);
     if (!round.getProbed()) {
@@ -93,8 +95,9 @@ final class Narrowing {
         return step.task.getAlone() ? probe(0) : confer();
       }
     }
-    int score = round.getLeast();
-    if (score < round.getMost()) {
+    int rank = round.getLeast();
+    int score = root.rankOf(rank);
+    if (rank < round.getMost()) {
       return probe(0);
     } else if (Math.abs(score) == Visit.BEYOND) {
       return beyondTheLimit(score);
@@ -105,7 +108,7 @@ final class Narrowing {
     }
     int move = round.getMove();
     // One move must get the score, unless the position only has it from its bound.
-    int doubtful = score > root.least ? root.moves.length - 1 : root.moves.length;
+    int doubtful = rank > root.least ? root.moves.length - 1 : root.moves.length;
     if (!isMoveFound && move < doubtful) {
       return probe(0);
     }
@@ -161,7 +164,7 @@ final class Narrowing {
   /** Narrows the score by an endless probe. Gives the step's report if that is no draw. */
   private StepReport.@Nullable Builder takeAsDraw(SearchTask.Probe asked, Object start, int bias) {
     Probing.validate(asked);
-    Visit visit = new Visit(game, calls);
+    Visit visit = new Visit(game, step);
     Timer timer = new Timer(step, order);
     BooleanSupplier isSpent = timer.beginCircuit();
     CyclicProbe circuit =
@@ -202,8 +205,12 @@ final class Narrowing {
     if (task.getOrigin() == 0) {
       task.setOrigin(2L * engine.depth() + (round.getWantsMove() ? 2 : 1));
     }
+    return passTo(task.setConfer(SearchTask.Confer.newBuilder().setRound(round)));
+  }
+
+  private StepReport.Builder passTo(SearchTask.Builder task) {
     GraphWriter graph = new GraphWriter(engine);
-    graph.spawn(task.setConfer(SearchTask.Confer.newBuilder().setRound(round)), 1);
+    graph.spawn(task, 1);
     return report().mergeFrom(graph.report().build());
   }
 
@@ -240,7 +247,7 @@ final class Narrowing {
     if (least > -Visit.BEYOND || most < Visit.BEYOND) {
       String range =
           least == most
-              ? String.valueOf(least)
+              ? String.valueOf(Math.clamp(least, -Minimax.MAX_SCORE, Minimax.MAX_SCORE))
               : least == -Visit.BEYOND
                   ? "at most " + most
                   : most == Visit.BEYOND ? "at least " + least : least + " to " + most;

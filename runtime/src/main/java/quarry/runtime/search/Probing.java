@@ -104,7 +104,7 @@ final class Probing {
     calls = step.calls;
     probe = step.task.getProbe();
     firstPly = probe.getPly();
-    visit = new Visit(game, calls);
+    visit = new Visit(game, step);
     timer = new Timer(step, order);
     scores = new Scores(step, probe.getBias());
     answers = new Answers(step.memory);

@@ -60,7 +60,7 @@ final class Proof {
     calls = step.calls;
     proof = step.task.getProof();
     timer = new Timer(step, order);
-    visit = new Visit(game, calls);
+    visit = new Visit(game, step);
     visit.stopsIfHeavy = true;
     probing = new Probing(step, game, order);
   }

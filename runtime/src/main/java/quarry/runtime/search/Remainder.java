@@ -46,7 +46,7 @@ final class Remainder {
   /** Asks about a position that is so many moves below the step's own. */
   private static SearchTask.Builder probe(SearchStep step, Object position, int above, int level) {
     SearchTask.Probe own = step.task.getProbe();
-    SearchTask.Builder task = SearchTask.newBuilder().setStart(step.calls.bytesOf(position));
+    SearchTask.Builder task = step.from(position);
     task.getProbeBuilder()
         .setAbove(above)
         .setPly(own.getPly() + level)

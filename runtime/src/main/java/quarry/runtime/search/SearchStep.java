@@ -115,7 +115,12 @@ public final class SearchStep {
 
   /** The start of a hash that names the search. */
   Hasher named() {
-    return Hasher.of("search").add(problemName);
+    return Hasher.of(task.getCapped() ? "capped search" : "search").add(problemName);
+  }
+
+  /** The start of a task of this search, from another held position. */
+  SearchTask.Builder from(Object position) {
+    return SearchTask.newBuilder().setStart(calls.bytesOf(position)).setCapped(task.getCapped());
   }
 
   Hash name() {

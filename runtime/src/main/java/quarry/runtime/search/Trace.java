@@ -24,7 +24,7 @@ final class Trace {
   }
 
   static StepReport.Builder run(SearchStep step, Minimax<Object> game) {
-    return next(step, new Visit(game, step.calls)).setFuel(step.calls.fuel);
+    return next(step, new Visit(game, step)).setFuel(step.calls.fuel);
   }
 
   private static StepReport.Builder next(SearchStep step, Visit visit) {
@@ -57,7 +57,7 @@ final class Trace {
   }
 
   private static StepReport.Builder below(SearchStep step, Object move, SearchTask.Probe asked) {
-    SearchTask.Builder task = SearchTask.newBuilder().setStart(step.calls.bytesOf(move));
+    SearchTask.Builder task = step.from(move);
     task.getTraceBuilder().setAbove(-asked.getAbove() - 1).setPly(asked.getPly() + 1);
     return spawn(step, task);
   }

@@ -14,12 +14,15 @@ final class Visit {
   /** A longer line fails, so that a game which can go round in circles still has an outcome. */
   static final int MAX_PLIES = 1000;
 
-  /** Stands for every score above the limit. So a score within it is exact, whatever the rest. */
+  /** The highest rank of a score: see {@link #rankOf}. */
   static final int BEYOND = Minimax.MAX_SCORE + 1;
 
   int least;
   int most;
   Object[] moves = {};
+
+  /** Whether the author gave the limit itself as one of those bounds. */
+  boolean isLimitABound;
 
   /** If there are no moves. */
   int score;
@@ -32,14 +35,16 @@ final class Visit {
 
   private final Minimax<Object> game;
   private final Calls calls;
+  private final boolean isCapped;
   private final boolean hasLeast;
   private final boolean hasMost;
   private @Nullable Throwable thrown;
   private @Nullable Object failed;
 
-  Visit(Minimax<Object> game, Calls calls) {
+  Visit(Minimax<Object> game, SearchStep step) {
     this.game = game;
-    this.calls = calls;
+    calls = step.calls;
+    isCapped = step.task.getCapped();
     hasLeast = overrides(game, "atLeast");
     hasMost = overrides(game, "atMost");
   }
@@ -47,6 +52,18 @@ final class Visit {
   private static boolean overrides(Minimax<Object> game, String name) {
     return Arrays.stream(game.getClass().getMethods())
         .anyMatch(it -> it.getName().equals(name) && it.getDeclaringClass() != Minimax.class);
+  }
+
+  /**
+   * What a search compares in place of a score. All scores beyond the limit share one rank, so a
+   * score within it is exact, whatever the rest. In a capped game that rank changes places with the
+   * limit's own. A win of the limit then ends the search, and a larger one is still not taken for
+   * it. The rank of a rank is its score again.
+   */
+  int rankOf(int score) {
+    int rank = Math.clamp(score, -BEYOND, BEYOND);
+    boolean changesPlaces = isCapped && Math.abs(rank) >= Minimax.MAX_SCORE;
+    return changesPlaces ? Integer.signum(rank) * (Minimax.MAX_SCORE + BEYOND) - rank : rank;
   }
 
   boolean bounds(Object held) {
@@ -62,9 +79,10 @@ final class Visit {
       int low = game.atLeast(position);
       position = hasLeast && hasMost ? calls.reopen(held, position) : position;
       int high = game.atMost(position);
-      // The limit itself is what the methods give for no bound.
-      least = low <= -Minimax.MAX_SCORE ? -BEYOND : Math.min(low, BEYOND);
-      most = high >= Minimax.MAX_SCORE ? BEYOND : Math.max(high, least);
+      isLimitABound = low == -Minimax.MAX_SCORE || high == Minimax.MAX_SCORE;
+      // The limit must not cut a larger score in silence.
+      least = low <= -Minimax.MAX_SCORE ? -BEYOND : rankOf(low);
+      most = high >= Minimax.MAX_SCORE ? BEYOND : Math.max(rankOf(high), least);
       calls.end();
       return true;
     } catch (Throwable e) {
@@ -80,7 +98,7 @@ final class Visit {
       moves = calls.holdAll(game.moves(position));
       if (moves.length == 0) {
         position = calls.reopen(held, position);
-        score = game.score(position);
+        score = rankOf(game.score(position));
       }
       calls.end();
       return true;

@@ -3,11 +3,9 @@ package quarry.runtime.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.api.Minimax;
 import quarry.runtime.job.JobPackage;
 import quarry.runtime.job.SequentialRun;
@@ -51,26 +49,29 @@ class SearchRulesTest {
             List.of("[Node[one=[0]], Node[one=[1]], Node[one=[3]], Node[one=[7]]]", "-2 [2]"));
   }
 
-  @ExpectedToFail("the limit counts as no bound, so the search must rule out a higher score")
-  @Test
-  void aWinOfTheHighestScoreEndsTheSearch() throws Exception {
-    assertThat(fuelOfAWinAtOnce(Minimax.MAX_SCORE))
-        .isLessThan(2 * fuelOfAWinAtOnce(Minimax.MAX_SCORE - 1));
+  /** From -1, the one move leads to that start, and so loses. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void aWinOfTheHighestScoreEndsTheSearch(int start) throws Exception {
+    assertThat(fuelOfAWinAtOnce(Minimax.MAX_SCORE, start))
+        .isLessThan(2 * fuelOfAWinAtOnce(Minimax.MAX_SCORE - 1, start));
   }
 
   /** The first move wins, and the second begins a long game. */
-  private static long fuelOfAWinAtOnce(int win) throws Exception {
+  private static long fuelOfAWinAtOnce(int win, int start) throws Exception {
     JobPackage job =
         TestJobs.source(
             """
-            public record Job(int win) implements Task<Integer>, Minimax<Integer> {
-              public List<Integer> moves(Integer at) { return at == 1 || at > 1 << 28 ? List.of() : List.of(2 * at + 1, 2 * at + 2); }
+            public record Job(int win, int start) implements Task<Integer>, Minimax<Integer> {
+              public List<Integer> moves(Integer at) { return at < 0 ? List.of(0) : at == 1 || at > 1 << 28 ? List.of() : List.of(2 * at + 1, 2 * at + 2); }
               public int score(Integer at) { return at == 1 ? -win : 0; }
               public int atMost(Integer at) { return win; }
-              public Step<Integer> run() { return Step.score(this, 0); }
+              public Step<Integer> run() { return Step.score(this, start); }
             }
             """,
-            "" + win);
+            "" + win,
+            "" + start);
+    assertThat(TestJobs.answerOf(job)).isEqualTo(start < 0 ? -win : win);
     Program program = TestJobs.load(job);
     return TestJobs.with(
         program,
@@ -87,7 +88,14 @@ class SearchRulesTest {
     "1000000001, 1000000000, 2147483647, -1000000000 by 2",
     "-1000000000, 13, 2147483647, 1000000000 by 1",
     "13, 1000000001, 2147483647, IllegalStateException",
-    "0, -2147483648, 500, 500 by 2"
+    "0, -2147483648, 500, 500 by 2",
+    "0, -1000000000, 1000000000, 1000000000 by 2",
+    "-1000000000, 13, 1000000000, 1000000000 by 1",
+    "1000000000, 1000000000, 1000000000, -1000000000 by 1",
+    "2147483647, 1000000001, 1000000000, 'below -1,000,000,000'",
+    "2147483647, 7, 1000000000, -7 by 2",
+    "13, 5, 1000000000, IllegalStateException",
+    "-1000000000, -1000000001, 2147483647, 'above 1,000,000,000'"
   })
   void aScoreIsExactOrTheSearchNamesTheLimit(String first, String second, String most, String end)
       throws Exception {
