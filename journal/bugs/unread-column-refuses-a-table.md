@@ -4,8 +4,10 @@
 
 **Seen.** `id;n` over `1.100;10` is refused for a job that reads only `n`. 0.6.0 read it. `--decimal .` is the way around.
 
-**Cause.** `Decimals` marks the column for conversion though nothing settles its mark, and then doubts its cells.
+**Cause.** `Decimals` marked the column for conversion though nothing settled its mark, and then doubted its cells.
 
-**Fix.** None yet.
+**Fix.** Such a column is copied as it is, whenever a sweep of the output would doubt it.
 
-**Test.** `SweepTableTest.anUnreadColumnAloneRefusesNoTable`, expected to fail.
+**Left.** A column of only cells such as `1.234`, with no last zero, is still refused between semicolons. Its copy would stand between commas, where the next sweep would take it for fractions with no doubt.
+
+**Test.** `SweepTableTest.anUnreadColumnAloneRefusesNoTable`.

@@ -71,10 +71,14 @@ final class Decimals {
     /** A cell has it, in at least one reading. */
     private final Set<Mark> possible = EnumSet.noneOf(Mark.class);
 
+    /** A cell such as 1.100 is doubted wherever nothing settles it. */
+    private boolean hasLastZero;
+
     /** Says whether the word is a number under decimal commas. */
     boolean add(String word, boolean isNumber) {
       boolean asPoint = Mark.POINT.suits(word);
       boolean asComma = Mark.COMMA.suits(word);
+      hasLastZero |= asPoint && asComma && word.endsWith("0");
       for (Mark mark : Mark.values()) {
         // 1.000.000 shows a mark only if it is surely a number, and no address.
         boolean shows = word.contains(mark.decimal) || (isNumber && asPoint != asComma);
@@ -134,7 +138,7 @@ final class Decimals {
       Spreadsheet.Row row = rows.next();
       for (int i : surveyed) {
         String word = bare(ungrouped(row.cell(i)));
-        if (columns.get(i) == Column.UNREAD && isQuotedAsText(row, i)) {
+        if (isLabel(row, i)) {
           hasText[i] = true;
         } else if (hasMark(word)) {
           hasText[i] |= !byColumn.get(i).add(word, columns.get(i).isNumber());
@@ -147,12 +151,24 @@ final class Decimals {
     IntStream.of(where(this::isNumbers)).mapToObj(byColumn::get).forEach(read::addAll);
     if (mayHaveCommas()) {
       for (int i : where(it -> columns.get(it) == Column.UNREAD)) {
-        // If nothing settles 1,234 it stays, and the next sweep doubts it. That would take 1.234.
-        Set<Mark> marks = byColumn.get(i).possible;
+        // What nothing settles stays, unless a sweep of the output would take it with no doubt.
+        Signs signs = byColumn.get(i);
         boolean isSettled = given != null || !settling(i).isEmpty();
-        isConverted[i] = !hasText[i] && (isSettled ? !marks.isEmpty() : marks.contains(Mark.POINT));
+        boolean wouldBeTaken = signs.possible.equals(Set.of(Mark.POINT)) && !signs.hasLastZero;
+        isConverted[i] = !hasText[i] && (isSettled ? !signs.possible.isEmpty() : wouldBeTaken);
       }
     }
+  }
+
+  /** Where the job gives no type, quotes tell a text from a number. */
+  private boolean isLabel(Spreadsheet.Row row, int at) {
+    return switch (columns.get(at)) {
+      case UNREAD -> isQuotedAsText(row, at);
+      // Some programs quote whatever has a comma, so the option has to tell.
+      case ARGUMENT ->
+          isQuotedAsText(row, at) && !(given == Mark.COMMA && row.cell(at).contains(","));
+      default -> false;
+    };
   }
 
   /** R quotes every text and no number. Others quote all cells, or those that need it. */
@@ -188,9 +204,9 @@ final class Decimals {
   }
 
   /** The cell with a decimal point, if it is a number. */
-  String plain(String written, int at) throws Doubt {
+  String plain(String written, Spreadsheet.Row row, int at) throws Doubt {
     Column column = columns.get(at);
-    if (isNumbers(at) || isConverted[at]) {
+    if ((isNumbers(at) || isConverted[at]) && !isLabel(row, at)) {
       String cell = ungrouped(written);
       return hasMark(cell) ? number(bare(cell), at) : cell;
     } else if (column.isListOfNumbers() && given != Mark.POINT) {

@@ -250,7 +250,7 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
       }
       try {
         String written = unguarded(row, i);
-        String plain = requireNonNull(decimals).plain(written, i);
+        String plain = requireNonNull(decimals).plain(written, row, i);
         cells.set(i, isCopy && !plain.equals(written) ? Decimals.unmistakable(plain) : plain);
       } catch (Decimals.Doubt doubt) {
         throw refusal(row, String.valueOf(doubt.getMessage()));

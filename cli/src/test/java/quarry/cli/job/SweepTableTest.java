@@ -117,6 +117,8 @@ class SweepTableTest {
           double x --decimal=,   | x/1.234/2.345               | 1234/2345
           int x --decimal=.      | x,n/"1,200",a               | 1200 a
           double[] x --decimal=. | x;n/2,5;a                   | 2,5 a
+          module         | a;b/"1.5";2,5/"x";1.234             | 1.5 2.5/x 1234
+          module --decimal=,     | a;b;c/"1.100";"2,5";1       | 1.100 2.5 1
           module --decimal=.     | a;b/2,5;1.234               | 2,5 1.234
           module --decimal=,     | a\tb/2,5\t1               | 2.5 1
           """)
@@ -168,6 +170,8 @@ class SweepTableTest {
           int n --header-line=9 | n/1                          | no row there
           module         | 1,2/3,4                             | begins with numbers
           module         | a\tb/2,5\t1                       | may be 2.5 or the list 2, 5
+          module         | a;b/"3,4";2,5                       | may be 3.4 or the list 3, 4
+          double id      | id,n,value,error/1.101,1,1,/1.100,2,1, | 1.100 may be
           char x         | x/a/ /b                             | only spaces in line 3
           double x       | x,n/"1,200",a                       | may be 1200 or 1.200
           double x       | x/1,000/2,000                       | --decimal
@@ -209,13 +213,11 @@ class SweepTableTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it becomes 1100", withExceptions = AssertionError.class)
   void aQuotedLabelReachesAModuleAsItIs() throws IOException {
     assertThat(read("module", "\"lot\";\"x\"/\"1.100\";0,5")).isEqualTo("1.100 0.5");
   }
 
   @Test
-  @ExpectedToFail(value = "its cells are doubted", withExceptions = Problem.class)
   void anUnreadColumnAloneRefusesNoTable() throws IOException {
     assertThat(read("int n", "id;n/1.100;10/1.200;20")).isEqualTo("1.100 10/1.200 20");
   }
