@@ -1,4 +1,4 @@
-# Six more calls of the C library differ with no error
+# Six more calls of the C library differed with no error
 
 **Found by** a model tester, who compared programs with their native builds.
 
@@ -11,8 +11,16 @@
 - `isinf` gives 1 for minus infinity, where glibc gives -1.
 - `setlocale(LC_ALL, "")` chooses UTF-8, where glibc with an empty environment chooses C.
 
-**Cause.** musl and its port to WASI choose otherwise than glibc, and no edit covers these.
+**Cause.** musl and its port to WASI choose otherwise than glibc, and no edit covered these.
 
-**Fix.** None yet.
+**Fix.** Each now gives glibc's result, or fails the job:
 
-**Test.** One for each in `LibraryDifferencesTest`, expected to fail.
+- `strptime` completes a date from whichever fields it has read. A week's number, which musl threw away, fails.
+- `TZ` may be UTC or a fixed offset, and any other zone fails. Summer time was left out, since glibc takes its rules from files.
+- Any pattern may refer back. `\d`, `\t` and `\x` are only letters, as in glibc.
+- `fetestexcept` fails. WebAssembly has no such flags, and tracking them would slow every operation.
+- `isinf` gives the sign. The default locale is C, in which only ASCII converts to wide characters.
+
+**Left.** A named locale acts as `C.UTF-8`. Failing there would stop the many programs that ask for `en_US.UTF-8` and never notice. The manual lists it.
+
+**Tests.** `LibraryDifferencesTest`, and `ProgramsTest.whatItCannotDoFailsIt` for the failures. The test that wanted gcc's flags from `fetestexcept` now wants that failure.

@@ -1,11 +1,13 @@
-# Three more calls of the C++ library differ with no error
+# Three more calls of the C++ library differed with no error
 
 **Found by** a model tester, who compared programs with their native builds.
 
 **Seen.** `readsome` on a file that was just opened gives 0 bytes. `polar(-2.0, 0.5)` is NaN. With `boolalpha`, `setw` pads the item after the bool.
 
-**Cause.** libc++ chooses otherwise than gcc's library, and no edit covers these.
+**Cause.** libc++ chooses otherwise than gcc's library, and no edit covered these.
 
-**Fix.** None yet.
+**Fix.** Files and strings tell how much of them is left, `polar` is the plain product, and a bool is padded like a number.
 
-**Test.** `readsomeReadsAFile` and `aComplexNumberMayHaveANegativeAmplitude` and `aWidthPadsABool` in `LibraryDifferencesTest`, expected to fail.
+**Left.** `readsome` may give other pieces than with gcc, and nothing from `cin`. The manual lists that.
+
+**Tests.** `readsomeReadsAFile`, `aComplexNumberMayHaveANegativeAmplitude` and `aWidthPadsABool` in `LibraryDifferencesTest`, and `GeneratedCallsTest`.

@@ -8,3 +8,7 @@ _Noreturn void quarry_refuse_(const char *why);
   (__builtin_isnan(result) ? (__builtin_isnan(x) || __builtin_isnan(y) ? 0 : EDOM) \
    : !__builtin_isfinite(x) || !__builtin_isfinite(y) ? 0 \
    : __builtin_isinf(result) || (may_underflow && result == 0 && x != 0) ? ERANGE : 0)
+
+// As mbtowc, but in the C locale any byte is a character.
+#define QUARRY_CHARACTER_OR_BYTE_(to, from, most) \
+  (MB_CUR_MAX == 1 && *(from) & 128 ? (*(to) = 0xdf00 | (unsigned char)*(from), 1) : mbtowc(to, from, most))

@@ -31,6 +31,7 @@ static void print() {
   out.width(roll(14));
   out << ONE_OF(reals) << ' ';
   out << setw(roll(9)) << (long)roll(2000) - 1000;
+  out << boolalpha << setw(roll(9)) << !roll(2) << '|';
   cout << out.str() << '\n';
 }
 
@@ -41,6 +42,31 @@ static void use_a_file() {
   cout << "at " << out.tellp();
   out << ONE_OF(texts) << endl;
   cout << " and " << out.tellp() << '\n';
+}
+
+static void update_a_file() {
+  static const ios::openmode modes[] = {ios::in | ios::out, ios::in | ios::out | ios::trunc, ios::in | ios::out | ios::ate, ios::in | ios::app, ios::in, ios::out};
+  ofstream("d") << "one\ntwo words\n" << string(roll(2) * 9000, 'x') << "\nend\n";
+  {
+    fstream file("d", ONE_OF(modes));
+    for (int left = roll(8); left; left--) {
+      string word;
+      switch (roll(7)) {
+        case 0: getline(file, word); break;
+        case 1: file >> word; break;
+        case 2: cout << file.peek(); break;
+        case 3: file << ONE_OF(texts); break;
+        case 4: file.put('#'); break;
+        case 5: file.seekg(roll(20)); break;
+        case 6: file.flush(); break;
+      }
+      cout << word.size() << word.substr(0, 9) << (file ? '+' : '-');
+      file.clear();
+    }
+  }
+  ifstream file("d");
+  string all(file.rdbuf()->in_avail(), ' ');
+  cout << file.readsome(&all[0], all.size()) << all.substr(0, 30) << all.substr(all.size() - min(all.size(), 9ul)) << '\n';
 }
 
 static void use_standard_input() {
@@ -56,7 +82,7 @@ static void compute() {
   static const double parts[] = {0, 1, -1, 0.5, -4, 1e9, -1e9, 1e-9};
   double real = ONE_OF(parts);
   complex<double> z(real, ONE_OF(parts));
-  cout << z << sqrt(z) << asinh(z) << acosh(z) << asin(z) << acos(z) << pow(z, (int)roll(4)) << '\n';
+  cout << z << sqrt(z) << asinh(z) << acosh(z) << asin(z) << acos(z) << pow(z, (int)roll(4)) << polar(real, z.imag()) << '\n';
 }
 
 struct Farewell {
@@ -64,7 +90,7 @@ struct Farewell {
 };
 
 int main(int, char **argv) {
-  static void (*const kinds[])() = {read<double>, read<float>, read<int>, read<long>, read<unsigned>, print, use_a_file, use_standard_input, compute};
+  static void (*const kinds[])() = {read<double>, read<float>, read<int>, read<long>, read<unsigned>, print, use_a_file, update_a_file, use_standard_input, compute};
   thread_local Farewell farewell;
   dice = atoi(argv[1]);
   for (int i = 0; i < 2000; i++) ONE_OF(kinds)();

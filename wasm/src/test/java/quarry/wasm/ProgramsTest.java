@@ -18,7 +18,7 @@ class ProgramsTest {
   private static final Path PROGRAMS = Tools.ROOT.resolve("wasm/src/test/programs");
   private static final List<String> ARGS = List.of("", "two words", "-é");
   private static final String HEADERS =
-      "#include <assert.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <sys/mman.h>\n#include <time.h>\n#include <unistd.h>\n";
+      "#include <assert.h>\n#include <fenv.h>\n#include <stdio.h>\n#include <stdlib.h>\n#include <sys/mman.h>\n#include <time.h>\n#include <unistd.h>\n";
 
   @TempDir Path folder;
 
@@ -71,6 +71,10 @@ class ProgramsTest {
           a.c   | printf("%.1f%, done", 95.5);                       | write %% for a percent sign
           a.c   | sscanf("1", "%y", &c);                             | format of scanf has an unknown
           a.c   | strptime("1", "%q", &(struct tm){0});              | format of strptime has an unknown
+          a.c   | strptime("1", "%U", &(struct tm){0});              | the number of a week
+          a.c   | setenv("TZ", "EST5EDT", 1); ctime(&(time_t){0});   | TZ may only be UTC or a fixed
+          a.c   | setenv("TZ", "Asia/Tokyo", 1); ctime(&(time_t){0}); | TZ may only be UTC or a fixed
+          a.c   | return fetestexcept(FE_ALL_EXCEPT);                | cannot call fetestexcept
           a.c   | strftime(v[0], 1, "%q", &(struct tm){0});          | format of strftime has an unknown
           a.c   | fopen("M\\xfcller.txt", "w");                       | is not UTF-8
           a.c   | for (;;) fopen("data.txt", "r");                   | 1,024 files open
