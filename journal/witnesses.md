@@ -11,6 +11,8 @@ one peer of eight confirmed a revocation, and three of eight let a rotation undo
 2. **Every change merges.** Revocations, lifts and retirements were unions already, and the later release key won. Shares went by the serial, which an old copy can outrun. Each count now has a date.
 3. **A peer never drops a revocation that it has stored,** even at a rotation that lacks it. It reports the key, and the operator's next command names the member.
 
+Two later fixes add [the machines that peers remember](bugs/rotation-misses-forgotten-machines.md), and let [two of the first three members](bugs/unused-invitation-stops-confirmations.md) confirm with any third machine.
+
 | Option | Why it lost |
 |---|---|
 | Save a small grid's list too | It mends the restart and not the clean shutdown, nor a peer that lost its database |

@@ -1,4 +1,4 @@
-# A rotation can still miss a confirmed revocation (open)
+# A rotation missed a confirmed revocation
 
 **How it showed.** Three of eight peers confirmed a revocation while five were off. Then those three went off, the five came back, and the operator's folder was restored.
 Plain `rotate` exited with 0. With all eight on again, the revoked member was let in. The three kept the revocation, and the operator's next command warned of it.
@@ -11,7 +11,18 @@ Plain `rotate` exited with 0. With all eight on again, the revoked member was le
 - With under three always-on members, one volunteer's machines confirm as three, and are silent as one unless the profile remembers them.
 - An old copy of the folder does not miss members who were invited after it was made.
 
-**Not fixed.** No fix was tried. Counting the profile's silent contacts would mend the first case only while the profile remembers them, and would refuse a rotation whenever three remembered laptops are off.
-The folder has no record of machines, so the peers would have to store the witnesses that they have met.
+**Fix.** Each peer already keeps up to 48 others on disk, steady ones first, to find the grid again. `rotate` now asks for those too, so a machine that an answering peer has met is a witness, whatever the folder and the profile lack.
+If it is silent it counts, though another machine of its member answers.
 
-**Tests,** expected to fail: `WitnessesTest.aRotationHearsAMachineThatConfirmedThoughItsMemberHasAnother`, `andThoughOneVolunteerHasAllThree` and `andThoughAllThreeWereInvitedAfterTheBackup`.
+| Option | Why it lost |
+|---|---|
+| Name the witnesses' machines in the charter | Peers that slept through the first change have no list, and that is the case above |
+| Have a majority of the members confirm | A member's second machine still answers for the first, and later members can be a majority |
+| Have a rotation hear every witness | Then one lost machine makes `--few-peers` a habit, and forgotten machines still do not count |
+
+**Cost.** A machine that was replaced without `quarry leave` stays a silent witness until its remembered certificate expires, or its key is revoked. Three of those make `rotate` need `--few-peers`.
+
+**Still open.** The three may have joined while all who now answer were off, and be of members whom the folder lacks or who answer by another machine. Then nothing that the command can reach has ever heard of them.
+A grid with over 48 such peers, and too small to save its list, may also forget one. Peers of 0.6.0 do not tell whom they remember.
+
+**Tests.** `CommandOrdersTest.andThoughAllThreeJoinedAfterTheBackupAndOnlyOtherPeersRememberThem`, on real peers. `WitnessesTest` has the three cases, whose peers now list what they remember, and `andThoughNobodyElseHasEverMetThem`, which is expected to fail.

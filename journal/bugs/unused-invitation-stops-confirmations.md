@@ -1,4 +1,4 @@
-# A third always-on invitation keeps every change from being confirmed (open)
+# A third always-on invitation kept every change from being confirmed
 
 **How it showed.** Six peers ran, of which two were always on. The operator invited a third always-on member, who had not joined yet. `shares`, `release key`, `renew` and `revoke` then took effect but exited with 69.
 
@@ -6,6 +6,13 @@
 
 **Cause.** From three always-on invitations on, only those members are [witnesses](../witnesses.md), and three must have a change.
 
-**Not fixed.** No fix was tried. Nothing tells an unused invitation from a forgotten peer, and if other machines could confirm, a rotation would have to hear them too. The message names the member. It ends once they join or are revoked.
+**Fix.** Two of the first three always-on members now confirm a change together with any third machine. A rotation in turn needs two of those three to answer, so it still meets every confirmed change.
+Old copies of the folder agree on who the first three are, so the rule holds however many are invited later.
 
-**Test,** expected to fail: `WitnessesTest.anUnusedInvitationKeepsNoChangeFromBeingConfirmed`.
+Letting any machines confirm while an always-on member is unseen was rejected. Nothing tells an unused invitation from a forgotten peer, and a rotation would have to hear every laptop.
+
+**Cost.** `rotate` needs `--few-peers` while two of those three are away, even if many later ones answer.
+
+**Left.** With only one always-on member running and two invitations unused, changes still exit with 69. The message names them.
+
+**Tests.** `anUnusedInvitationKeepsNoChangeFromBeingConfirmed` and `aRotationHearsOneOfTwoWhoConfirmedThoughMoreWereInvitedSince` in `WitnessesTest`, and `CommandOrdersTest` on real peers.

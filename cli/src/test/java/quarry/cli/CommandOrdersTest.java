@@ -425,6 +425,33 @@ class CommandOrdersTest {
   }
 
   @Test
+  void andThoughAllThreeJoinedAfterTheBackupAndOnlyOtherPeersRememberThem() throws Exception {
+    List<Integer> later = List.of(3, 4, 5);
+    for (int peer : later) {
+      join("peer" + peer);
+    }
+    runOnly(List.of(0, 1, 2, 3, 4, 5));
+    awaitAgreement();
+    runOnly(later);
+    attempt("revoke", "m0", "--force").expect(Exit.OK);
+    restore(backups.getFirst());
+    later.forEach(addresses::remove);
+
+    heal();
+    assertThat(attempt("rotate").expect(Exit.NO_ANSWER).err()).contains("peer3; peer4; peer5");
+  }
+
+  @Test
+  void anUnusedAlwaysOnInvitationKeepsNoChangeFromBeingConfirmed() throws Exception {
+    for (String name : List.of("peer0", "peer1", "library")) {
+      Cooperative.open(folder)
+          .invite(name, "main", true, true, Instant.now().plus(Duration.ofDays(100)));
+    }
+    operator.setContacts(List.of(addresses.get(0)));
+    attempt("shares", "operator", 2).expect(Exit.OK);
+  }
+
+  @Test
   void peersKeepARevocationThatARotationLacksAndTheOperatorIsTold() throws Exception {
     runOnly(List.of(0, 1));
     revoke("m0");

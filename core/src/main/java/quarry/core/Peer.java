@@ -151,7 +151,7 @@ public final class Peer {
     } else if (request.hasListRivals() && env.trust().admits(client)) {
       operatorRequests.listRivals(reply);
     } else if (request.getListPeers().getAway() && env.trust().admits(client)) {
-      reply.accept(OperatorRequests.listAway(membership.members()));
+      reply.accept(OperatorRequests.listAway(membership, request.getListPeers().getRemembered()));
     } else if (request.hasGetRenewals() && env.trust().admits(client)) {
       operatorRequests.getRenewals(request.getGetRenewals(), reply);
     } else if (request.hasGetUsage() && env.trust().admits(client)) {

@@ -55,7 +55,7 @@ record Amendments(Path folder, GridOptions grid, Output output) {
     return Cooperative.inTurn(
         folder,
         cooperative -> {
-          Witnesses witnesses = learn(cooperative, GridPoll.PEERS_ASKED);
+          Witnesses witnesses = learn(cooperative, false);
           change.make(cooperative);
           requireSafe(tell(cooperative.charter(), witnesses, ifUnsafe), witnesses, ifUnsafe);
           return cooperative.charter();
@@ -75,8 +75,7 @@ record Amendments(Path folder, GridOptions grid, Output output) {
         folder,
         cooperative -> {
           boolean rotates = over == null;
-          Witnesses witnesses =
-              learn(cooperative, rotates ? ArrearsPoll.MAX_ASKED : GridPoll.PEERS_ASKED);
+          Witnesses witnesses = learn(cooperative, rotates);
           requireAnswers(witnesses, rotates, allowed);
           PublishedRenewals renewals = new PublishedRenewals(cooperative, grid, output);
           PublishedRenewals.Learnt learnt =
@@ -99,14 +98,14 @@ record Amendments(Path folder, GridOptions grid, Output output) {
         });
   }
 
-  private Witnesses learn(Cooperative cooperative, int mostAsked) throws IOException {
+  private Witnesses learn(Cooperative cooperative, boolean rotates) throws IOException {
     Charter.Body profiles = grid.profile(output).charter().getBody();
     if (!profiles.getRootKey().equals(cooperative.charter().getBody().getRootKey())) {
       throw Problem.usage(
           "nothing was changed: your profile belongs to \"%s\", which is another cooperative"
               .formatted(profiles.getName()));
     }
-    Witnesses witnesses = Witnesses.ask(poll(), cooperative, mostAsked);
+    Witnesses witnesses = Witnesses.ask(poll(), cooperative, rotates);
     catchUp(cooperative, witnesses.answers().values());
     warnOfMissedRevocations(cooperative, witnesses.answers().values());
     return witnesses;
@@ -168,7 +167,7 @@ record Amendments(Path folder, GridOptions grid, Output output) {
     List<String> silent = witnesses.silent();
     boolean areTooFew =
         heard < Math.min(Witnesses.ENOUGH, silent.size())
-            || (rotates && silent.size() >= Witnesses.ENOUGH);
+            || (rotates && witnesses.mayHaveMissedAChange());
     if (areTooFew && !allowed.peers) {
       throw new Problem(
           Exit.NO_ANSWER,

@@ -104,7 +104,7 @@ record GridPoll(GridOptions grid, Output output) {
     List<PeerListing> absent = new ArrayList<>(away());
     listed.stream().filter(it -> !said.containsKey(ArrearsPoll.keeperOf(it))).forEach(absent::add);
     List<PeerListing> missed = absent.stream().filter(it -> !it.getGone()).toList();
-    Witnesses witnesses = Witnesses.ask(this, cooperative, PEERS_ASKED);
+    Witnesses witnesses = Witnesses.ask(this, cooperative, false);
     long away =
         missed.stream().map(PeerListing::getOwnerName).distinct().count() + witnesses.forgotten();
     int survived = cooperative.charter().getBody().getCrashedKeepers();
@@ -120,8 +120,13 @@ record GridPoll(GridOptions grid, Output output) {
   }
 
   List<PeerListing> away() throws IOException {
-    var request =
-        ClientRequest.newBuilder().setListPeers(ClientRequest.ListPeers.newBuilder().setAway(true));
+    return away(false);
+  }
+
+  /** Among the remembered are those that a blackout has taken off the lists, and some long gone. */
+  List<PeerListing> away(boolean withRemembered) throws IOException {
+    var which = ClientRequest.ListPeers.newBuilder().setAway(true).setRemembered(withRemembered);
+    var request = ClientRequest.newBuilder().setListPeers(which);
     Question<Contact, ClientReply> question =
         peer -> {
           try (var connection = ClientConnection.open(grid.profile(output), peer, ANSWER_TIME)) {

@@ -2,6 +2,7 @@ package quarry.cli.coop;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import quarry.peer.keys.Contact;
 import quarry.peer.keys.Cooperative;
 import quarry.peer.keys.Terms;
 import quarry.peer.net.ClientConnection.HeldCharters;
+import quarry.wire.MemberCertificate;
 import quarry.wire.PeerListing;
 
 /**
@@ -30,9 +32,12 @@ import quarry.wire.PeerListing;
  * are the machines of the volunteers, and all others that have an address. Peers forget each other
  * and change what they announce, so what they say only adds witnesses.
  *
+ * <p>An always-on invitation may never be used. So two of the first three such members are enough
+ * with any third machine, and whoever must learn every change hears two of them too.
+ *
  * <p>Each count is by the folder as it is then, so a peer is no witness of its own revocation.
  *
- * @param listed the peers that the grid lists, online or away
+ * @param listed the peers that the grid lists, online or away, or for a rotation remembers
  * @param known the profile's contacts and remembered peers
  * @param answers what those hold that were asked, and have answered
  */
@@ -44,18 +49,39 @@ record Witnesses(
   /** Any two machines may be cut off, or lose their disks. */
   static final int ENOUGH = 3;
 
-  /** Asks the known peers for their charters, and up to so many witnesses besides. */
-  static Witnesses ask(GridPoll poll, Cooperative cooperative, int most) throws IOException {
-    List<PeerListing> listed = Stream.concat(poll.online().stream(), poll.away().stream()).toList();
+  private static final int MOST_OF_THREE = 2;
+
+  /** So many peers that are no witnesses are asked too, since one may be the third machine. */
+  private static final int SPARES = 8;
+
+  /** Asks the known peers and the witnesses for their charters. */
+  static Witnesses ask(GridPoll poll, Cooperative cooperative, boolean rotates) throws IOException {
+    List<PeerListing> online = poll.online();
+    List<PeerListing> listed = Stream.concat(online.stream(), poll.away(rotates).stream()).toList();
     List<Contact> known = poll.known();
-    Stream<Contact> others =
-        new Witnesses(listed, known, Map.of(), cooperative)
-            .machines().stream().map(it -> ArrearsPoll.keeperOf(it).contact());
-    List<Contact> asked =
-        Stream.concat(known.stream(), others.filter(Objects::nonNull).distinct().limit(most))
+    Witnesses unasked = new Witnesses(listed, known, Map.of(), cooperative);
+    List<PeerListing> machines = unasked.machines();
+    List<Contact> asked = new ArrayList<>(known);
+    asked.addAll(contactsOf(machines, rotates ? ArrearsPoll.MAX_ASKED : GridPoll.PEERS_ASKED));
+    if (machines.stream()
+            .filter(Set.copyOf(online)::contains)
+            .map(PeerListing::getOwnerName)
             .distinct()
-            .toList();
-    return new Witnesses(listed, known, poll.chartersAt(asked), cooperative);
+            .count()
+        < ENOUGH) {
+      asked.addAll(contactsOf(online, SPARES));
+    }
+    return new Witnesses(
+        listed, known, poll.chartersAt(asked.stream().distinct().toList()), cooperative);
+  }
+
+  private static List<Contact> contactsOf(List<PeerListing> peers, int most) {
+    return peers.stream()
+        .map(it -> ArrearsPoll.keeperOf(it).contact())
+        .filter(Objects::nonNull)
+        .distinct()
+        .limit(most)
+        .toList();
   }
 
   /**
@@ -72,19 +98,49 @@ record Witnesses(
   }
 
   int heard() {
-    return countAmong(answerers());
+    return witnessesAmong(answerers());
   }
 
-  int countAmong(Collection<Identity> peers) {
+  /** How many of the {@link #needed} these make, if they have a change on disk. */
+  int countAmong(Collection<Identity> savers) {
+    Set<String> first = firstThree();
+    first.retainAll(inForce(savers).map(Identity::ownerName).toList());
+    boolean doTwoSuffice =
+        first.size() >= MOST_OF_THREE
+            && inForce(savers).map(Identity::peer).distinct().count() >= ENOUGH;
+    return Math.max(witnessesAmong(savers), doTwoSuffice ? ENOUGH : 0);
+  }
+
+  /** Whether those that have not answered may have confirmed a change on their own. */
+  boolean mayHaveMissedAChange() {
+    List<String> silent = silent();
+    return silent.size() >= ENOUGH
+        || firstThree().stream().filter(silent::contains).count() >= MOST_OF_THREE;
+  }
+
+  /** The first always-on members, on whom old copies of the folder agree. Some may have gone. */
+  private Set<String> firstThree() {
+    return cooperative.members().stream()
+        .filter(MemberCertificate.Body::getAlwaysOn)
+        .limit(areAlwaysOn() ? ENOUGH : 0)
+        .map(MemberCertificate.Body::getName)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private int witnessesAmong(Collection<Identity> peers) {
     boolean areAlwaysOn = areAlwaysOn();
     Set<String> signed = signed();
     return (int)
-        peers.stream()
-            .filter(it -> !isRevoked(it.owner().bytes()) && !isRevoked(it.peer().bytes()))
+        inForce(peers)
             .filter(it -> !areAlwaysOn || signed.contains(it.ownerName()) || isAlwaysOn(it))
             .map(it -> areAlwaysOn ? it.ownerName() : it.peer().key().hex())
             .distinct()
             .count();
+  }
+
+  private Stream<Identity> inForce(Collection<Identity> peers) {
+    return peers.stream()
+        .filter(it -> !isRevoked(it.owner().bytes()) && !isRevoked(it.peer().bytes()));
   }
 
   /** The name or address of each witness that has not answered. */

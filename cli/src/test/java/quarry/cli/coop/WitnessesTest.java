@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +53,7 @@ class WitnessesTest {
       List<Identity> heard = some(peers, random);
       Witnesses confirming = seenBy(savers, random);
       if (confirming.countAmong(savers) >= confirming.needed()
-          && seenBy(heard, random).silent().size() < Witnesses.ENOUGH) {
+          && !seenBy(heard, random).mayHaveMissedAChange()) {
         bothAllowed++;
         assertThat(heard).containsAnyElementsOf(savers);
       }
@@ -99,9 +100,6 @@ class WitnessesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member's second machine answers for the one that confirmed",
-      withExceptions = AssertionError.class)
   void aRotationHearsAMachineThatConfirmedThoughItsMemberHasAnother() throws IOException {
     for (String name : List.of("lab", "m1", "m2", "lab", "m4", "m5")) {
       join(name, false, true);
@@ -110,9 +108,6 @@ class WitnessesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one volunteer's machines confirm as three, and are silent as one",
-      withExceptions = AssertionError.class)
   void andThoughOneVolunteerHasAllThree() throws IOException {
     for (String name : List.of("lab", "lab", "lab", "m3", "m4", "m5")) {
       join(name, false, false);
@@ -121,10 +116,19 @@ class WitnessesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an old copy does not miss the witnesses whom it never knew",
-      withExceptions = AssertionError.class)
   void andThoughAllThreeWereInvitedAfterTheBackup() throws IOException {
+    assertTheFirstThreeAreMissed(backUpAndInviteThreeMore());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "neither the folder nor a peer that answers knows of those who confirmed",
+      withExceptions = AssertionError.class)
+  void andThoughNobodyElseHasEverMetThem() throws IOException {
+    assertTheFirstThreeAreMissed(backUpAndInviteThreeMore(), List.of());
+  }
+
+  private Cooperative backUpAndInviteThreeMore() throws IOException {
     for (int i = 0; i < 3; i++) {
       join("early" + i, false, true);
     }
@@ -133,13 +137,10 @@ class WitnessesTest {
       join("later" + i, false, true);
     }
     Collections.reverse(peers);
-    assertTheFirstThreeAreMissed(backup);
+    return backup;
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a third always-on invitation makes the volunteers' machines count for nothing",
-      withExceptions = AssertionError.class)
   void anUnusedInvitationKeepsNoChangeFromBeingConfirmed() throws IOException {
     for (int i = 0; i < 6; i++) {
       join("m" + i, false, i < 2);
@@ -149,21 +150,53 @@ class WitnessesTest {
     assertThat(witnesses.countAmong(peers)).isGreaterThanOrEqualTo(witnesses.needed());
   }
 
-  /** If the first three peers can confirm a change, the others alone must not allow a rotation. */
+  @Test
+  void aRotationHearsOneOfTwoWhoConfirmedThoughMoreWereInvitedSince() throws IOException {
+    for (String name : List.of("m0", "m1", "laptop", "m3")) {
+      join(name, false, name.startsWith("m"));
+    }
+    Witnesses confirming = afterABlackout(peers.subList(0, 3), cooperative);
+    assertThat(confirming.countAmong(peers.subList(0, 2))).isLessThan(confirming.needed());
+    assertThat(confirming.countAmong(peers.subList(0, 3))).isEqualTo(confirming.needed());
+    join("m4", false, true);
+    join("m5", false, true);
+    assertThat(afterABlackout(peers.subList(3, 6), cooperative).mayHaveMissedAChange()).isTrue();
+    assertThat(afterABlackout(peers.subList(1, 5), cooperative).mayHaveMissedAChange()).isFalse();
+  }
+
   private void assertTheFirstThreeAreMissed(Cooperative rotating) {
+    assertTheFirstThreeAreMissed(rotating, peers);
+  }
+
+  /** If the first three peers can confirm a change, the others alone must not allow a rotation. */
+  private void assertTheFirstThreeAreMissed(Cooperative rotating, List<Identity> remembered) {
     List<Identity> savers = peers.subList(0, 3);
     Witnesses confirming = afterABlackout(savers, cooperative);
     boolean isConfirmed = confirming.countAmong(savers) >= confirming.needed();
-    List<String> silent = afterABlackout(peers.subList(3, peers.size()), rotating).silent();
-    assertThat(isConfirmed && silent.size() < Witnesses.ENOUGH).as("silent: %s", silent).isFalse();
+    Witnesses rest = afterABlackout(peers.subList(3, peers.size()), remembered, rotating);
+    assertThat(isConfirmed && !rest.mayHaveMissedAChange())
+        .as("silent: %s", rest.silent())
+        .isFalse();
   }
 
-  /** Only those that are back are listed. */
   private Witnesses afterABlackout(List<Identity> back, Cooperative folder) {
+    return afterABlackout(back, List.of(), folder);
+  }
+
+  /** Only those that are back are listed, and those that their disks remember. */
+  private Witnesses afterABlackout(
+      List<Identity> back, List<Identity> remembered, Cooperative folder) {
     Map<Contact, HeldCharters> answers = new HashMap<>();
     back.forEach(it -> answers.put(new Contact(addressOf(it), it.peer()), answerOf(it)));
-    List<PeerListing> listed = back.stream().map(it -> listing(it).build()).toList();
+    List<PeerListing> listed =
+        Stream.concat(back.stream(), remembered.stream())
+            .map(it -> listing(it).setAlwaysOn(isAlwaysOn(it)).build())
+            .toList();
     return new Witnesses(listed, List.copyOf(answers.keySet()), answers, folder);
+  }
+
+  private static boolean isAlwaysOn(Identity peer) {
+    return peer.credential().getMember().getBody().getAlwaysOn();
   }
 
   private Witnesses seenBy(List<Identity> answering, Random random) {

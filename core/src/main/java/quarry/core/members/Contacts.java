@@ -67,6 +67,14 @@ final class Contacts {
     return List.copyOf(contacts);
   }
 
+  List<Member> unlisted() {
+    return remembered.stream()
+        .filter(it -> it.kind != Listing.Kind.GONE && list.get(it.peer()) == null)
+        .map(Listing::member)
+        .filter(it -> env.trust().admits(it.identity()))
+        .toList();
+  }
+
   boolean isEmpty() {
     return contacts.isEmpty();
   }

@@ -150,6 +150,11 @@ public final class Membership {
     return contacts.all();
   }
 
+  /** Some peers that it has met and no longer lists, but for those that have left for good. */
+  public List<Member> remembered() {
+    return contacts.unlisted();
+  }
+
   public Bulletins bulletins() {
     return board;
   }

@@ -1,6 +1,8 @@
 package quarry.core.operator;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import quarry.core.kernel.Env;
@@ -31,15 +33,22 @@ public final class OperatorRequests {
     this.publications = publications;
   }
 
-  public static ClientReply listAway(Members members) {
+  public static ClientReply listAway(Membership membership, boolean withRemembered) {
+    Members members = membership.members();
+    List<Member> peers = new ArrayList<>(members.offline());
+    if (withRemembered) {
+      peers.addAll(membership.remembered());
+    }
     ClientReply.Peers.Builder away = ClientReply.Peers.newBuilder();
     Set<Member> gone = Set.copyOf(members.gone());
-    for (Member peer : members.offline()) {
+    for (Member peer : peers) {
       away.addListingsBuilder()
           .setPeerKey(peer.peer().bytes())
           .setOwnerName(peer.identity().ownerName())
           .setAddress(peer.presence().address())
-          .setAlwaysOn(peer.isAlwaysOn())
+          .setAlwaysOn(
+              // One that has shut down no longer says that it is steady.
+              peer.identity().credential().getMember().getBody().getAlwaysOn())
           .setGone(gone.contains(peer));
     }
     return ClientReply.newBuilder().setPeers(away).build();
