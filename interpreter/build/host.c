@@ -74,7 +74,7 @@ void note_error(PyObject *kind, PyObject *value) {
   if (has_run_out && PyErr_GivenExceptionMatches(kind, PyExc_MemoryError)) {
     max_pages = ALL_PAGES, kind = PyExc_MemoryError;
   } else if (kind != PyExc_OSError && kind != PyExc_RuntimeError && kind != PyExc_RecursionError &&
-             kind != PyExc_NameError && kind != PyExc_TypeError) {
+             kind != PyExc_NameError && kind != PyExc_TypeError && kind != PyExc_FileNotFoundError) {
     return;
   }
   PyThreadState *thread = PyThreadState_Get();

@@ -8,6 +8,6 @@
 
 **Fix.** A filter is sent if the job has its category. Dialects are sent. A patched method fails when it is called.
 
-**Still open.** A changed constant, such as `np.euler_gamma = 0.5`, is lost. `known_scripts.txt` shows that.
+A changed constant, such as `np.euler_gamma = 0.5`, [was mended later](map-lost-constants-flags-and-views.md).
 
 **Test.** "warnings of NumPy's ..." and "a dialect, and a method ..." in `interpreter/tests/scripts.txt`.

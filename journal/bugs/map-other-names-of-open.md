@@ -8,6 +8,6 @@
 
 **Fix.** It is replaced in every module that holds it.
 
-**Still open.** `io.FileIO` is a class, and the interpreter does not show the runtime a `FileNotFoundError`. `known_scripts.txt` shows that.
+`io.FileIO` [was mended later](map-lost-constants-flags-and-views.md).
 
 **Test.** "a file that the library opens under another name" in `interpreter/tests/scripts.txt`.

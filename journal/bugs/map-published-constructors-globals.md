@@ -12,6 +12,6 @@ Matching the class's name against the code's words was judged first. It would re
 
 **Cost.** With the search for views in a row, preparing 100,000 rows of objects takes 2.6 to 3.3 s of CPU time, for 2.0 to 2.2 s before. 20,000 rows of two arrays take 0.9 to 1.0 s for 0.5 to 0.7 s, and a global of a million floats 0.3 s for 0.2 s. These are two alternating runs on a busy machine.
 
-**Still open.** One call of `type` anywhere makes all constructors count, and the other special methods always do. `known_scripts.txt` shows both.
+One call of `type` made all constructors count, and the other special methods always did. Both [were mended later](map-published-special-methods-globals.md).
 
 **Test.** "what only the constructor of a finished object loads" and "constructors that code can reach" in `interpreter/tests/scripts.txt`.

@@ -17,6 +17,7 @@ _OF_A_CLASS = """annotate annotate_func annotations annotations_cache classdictc
 dataclass_params dict firstlineno module orig_bases parameters
 slotnames slots static_attributes type_params weakref""".split()
 _OF_A_TUPLE = ("_make", "_replace", "_asdict")
+_NO_DATA = ("__doc__", "__abstractmethods__")
 _FIELDS = ("member_descriptor", "getset_descriptor", "_tuplegetter")
 _HOMES_OF_INTERFACES = ("_collections_abc", "numbers", "os", "io")
 
@@ -57,6 +58,14 @@ def attributes(holder: Any) -> dict[str, Any]:
     if typing.is_typeddict(holder):
         return {}
     return {name: it for name, it in vars(holder).items() if _is_attribute(holder, name, it)}
+
+
+def has_data(kind: Any) -> bool:
+    """Whether the class is more than its methods."""
+    if isinstance(kind, enum.EnumMeta) or {"__dataclass_fields__", "_fields"} & {*vars(kind)}:
+        return True
+    own = (it for name, it in attributes(kind).items() if name not in _NO_DATA and it is not None)
+    return not all(any(functions_in(it)) for it in own)
 
 
 def _is_attribute(holder: Any, name: str, it: Any) -> bool:

@@ -104,7 +104,7 @@ class Copier:
 
     def __init__(self, kind: type, is_users: Callable[[type], bool]) -> None:
         own = list(filter(is_users, kind.__mro__))
-        self._kind, self._solid = kind, solid_base(kind)
+        self.kind, self._solid = kind, solid_base(kind)
         self._base: Any = next(it for it in kind.__mro__ if self._is_base(it, own))
         # Those by which the user tells pickle what to do.
         hooks = ((name, vars(it)[name]) for it in own for name in HOOKS if name in vars(it))
@@ -156,17 +156,17 @@ class Copier:
         elif issubclass(base, BaseException):
             args = base.__reduce__(it)[1]
             contents = BaseException, (it.args, it.__cause__, it.__context__)
-        return blank, (self._kind, base, args, issubclass(base, BaseException)), contents
+        return blank, (self.kind, base, args, issubclass(base, BaseException)), contents
 
     def _as_its_base(self, it: Any) -> tuple[Any, ...]:
         parts: list[Any] = [*self._base.__reduce_ex__(it, 4), None]
         make, args, state, *items = parts
-        if any(items) or getattr(make, "__self__", None) is self._kind:
+        if any(items) or getattr(make, "__self__", None) is self.kind:
             raise TypeError(f"a subclass of {self._base.__name__} cannot be copied")
-        if make is self._kind:
+        if make is self.kind:
             make, args = blank, (make, self._base, args, True)
         elif make is copyreg.__newobj__:  # type: ignore[attr-defined]
-            make, args = blank, (self._kind, self._base, args[1:], False)
+            make, args = blank, (self.kind, self._base, args[1:], False)
         has_state = state is not None and hasattr(self._base, "__setstate__")
         return make, args, (self._base, state) if has_state else None
 

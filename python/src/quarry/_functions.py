@@ -11,10 +11,11 @@ import time
 from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any, NamedTuple
 
-from . import _engine, _held, _library, _shipped
+from . import _engine, _library, _shipped
 from ._copies import Step
 from ._job_pickler import JobPickler
 from ._picklers import Common, RowPickler
+from ._views import Views
 from .errors import Refused
 
 # A peer takes along what the job's file imports, and the data in a package.
@@ -75,16 +76,16 @@ class FunctionJob:
         self._name = str(getattr(function, "__name__", "function"))
         own = list(map(self._row, [last] if rows is None else rows))
 
-        pickler = self._pickler = JobPickler(self._common)
         shared = () if rows is None else last
-        numbered = self._numbered()
         self._common.held.search(function, shared)
-        pickler.send(
-            "the function", Step(_shipped.reach, function, numbered), [function, *numbered]
-        )
-        pickler.send("a shared argument", Step(_shipped.reach, shared), list(shared))
-        settings = list(_library.settings(self._common.needs.library, pickler.classes))
-        pickler.send("a setting", Step(_shipped.reach, settings), [])
+        first = pickler = self._send(JobPickler(self._common), function, shared)
+        # Only what is marked with per_task can be written, and so shows that it is a view.
+        views = Views(first.arrays if _engine.scratch else {})
+        if first.classes or views:
+            pickler = JobPickler(self._common, first)
+            pickler.views = views
+            self._send(pickler, function, shared)
+        self._pickler = pickler
         pickler.finish()
 
         packed = [self._joined(it, pickler.individuals) for it in own]
@@ -95,16 +96,25 @@ class FunctionJob:
         # Each is the root task's one argument.
         self.rows = [base64.b64encode(it).decode() for it in packed]
 
+    def _send(self, pickler: JobPickler, function: Any, shared: tuple[object, ...]) -> JobPickler:
+        numbered = self._numbered()
+        pickler.send(
+            "the function", Step(_shipped.reach, function, numbered), [function, *numbered]
+        )
+        pickler.send("a shared argument", Step(_shipped.reach, shared), list(shared))
+        settings = list(_library.settings(self._common.needs.library, pickler.classes))
+        pickler.send("a setting", Step(_shipped.reach, settings), [])
+        return pickler
+
     def _numbered(self) -> list[object]:
         return [it for _, it in self._common.numbers.values()]
 
     def _pickled(self, values: tuple[object, ...], numbered: Container[int] = ()) -> RowPickler:
         pickler = RowPickler(self._common, numbered)
         pickler.dump(values)
-        if len(pickler.arrays) > 1 and (views := dict(_held.views(pickler.arrays))):
-            # The first pickler keeps its arrays alive, and so their IDs apart.
-            first, pickler = pickler, RowPickler(self._common, numbered)
-            pickler.arrays, pickler.views = first.arrays, views
+        if len(pickler.arrays) > 1 and (views := Views(pickler.arrays)):
+            pickler = RowPickler(self._common, numbered)
+            pickler.views = views
             pickler.dump(values)
         return pickler
 

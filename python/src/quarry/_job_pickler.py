@@ -3,6 +3,9 @@
 The library's code goes by its name. The user's goes as it is in this process, and the grid runs
 the top of none of its files: a function as source that compiles to its code, a class as its
 attributes, and a module as those of its variables that the code loads.
+
+Python calls special methods without their names, so nothing shows whether they run. A first pickler
+leaves them out, and notes the data that it meets. The second sends them, but no other data.
 """
 
 import builtins
@@ -21,6 +24,7 @@ from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleT
 from typing import Any
 
 from . import _classes, _copies, _definitions, _library, _origins, _shipped
+from ._classes import is_special
 from ._copies import ATOMS, Step
 from ._loads import CALLED_BY_WITH, Loads, Namespace
 from ._picklers import CODE, Common, Pickler, is_definition
@@ -37,6 +41,9 @@ _EARLY = ("__hash__", "__array_finalize__", *_copies.HOOKS)
 _READ_ANNOTATIONS = {"__annotations__", "get_annotations", "get_type_hints", "signature", "fields"}
 _LOOK_UP_METHODS = {"getattr", "attrgetter", "methodcaller", "getmembers", "__getattribute__"}
 _CONSTRUCTORS = ("__init__", "__post_init__")
+_CALLED_BY_PICKLE = ("__setstate__", "__array_finalize__")
+_CALL = re.compile(r"(\w+)\(")
+_CALL_OF_A_TYPE = re.compile(r"\btype\([^()]*\)\(|\b__class__\(")
 # By these, code may make an object of a class that it does not name.
 _FIND_CLASSES = {"type", "__class__", "__init__", *_LOOK_UP_METHODS, *_READ_ANNOTATIONS}
 # What would show less on the grid than here.
@@ -97,8 +104,14 @@ class _Globals:
 class JobPickler(Pickler):
     """Writes a series of pickles with one memory. What cannot be sent fails the task that uses it."""
 
-    def __init__(self, common: Common) -> None:
+    def __init__(self, common: Common, first: "JobPickler | None" = None) -> None:
         super().__init__(common)
+        self._first = first
+        # A key for each variable and each other piece of data that it has sent.
+        self._released: set[object] = set()
+        # The names that the code calls, and the classes of the callable objects that names hold.
+        self._called = {"the function"}
+        self._callables: dict[str, dict[int, type]] = {}
         self._later: deque[tuple[str, Step]] = deque()
         self._variable = ""
         self._objects = 0
@@ -125,6 +138,7 @@ class JobPickler(Pickler):
         """Writes it with all that it reaches. It refuses if the essential objects cannot be sent."""
         self._essential.update(map(id, essential))
         self._later.append((variable, step))
+        self._note_callable(variable, next(iter(essential), None))
         known = None
         while self._later or known != len(self.words) + len(self._attributes):
             known = len(self.words) + len(self._attributes)
@@ -132,7 +146,7 @@ class JobPickler(Pickler):
             self._read_late_modules()
             for kind, _ in list(self._unnamed.values()):
                 self._later += self._methods(kind)
-            if self.words & _READ_ANNOTATIONS:
+            if (self._first or self).words & _READ_ANNOTATIONS:
                 self._add_annotations(in_full=True)
 
     def finish(self) -> None:
@@ -176,13 +190,13 @@ class JobPickler(Pickler):
 
     def reducer_override(self, it: Any) -> Any:
         try:
-            return self._reduced(it)
+            return _library.with_flags(it, self._reduced(it))
         except RecursionError:
             raise
         except Exception as error:
             if id(it) in self._essential:
                 raise Refused(self._refusal(error)) from error
-            return Unsent, (self._refusal(error),)
+            return Unsent, (self._refusal(error), type(it) is FunctionType)
 
     def _reduced(self, it: Any) -> Any:
         """Raises what pickle would raise later, when it is too late to put in something else."""
@@ -221,6 +235,11 @@ class JobPickler(Pickler):
         if type(it) is getattr(sys.modules.get("numpy"), "ufunc", None):
             self._attributes.add(it.__name__)
 
+    def _note_callable(self, name: str, it: Any) -> None:
+        inner = it.func if type(it) is functools.partial else it
+        if callable(inner) and self._common.is_definition(type(inner)):
+            self._callables.setdefault(name, {}).update({id(k): k for k in type(inner).__mro__})
+
     @staticmethod
     def _builtin_class(it: type) -> tuple[Any, ...]:
         names = (name for name, each in vars(sys.modules["types"]).items() if each is it)
@@ -234,11 +253,17 @@ class JobPickler(Pickler):
             if not self._common.is_definition(each) and each.__module__ in sys.modules:
                 self._needs.add(each.__module__)
         if self._common.is_definition(kind) and id(kind) not in self.classes:
-            self._require_more(kind.__qualname__)
+            self._require_more(kind.__qualname__, id(kind), is_data=_classes.has_data(kind))
 
-    def _require_more(self, name: str) -> None:
+    def _require_more(self, name: str, key: object, is_data: bool = True) -> None:
         if not self._may_send_more:
             raise Refused(f"it needs {name}, and no code that the function reaches names it")
+        if is_data and self._first and key not in self._first._released:
+            raise Refused(
+                f"it needs {name}, which may be a secret, and only special methods lead there. To"
+                " send it, name it in your function"
+            )
+        self._released.add(key)
 
     def _object(self, it: Any, reduced: tuple[Any, ...]) -> tuple[Any, ...]:
         """An object of the user's."""
@@ -256,6 +281,8 @@ class JobPickler(Pickler):
             names = names and {name: hidden(name, each) for name, each in names.items()}
             slots = [(kind, name, hidden(name, each)) for kind, name, each in slots]
             make, args = (args[0].__reduce__()) if make is _copies.begun else (make, args)
+        for name, each in (names or {}).items():
+            self._note_callable(name, each)
         self._objects += 1
         if self._objects <= _MAX_NESTED or id(it) not in self.individuals or contents:
             return make, args, (names, slots, contents), *rest
@@ -273,12 +300,15 @@ class JobPickler(Pickler):
             return _shipped.first, (self._home(names_of(it)),)
         if type(it) is FunctionType:
             return self._function(it)
-        self._require_more(it.__name__)
+        self._require_more(it.__name__, id(it))
         return it.__reduce__() if type(it) is Task else _library.reduced(it)
 
     def _home(self, names: Namespace) -> _Globals:
         if id(names) not in self._globals:
             if _origins.module_of(names) and not _origins.is_librarys(names):
+                top = names["__name__"].partition(".")[0]
+                if top not in self._needs.folders and "__path__" in names_of(sys.modules[top]):
+                    self._require_more(f"the package {top}", top)
                 self._needs.add_own(names["__name__"])
             self._globals[id(names)] = _Globals(names)
         return self._globals[id(names)]
@@ -307,7 +337,7 @@ class JobPickler(Pickler):
                 "__wrapped__",
                 "__isabstractmethod__",
             }:
-                self._require_more(f"the data of {it.__qualname__}")
+                self._require_more(f"the data of {it.__qualname__}", id(it))
         source, loads, names = _definitions.of_function(it), Loads.of(it), it.__globals__
         is_packages = _origins.is_librarys(names) and not _origins.is_on_the_grid(names["__name__"])
         if is_packages:
@@ -323,6 +353,8 @@ class JobPickler(Pickler):
                 self._later.append((variable, step))
         self._annotated.append(it)
         self._functions.add(id(it))
+        self._called.update(_CALL.findall(source.text))
+        self._called.update(["__class__"] if _CALL_OF_A_TYPE.search(source.text) else [])
         given = [each for name, each in cells.items() if name != "__class__"]
         self._common.held.search(given, it.__defaults__, it.__kwdefaults__, vars(it))
         own = {f"__{name}__": getattr(it, f"__{name}__") for name in _OF_A_FUNCTION}
@@ -349,8 +381,14 @@ class JobPickler(Pickler):
             if _origins.is_users(it)
         ]
         for each, name in own:
-            if name not in each.sent and not _is_the_grids(each.names.get(name, len)):
-                self._require_more(f"{each.title}.{name}")
+            value = each.names.get(name, len)
+            if name not in each.sent and not _is_the_grids(value):
+                is_data = not issubclass(type(value), CODE)
+                self._require_more(f"{each.title}.{name}", (id(each.names), name), is_data)
+        for module, name in library:
+            title = module.__name__
+            if (title, name) not in self._of_the_library and self._is_replaced(module, name):
+                self._require_more(f"{title}.{name}", (title, name))
         for name in loads.imports:
             self._import(name)
         self.words |= loads.words
@@ -371,12 +409,23 @@ class JobPickler(Pickler):
             if self._may_send_more:
                 self._common.held.search(value)
             self.strings.update([value] if type(value) is str else [])
+            self._note_callable(name, value)
             yield variable, Step(Module.set_variable, home, name, value)
         elif "__getattr__" not in home.names or hasattr(builtins, name):
             yield variable, Step(Module.set_absent, home, name)
 
+    def _is_replaced(self, module: ModuleType, name: str) -> bool:
+        """Whether the script has put something into that variable of the library's."""
+        names = names_of(module)
+        if name not in names:
+            return False
+        value = names[name]
+        if module is builtins:
+            return not (_is_the_grids(value) and value.__name__ == name)
+        return _is_a_patch(value) or name in self._needs.changed_in(module.__name__)
+
     def _library_variable(self, module: ModuleType, name: str) -> Iterator[tuple[str, Step]]:
-        """The grid has its own, unless the script has put its code there."""
+        """The grid has its own, unless the script has replaced it."""
         title, names = module.__name__, names_of(module)
         if name not in names or (title, name) in self._of_the_library:
             return
@@ -386,9 +435,7 @@ class JobPickler(Pickler):
             return
         value, variable = names[name], f"{title}.{name}"
         self._note_ufunc(value)
-        is_added = module is builtins and not (_is_the_grids(value) and value.__name__ == name)
-        if _is_a_patch(value) or is_added:
-            self._require_more(variable)
+        if self._is_replaced(module, name):
             self._common.held.search(value)
             step = Step(_shipped.set_attribute, title, name, value)
         elif issubclass(type(value), ModuleType):
@@ -407,8 +454,9 @@ class JobPickler(Pickler):
         for name, kind in list(names.items()) if _origins.is_on_the_grid(module) else ():
             if issubclass(type(kind), type) and _origins.has_a_name(kind):
                 names |= {f"{name}.{key}": it for key, it in vars(kind).items() if _is_written(it)}
-        for name, it in names.items():
-            if _is_a_patch(it) and (module, name) not in self._of_the_library and name != "_":
+        constants = [name for name, was_one in self._needs.changed_in(module).items() if was_one]
+        for name in [*(name for name, it in names.items() if _is_a_patch(it)), *constants]:
+            if (module, name) not in self._of_the_library and name != "_":
                 reason = (
                     f"your script has replaced {module}.{name}, which is sent only if the"
                     " function's code names it"
@@ -421,6 +469,9 @@ class JobPickler(Pickler):
         if name in self._imports:
             return
         self._imports.add(name)
+        # A module that the script has not imported goes as its file.
+        is_in_doubt = self._first and name not in self._first._imports
+        is_in_doubt = is_in_doubt and not _origins.is_library(name.partition(".")[0])
         parent, _, last = name.rpartition(".")
         if parent:
             self._import(parent)
@@ -434,7 +485,7 @@ class JobPickler(Pickler):
             self._later.append(
                 (name, Step(_shipped.reach, self._home(names_of(sys.modules[name]))))
             )
-        elif self._may_send_more or _origins.is_on_the_grid(name):
+        elif _origins.is_on_the_grid(name) or (self._may_send_more and not is_in_doubt):
             with contextlib.suppress(Refused):
                 self._needs.add_import(name)
 
@@ -443,7 +494,8 @@ class JobPickler(Pickler):
 
         def may_run(code: CodeType) -> bool:
             is_function = code.co_flags & inspect.CO_OPTIMIZED and code.co_name.isidentifier()
-            return not is_function or self._is_named(code.co_name, self.words)
+            first, name = self._first or self, code.co_name
+            return not is_function or name in _CONSTRUCTORS or first._is_named(name, first.words)
 
         count = None
         while count != (count := len(self._needs.late)):
@@ -454,7 +506,9 @@ class JobPickler(Pickler):
                     self._later += (it[:2] for it in self._loaded(path, loads, None))
 
     def _is_named(self, name: str, names: set[str]) -> bool:
-        return name in names or _classes.is_special(name) or bool(self.words & _LOOK_UP_METHODS)
+        if is_special(name):
+            return name in names or bool(self._first)
+        return name in names or bool(self.words & _LOOK_UP_METHODS)
 
     def _class(self, it: type) -> tuple[Any, ...]:
         """Its methods come before its data, which may need them."""
@@ -472,9 +526,13 @@ class JobPickler(Pickler):
         steps = []
         if dataclass := _classes.dataclass(it):
             steps.append(Step(_shipped.make_dataclass, it, *dataclass))
-        steps += self._first_methods(it)
+        steps += self._first_methods(it) if self._first else []
         overridden = {name for each in bases for name in vars(each)}.difference(_CONSTRUCTORS)
         inherited = [name for name in methods if is_open or name in overridden]
+        if not self._first:
+            inherited = [
+                name for name in inherited if name in _CONSTRUCTORS or not is_special(name)
+            ]
         steps += (step for _, step in self._methods(it, inherited))
         steps += (
             self._attribute(it, *each)[1] for each in attributes.items() if each[0] not in methods
@@ -483,7 +541,7 @@ class JobPickler(Pickler):
         self._annotated.append(it)
         # This keeps the attributes' order.
         names = dict.fromkeys(
-            (name for name in attributes if not _classes.is_special(name)),
+            (name for name in attributes if not is_special(name)),
             Step(Unsent, f"{it.__qualname__} is used before the grid has all of it"),
         )
         names |= {"__module__": it.__module__, "__qualname__": it.__qualname__}  # type: ignore[dict-item]
@@ -511,13 +569,24 @@ class JobPickler(Pickler):
         return [self._attribute(kind, name, methods.pop(name)) for name in named]
 
     def _may_call(self, kind: type, name: str) -> bool:
-        """An object arrives whole, so its constructor counts only if code can make another."""
         if name in CALLED_BY_WITH:
             return name in self._attributes or bool(self.words & {"ExitStack", *_LOOK_UP_METHODS})
-        if name not in _CONSTRUCTORS:
-            return self._is_named(name, self._attributes)
-        is_dataclass = dataclasses.is_dataclass(kind)
-        words = _FIND_CLASSES | {name} | ({"replace"} if is_dataclass else set())
+        if name in _CONSTRUCTORS:
+            return self._may_construct(kind, name)
+        if name == "__new__" and self._may_construct(kind, name):
+            return True
+        if name == "__call__":
+            called = (kinds for held, kinds in self._callables.items() if held in self._called)
+            if any(id(kind) in kinds for kinds in called):
+                return True
+        if name in _CALLED_BY_PICKLE and self._common.has_objects_of(kind):
+            return True
+        return self._is_named(name, self._attributes)
+
+    def _may_construct(self, kind: type, name: str) -> bool:
+        """An object arrives whole, so its constructor counts only if code can make another."""
+        words = _FIND_CLASSES | {name} if self._first else set()
+        words |= {"replace"} if dataclasses.is_dataclass(kind) else set()
         family = [it for it, _ in self._unnamed.values() if kind in it.__mro__]
         makers = (
             key in ("__reduce__", "__reduce_ex__")
@@ -526,7 +595,8 @@ class JobPickler(Pickler):
             for base in filter(self._common.is_definition, each.__mro__)
             for key, it in vars(base).items()
         )
-        return id(kind) in self._common.held.found or bool(self.words & words) or any(makers)
+        is_at_hand = id(kind) in self._common.held.found or "__class__" in self._called
+        return is_at_hand or bool(self.words & words) or any(makers)
 
     @staticmethod
     def _attribute(kind: type, name: str, value: Any) -> tuple[str, Step]:

@@ -41,16 +41,26 @@ def saved(array: Any) -> bytes:
         out.seek(-array.nbytes, io.SEEK_END)
         data = bytearray(array.nbytes)
         order = "F" if array.flags.fnc else "C"
-        _copy_columns(array, numpy.ndarray(array.shape, array.dtype, data, order=order))
+        _shipped.copy_columns(array, numpy.ndarray(array.shape, array.dtype, data, order=order))
         out.write(data)
     return out.getvalue()
 
 
-def _copy_columns(source: Any, target: Any) -> None:
-    if target.dtype.names is None:
-        target[...] = source
-    for name in target.dtype.names or ():
-        _copy_columns(source[name], target[name])
+def with_flags(it: Any, reduced: Any) -> Any:
+    """Adds to how it is pickled that an array is read-only."""
+    kind: Any = getattr(sys.modules.get("numpy"), "ndarray", ())
+    if not issubclass(type(it), kind) or it.flags.writeable:
+        return reduced
+    parts = it.__reduce_ex__(4) if reduced is NotImplemented else reduced
+    make, args, state, items, pairs, fill = (*parts, *[None] * 4)[:6]
+    return make, args, (fill, state), items, pairs, _shipped.fill_read_only
+
+
+def goes_as_plain(array: Any) -> bool:
+    """Whether it is pickled as a call on plain arrays."""
+    numpy = sys.modules["numpy"]
+    is_masked = type(array) is getattr(sys.modules.get("numpy.ma"), "MaskedArray", None)
+    return type(array) is numpy.recarray or bool(is_masked and array.dtype.names)
 
 
 def _call(module: str, name: str, *args: object) -> tuple[Any, ...]:
@@ -156,6 +166,12 @@ def reduced(it: Any) -> Any:
 def _of_numpy(it: Any) -> Any:
     """NumPy's own pickles name modules that the grid's version lacks."""
     numpy = sys.modules["numpy"]
+    if type(it) is numpy.ndarray and not it.flags.forc:
+        # The order of its axes in memory decides that of ravel("K") and nditer.
+        axes = sorted(range(it.ndim), key=lambda axis: -abs(it.strides[axis]))
+        if axes != sorted(axes) and not it.dtype.hasobject:
+            whole = Step(_shipped.array, saved(it.transpose(axes)), False)
+            return numpy.ndarray.transpose, (whole, [*map(axes.index, range(it.ndim))])
     if (type(it) is numpy.ndarray or isinstance(it, numpy.generic)) and not it.dtype.hasobject:
         return _shipped.array, (saved(it), isinstance(it, numpy.generic))
     if type(it) is numpy.recarray:

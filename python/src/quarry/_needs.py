@@ -20,6 +20,9 @@ _NOT_SENT = b"from quarry._script import refuse_import\n\nrefuse_import(__name__
 # Their shell holds all the notebook's variables, and the text of its cells.
 _OF_A_NOTEBOOK = ("IPython", "ipykernel")
 
+# These differ in each process, and what they hold of the script has its own rules.
+_OF_THE_PROCESS = ("sys", "builtins", "posix", "nt", "quarry")
+
 
 def _spec_of(name: str) -> ModuleSpec | None:
     """It imports nothing."""
@@ -52,6 +55,7 @@ class Needs:
         # By their names, the installed packages among those, with what the script has changed.
         self._installed: dict[str, dict[str, bool]] = {}
         self._refusals: dict[str, str] = {}
+        self._changes: dict[str, dict[str, bool]] = {}
         # The folders of the user's own packages.
         self.folders: dict[str, list[str]] = {}
         # The sources of the user's modules that a task will be the first to import, by their paths.
@@ -156,9 +160,17 @@ class Needs:
             values = _packages.variables(_packages.loaded([top])) if changes else {}
             for name in changes:
                 is_setting = type(values.get(name, ())) in _copies.ATOMS
-                is_setting &= not any(it in name for it in (":_", "._"))
+                is_setting &= _packages.is_public(name)
                 if is_setting or all(it.partition(".")[0] != top for it in self._per_task):
                     yield name
+
+    def changed_in(self, module: str) -> dict[str, bool]:
+        """What the script has changed in a module that the grid has, as `changes_in` gives it."""
+        if module not in self._changes:
+            counts = _origins.is_on_the_grid(module) and _origins.is_library(module)
+            counts &= module.partition(".")[0] not in _OF_THE_PROCESS
+            self._changes[module] = _packages.changes_in(module) if counts else {}
+        return self._changes[module]
 
     def paths(self) -> dict[str, str]:
         """The names of the packages that are sent, by both spellings of their folders' paths."""

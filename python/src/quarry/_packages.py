@@ -1,4 +1,4 @@
-"""Finds what the script has changed in installed packages, which the grid imports anew.
+"""Finds what the script has changed in packages and the library, which the grid imports anew.
 
 The file also runs by itself, to describe the packages as a new process imports them.
 """
@@ -14,6 +14,8 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 _ATOMS = (int, float, complex, str, bytes, bool, type(None))
+_COMPILED_FUNCTIONS = ("builtin_function_or_method", "ufunc", "_ArrayFunctionDispatcher")
+_CONSTANTS = ("int", "float", "complex", "str", "bytes", "tuple", "frozenset")
 _DEPTH = 7
 
 # By "module:name" or "module:Class.name", the name of a variable's type and a hash of its contents.
@@ -68,7 +70,9 @@ def _parts(it: Any) -> list[Any]:
     kind = type(it)
     if kind is FunctionType:
         return [it.__code__.co_filename, it.__qualname__, it.__defaults__, it.__kwdefaults__]
-    if issubclass(kind, type | ModuleType) or kind.__module__ in ("logging", "os", "_io"):
+    if issubclass(kind, type) or kind.__name__ in _COMPILED_FUNCTIONS:
+        return [it.__name__]
+    if issubclass(kind, ModuleType) or kind.__module__ in ("logging", "os", "_io"):
         return []
     if issubclass(kind, dict):
         return list(map(_Pair, dict.items(it)))
@@ -82,7 +86,7 @@ def _parts(it: Any) -> list[Any]:
         return []
 
 
-@functools.lru_cache(16)
+@functools.lru_cache(256)
 def _imported_anew(modules: tuple[str, ...], precision: int) -> _States:
     words = [sys.executable, "-I", "-B", __file__]
     order = json.dumps([list(map(str, sys.path)), modules, precision])
@@ -105,6 +109,20 @@ def changes(package: str) -> dict[str, bool]:
         for name in sorted({*fresh, *now})
         if fresh.get(name) != now.get(name)
     }
+
+
+def changes_in(module: str) -> dict[str, bool]:
+    """The same of one module of the library, and whether each was a public constant."""
+    fresh, now = _imported_anew((module,), 0), _states([module])
+    return {
+        name.partition(":")[2]: name in fresh and fresh[name][0] in _CONSTANTS and is_public(name)
+        for name in sorted(now)
+        if fresh.get(name) != now[name]
+    }
+
+
+def is_public(variable: str) -> bool:
+    return not any(it in variable for it in (":_", "._"))
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ from ._copies import ATOMS, Copier, Step
 from ._held import HeldClasses
 from ._needs import Needs
 from ._sets import Sets
+from ._views import Views
 from .tasks import Task
 
 _PLAIN = ATOMS | {tuple, list, dict}
@@ -51,6 +52,9 @@ class Common:
             self._copiers[id(kind)] = Copier(kind, self.is_definition)
         return self._copiers.get(id(kind))
 
+    def has_objects_of(self, kind: type) -> bool:
+        return any(kind in it.kind.__mro__ for it in self._copiers.values())
+
 
 class Pickler(pickle.Pickler):
     def __init__(self, common: Common) -> None:
@@ -62,6 +66,9 @@ class Pickler(pickle.Pickler):
         self._sets = Sets()
         # What equals only itself, by its ID.
         self.individuals: dict[int, object] = {}
+        # By their IDs, the arrays that it has met, and how to make those that share their memory.
+        self.arrays: dict[int, Any] = {}
+        self.views = Views({})
 
     def _nan(self, it: Any) -> Step:
         self.individuals[id(it)] = it
@@ -87,6 +94,11 @@ class Pickler(pickle.Pickler):
         if issubclass(kind, enum.Enum):
             is_named = kind.__members__.get(it._name_) is it
             return (operator.getitem, (kind, it._name_)) if is_named else (kind, (it._value_,))
+        if issubclass(kind, getattr(sys.modules.get("numpy"), "ndarray", ())):
+            self.arrays[id(it)] = it
+            if view := self.views.reduced(it):
+                self._needs.add("numpy")
+                return view
         copier = self._common.copier(kind)
         if kind is object or (copier and kind.__eq__ is object.__eq__):
             self.individuals[id(it)] = it
@@ -107,9 +119,6 @@ class RowPickler(Pickler):
         self._numbered = numbered
         self.generators: dict[int, object] = {}
         self.has_definitions = False
-        # By their IDs, its arrays, and how to make those that are parts of others.
-        self.arrays: dict[int, Any] = {}
-        self.views: dict[int, tuple[Any, ...]] = {}
 
     def persistent_id(self, it: Any) -> int | Step | None:
         kind = type(it)
@@ -134,9 +143,4 @@ class RowPickler(Pickler):
     def reducer_override(self, it: Any) -> Any:
         if type(it) is Step:
             return NotImplemented
-        if (
-            type(it) is getattr(sys.modules.get("numpy"), "ndarray", None)
-            and not it.dtype.hasobject
-        ):
-            self.arrays[id(it)] = it
-        return self.views.get(id(it)) or self._of_data(it, heeds_hooks=True)
+        return _library.with_flags(it, self._of_data(it, heeds_hooks=True))

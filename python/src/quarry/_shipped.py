@@ -272,8 +272,9 @@ class Unsent:
 
     is_loading = True
 
-    def __init__(self, message: str) -> None:
+    def __init__(self, message: str, is_function: bool = False) -> None:
         object.__setattr__(self, "message", message)
+        object.__setattr__(self, "is_function", is_function)
 
     def _fail(self, *args: Any, **kwargs: Any) -> Any:
         fail(object.__getattribute__(self, "message"))
@@ -284,6 +285,10 @@ class Unsent:
     def _use(self, *args: Any, **kwargs: Any) -> Any:
         return self if Unsent.is_loading else Unsent._fail(self)
 
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        """An object's own methods may run as it is read, and none of them may be skipped."""
+        return Unsent._fail(self) if self.is_function else self
+
     def __hash__(self) -> int:
         return id(Unsent._use(self))
 
@@ -291,7 +296,7 @@ class Unsent:
         return Unsent._use(self) is other
 
     # Any other use raises a TypeError with this class's name, which ends the task too.
-    __call__ = __get__ = __setstate__ = __getitem__ = __setitem__ = __setattr__ = _use
+    __get__ = __setstate__ = __getitem__ = __setitem__ = __setattr__ = _use
     __iter__ = __bool__ = __len__ = __lt__ = __gt__ = __repr__ = __instancecheck__ = _fail
     __float__ = __index__ = __add__ = __radd__ = __mul__ = __rmul__ = __mro_entries__ = _fail
 
@@ -394,8 +399,31 @@ def array(saved: bytes, is_scalar: bool) -> Any:
     return loaded[()] if is_scalar else loaded
 
 
-def view(whole: Any, offset: int, shape: Any, dtype: Any, strides: Any) -> Any:
-    return type(whole)(shape, dtype, whole.ravel("K"), offset, strides)
+def memory(size: int, parts: list[tuple[int, Any, bytes]]) -> Any:
+    it = call("numpy", "zeros", size, "u1")
+    for offset, strides, saved in parts:
+        part = array(saved, False)
+        copy_columns(part, view(it, offset, part.shape, part.dtype, strides))
+    return it
+
+
+def view(memory: Any, offset: int, shape: Any, dtype: Any, strides: Any) -> Any:
+    return type(memory)(shape, dtype, memory, offset, strides)
+
+
+def copy_columns(source: Any, target: Any) -> None:
+    """It leaves the bytes between them alone."""
+    if target.dtype.names is None:
+        target[...] = source
+    for name in target.dtype.names or ():
+        copy_columns(source[name], target[name])
+
+
+def fill_read_only(it: Any, parts: tuple[Any, Any]) -> None:
+    fill, state = parts
+    if state is not None:
+        (fill or type(it).__setstate__)(it, state)
+    it.flags.writeable = False
 
 
 def bits(state: dict[str, Any], seed: dict[str, Any] | None) -> Any:

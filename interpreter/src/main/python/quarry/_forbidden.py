@@ -26,6 +26,10 @@ def on_error(kind: type, value: Any, frame: FrameType) -> None:
         _script.on_name_error(value, frame)
     elif kind is TypeError and type(value) is str:
         _script.on_type_error(value, frame)
+    elif type(value) is FileNotFoundError and _script.facts:
+        # An import looks in many places.
+        if not frame.f_code.co_filename.startswith("<frozen importlib"):
+            _script.require_sent(value.filename, "stat")
     elif kind is RuntimeError and type(value) is str and value == "can't start new thread":
         fail_here(_NO_SYSTEM)
     elif type(value) is OSError and value.errno and not _failures.is_librarys_own(frame):

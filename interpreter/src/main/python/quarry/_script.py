@@ -27,6 +27,7 @@ _PROBES = ("/lib/linecache.py", "/lib/gettext.py")
 _PROBING = ("realpath", "_joinrealpath", "resolve", "get_terminal_size")
 
 _LOOK_ONLY = ("access", "lstat")
+_access, _listdir = os.access, os.listdir
 
 # What FunctionJob._script gives. It is empty in a job from a file.
 facts: dict[str, Any] = {}
@@ -161,30 +162,35 @@ def _modules() -> list[ModuleType]:
     return [it for name, it in sys.modules.items() if type(it) is ModuleType and name != "_io"]
 
 
-def _redirect_files() -> None:
-    stat, listdir = os.stat, os.listdir
+def _exists(path: str) -> bool:
+    return _access(path, os.F_OK)
 
-    def exists(path: str) -> bool:
-        try:
-            return bool(stat(path))
-        except OSError:
-            return False
 
-    def is_whole(path: str, use: str) -> bool:
-        """Whether the grid has there what the script has."""
-        top, first, *rest = *os.path.abspath(path).split("/")[1:], "", ""
-        if top == "inputs":
-            return (
-                exists(f"/inputs/{first}") if first else use == "stat" or bool(listdir("/inputs"))
+def _is_whole(path: str, use: str) -> bool:
+    """Whether the grid has there what the script has."""
+    top, first, *rest = *os.path.abspath(path).split("/")[1:], "", ""
+    if top == "inputs":
+        return _exists(f"/inputs/{first}") if first else use == "stat" or bool(_listdir("/inputs"))
+    if top != "job" or not first:
+        return top == "lib"
+    if first.removesuffix(".py") in (*facts["packages"], "_function"):
+        return True
+    is_left_out = any(it[:1] == "." or it == "tests" for it in rest)
+    is_package = _exists(f"/job/{first}/__init__.py")
+    return is_package and not is_left_out and not (path.endswith(".py") and use == "open")
+
+
+def require_sent(path: object, use: str, name: str = "") -> None:
+    """Before the usual calls on a file, and after any call that does not find it."""
+    if isinstance(path, str | bytes | os.PathLike):
+        if not _is_whole(os.fsdecode(path), use) and not _is_a_probe():
+            fail_here(
+                f"{name or os.fsdecode(path)} is not sent to the grid, and a job writes no files:"
+                " give what it reads in `inputs`, and return the rest"
             )
-        if top != "job" or not first:
-            return top == "lib"
-        if first.removesuffix(".py") in (*facts["packages"], "_function"):
-            return True
-        is_left_out = any(it[:1] == "." or it == "tests" for it in rest)
-        is_package = exists(f"/job/{first}/__init__.py")
-        return is_package and not is_left_out and not (path.endswith(".py") and use == "open")
 
+
+def _redirect_files() -> None:
     def redirected(function: Callable[..., Any], use: str) -> Any:
         @wraps(function)
         def call(*args: Any, **kwargs: Any) -> Any:
@@ -193,11 +199,7 @@ def _redirect_files() -> None:
             if isinstance(path, str | bytes | os.PathLike):
                 name = os.fsdecode(path)
                 path = path if _moved(name) == name else _moved(name)
-                if not is_whole(os.fsdecode(path), use) and not _is_a_probe():
-                    fail_here(
-                        f"{name} is not sent to the grid, and a job writes no files: give what it"
-                        " reads in `inputs`, and return the rest"
-                    )
+                require_sent(path, use, name)
             return function(path, *rest, **kwargs)
 
         return call
