@@ -252,8 +252,8 @@ class JobPickler(Pickler):
         for each in (*kind.__mro__, *inspect.getmro(type(kind))):
             if not self._common.is_definition(each) and each.__module__ in sys.modules:
                 self._needs.add(each.__module__)
-        if self._common.is_definition(kind) and id(kind) not in self.classes:
-            self._require_more(kind.__qualname__, id(kind), is_data=_classes.has_data(kind))
+            elif self._common.is_definition(each) and id(each) not in self.classes:
+                self._require_more(each.__qualname__, id(each), is_data=_classes.has_data(each))
 
     def _require_more(self, name: str, key: object, is_data: bool = True) -> None:
         if not self._may_send_more:
