@@ -17,6 +17,6 @@ A special method still counts as reached where the code shows the call: by its n
 | Let numbers through | A key or a salt is a number too |
 | Send the special methods last, as unnamed ones are | Reading an object may call them, and would skip them in silence |
 
-**Cost.** A right script whose `__add__` alone loads `MODULUS` now fails, until the function names that variable or the class holds it. A job with classes pickles its globals twice, and its rows once.
+**Cost.** A right script whose `__add__` alone loads `MODULUS` now fails, until the function names that variable or the class holds it. A job with such methods pickles its globals twice, and its rows once. For a global of 100,000 objects that took 7 to 11 s in place of 4 to 5 s, in three alternating runs on a busy machine.
 
 **Tests.** The scripts on special methods and constructors at the end of `scripts.txt`.

@@ -60,6 +60,10 @@ def attributes(holder: Any) -> dict[str, Any]:
     return {name: it for name, it in vars(holder).items() if _is_attribute(holder, name, it)}
 
 
+def methods(kind: type) -> dict[str, Any]:
+    return {name: it for name, it in attributes(kind).items() if any(functions_in(it))}
+
+
 def has_data(kind: Any) -> bool:
     """Whether the class is more than its methods."""
     if isinstance(kind, enum.EnumMeta) or {"__dataclass_fields__", "_fields"} & {*vars(kind)}:

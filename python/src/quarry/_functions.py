@@ -81,7 +81,7 @@ class FunctionJob:
         first = pickler = self._send(JobPickler(self._common), function, shared)
         # Only what is marked with per_task can be written, and so shows that it is a view.
         views = Views(first.arrays if _engine.scratch else {})
-        if first.classes or views:
+        if first.needs_a_second() or views:
             pickler = JobPickler(self._common, first)
             pickler.views = views
             self._send(pickler, function, shared)

@@ -149,6 +149,12 @@ class JobPickler(Pickler):
             if (self._first or self).words & _READ_ANNOTATIONS:
                 self._add_annotations(in_full=True)
 
+    def needs_a_second(self) -> bool:
+        """Whether a method may run that no code names."""
+        names = (name for kind, _ in self._unnamed.values() for name in _classes.methods(kind))
+        has_special = any(is_special(name) and name not in _CONSTRUCTORS for name in names)
+        return has_special or bool(self.classes and self.words & {*_FIND_CLASSES, *_CONSTRUCTORS})
+
     def finish(self) -> None:
         """Writes what no code names, if that needs no further variable."""
         self._may_send_more = False
@@ -517,9 +523,7 @@ class JobPickler(Pickler):
         # The library may call any method of a class that extends one of its own.
         bases = [each for each in it.__mro__ if not self._common.is_definition(each)]
         is_open = any(each.__module__ not in ("builtins", "abc", "typing") for each in bases)
-        methods = {
-            name: each for name, each in attributes.items() if any(_classes.functions_in(each))
-        }
+        methods = _classes.methods(it)
         number = self.classes.setdefault(id(it), len(self.classes))
         self._unnamed[id(it)] = it, dict(methods)
         self._common.held.search(attributes, vars(it).get("__dataclass_fields__"))
