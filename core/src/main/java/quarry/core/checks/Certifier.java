@@ -107,12 +107,9 @@ public final class Certifier {
     outbox = new Outbox(env, standing.members(), mail);
     dissents =
         new DissentingVotes(
-            env,
-            mail,
-            outbox,
-            basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
+            env, outbox, basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
     reach = new GridReach(env, standing.members());
-    uncomparedRuns = new UncomparedRuns(env, outbox);
+    uncomparedRuns = new UncomparedRuns(env, mail, outbox);
     foldedItems = new FoldedItems(env, standing.members());
     decks = new CheckerDraws(env, standing.members());
     discords = new NondeterminismReports(env, mail);

@@ -11,7 +11,6 @@ import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
-import quarry.core.mail.KeeperMail;
 import quarry.core.mail.Outbox;
 import quarry.model.Hash;
 import quarry.wire.CheckItem;
@@ -68,16 +67,14 @@ public final class DissentingVotes {
   }
 
   private final Env env;
-  private final KeeperMail mail;
   private final Outbox outbox;
   private final Lru<Hash, Dissent> byBasis = new Lru<>(REMEMBERED);
   private final StoredDissents stored;
   private final Predicate<Hash> isAsked;
 
   /** {@code isAsked} says whether this peer is collecting votes on a basis. */
-  DissentingVotes(Env env, KeeperMail mail, Outbox outbox, Predicate<Hash> isAsked) {
+  DissentingVotes(Env env, Outbox outbox, Predicate<Hash> isAsked) {
     this.env = env;
-    this.mail = mail;
     this.outbox = outbox;
     this.isAsked = isAsked;
     stored = new StoredDissents(env);
@@ -113,8 +110,7 @@ public final class DissentingVotes {
     } else if (!(dissent.stage instanceof Fruitless)) {
       SpecimenMessage.Builder notice = noticeOf(dissent.job, dissent.votes, dissent.item);
       if (ageMs < Timings.LONGEST_REST_MS) {
-        // Both parties may be cut off within a clerk's round.
-        mail.tell(dissent.job, keeper -> WorkMessages.send(env, keeper, notice));
+        outbox.tellUrgently(dissent.job, notice);
       } else {
         outbox.tell(dissent.job, notice);
       }

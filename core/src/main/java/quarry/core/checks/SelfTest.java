@@ -210,6 +210,10 @@ public final class SelfTest implements Certifier.Screening {
           certifier.dissents.pursue(from, message);
         }
       }
+      case WANT_ITEM -> {
+        certifier.uncomparedRuns.serve(from.peer(), Hash.from(message.getBasis()));
+        largeItems.receive(from, message);
+      }
       default -> largeItems.receive(from, message);
     }
   }

@@ -2,13 +2,17 @@ package quarry.core.checks;
 
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import quarry.core.cache.Lru;
 import quarry.core.facts.Facts;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.mail.KeeperMail;
 import quarry.core.mail.Outbox;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -23,7 +27,13 @@ import quarry.wire.SpecimenMessage;
 final class UncomparedRuns {
   private static final int REMEMBERED = 64;
 
+  private static final int MAX_LARGE = 4;
+
+  /** A notice with its item, and the keepers that have lately been sent that. */
+  private record Large(Job job, SpecimenMessage whole, Set<PeerId> served) {}
+
   private final Env env;
+  private final KeeperMail mail;
   private final Outbox outbox;
 
   /** With the IDs of their jobs. */
@@ -32,8 +42,12 @@ final class UncomparedRuns {
   /** The jobs of the latest that were compared after all, by the bases of their notices. */
   private final Lru<Hash, Hash> dropped = new Lru<>(REMEMBERED);
 
-  UncomparedRuns(Env env, Outbox outbox) {
+  /** The latest whose items are too large for a notice, until they are compared. By basis. */
+  private final Lru<Hash, Large> large = new Lru<>(MAX_LARGE);
+
+  UncomparedRuns(Env env, KeeperMail mail, Outbox outbox) {
     this.env = env;
+    this.mail = mail;
     this.outbox = outbox;
   }
 
@@ -48,15 +62,31 @@ final class UncomparedRuns {
     SpecimenMessage.Builder word = noticeOf(job, run);
     Hash basis = Hash.from(word.getBasis());
     Outbox.Notice notice = outbox.tellForNow(job, word);
+    if (!word.getDispute().hasItem()) {
+      SpecimenMessage.Builder whole = word.build().toBuilder();
+      whole.getDisputeBuilder().setItem(run.item);
+      large.put(basis, new Large(job, whole.build(), new HashSet<>()));
+      env.clock().after(Timings.SPECIMEN_MS, () -> large.remove(basis));
+    }
     told.put(run, job.id());
     run.whenWithdrawn(() -> told.remove(run));
     run.whenSettled(() -> {
       told.remove(run);
+      large.remove(basis);
       if (!run.isContested()) {
         dropped.put(basis, job.id());
         notice.retract(dropOf(basis, job.id()));
       }
     });
+  }
+
+  /** Gives a large item to a keeper whose turn it is to run it. */
+  void serve(PeerId keeper, Hash basis) {
+    Large known = large.get(basis);
+    if (known != null && mail.guesses(known.job()).contains(keeper) && known.served().add(keeper)) {
+      env.clock().after(Timings.ABSENT_MS, () -> known.served().remove(keeper));
+      WorkMessages.send(env, keeper, known.whole().toBuilder());
+    }
   }
 
   /** Tells a keeper that has missed it if the run was compared, and says whether it was. */

@@ -378,7 +378,7 @@ final class VoteCollector {
       }
       missing -= engagement.dueMs > nowMs ? 1 : 0;
     }
-    if (isLate(nowMs)) {
+    if (isLate(nowMs + certifier.outbox.leadMs())) {
       open().stream()
           .max(Comparator.comparingLong(it -> it.item.getCpuMicros()))
           .ifPresent(longest -> certifier.uncomparedRuns.tellKeepers(job, longest));

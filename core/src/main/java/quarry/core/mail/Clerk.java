@@ -54,6 +54,13 @@ public final class Clerk {
   /** Looking a job's seats up costs its keepers several messages each. */
   private static final long MS_PER_LOOKUP = 1_000;
 
+  /**
+   * In a campus that is cut off, most of the likeliest keepers have no seat, and each is a dial.
+   */
+  private static final long SEATLESS_MS = 60_000;
+
+  private record Guess(Hash job, PeerId keeper) {}
+
   /** A letter or a retraction. */
   private static final class Parcel {
     final PeerId host;
@@ -99,6 +106,7 @@ public final class Clerk {
   private final KeeperMail mail;
   private final Map<PeerId, Bag> bags = new HashMap<>(0);
   private final Lru<Person, RateLimit> rations = new Lru<>(REMEMBERED);
+  private final Lru<Guess, Long> seatlessUntilMs = new Lru<>(4 * REMEMBERED);
   private final RateLimit lookups = new RateLimit(MS_PER_LOOKUP, 4 * MS_PER_LOOKUP);
   private int keptBytes;
 
@@ -148,9 +156,14 @@ public final class Clerk {
             });
     mail.likeliest(parcel.job).stream()
         .limit(Integer.toUnsignedLong(readers))
+        .filter(it -> it.isAlwaysOn() || !isSeatless(new Guess(parcel.job, it.peer())))
         .map(Member::peer)
         .forEach(keeper -> put(parcel, keeper));
     mail.seatsIfKnown(parcel.job).forEach(keeper -> put(parcel, keeper));
+  }
+
+  private boolean isSeatless(Guess guess) {
+    return seatlessUntilMs.getOrDefault(guess, Long.MIN_VALUE) > env.clock().nowMs();
   }
 
   private void put(Parcel parcel, PeerId keeper) {
@@ -222,12 +235,14 @@ public final class Clerk {
       bag.unanswered = List.of();
       sendAfter(keeper, bag, Clerks.roundMs(members));
     }
-    answered.forEach(parcel -> answered(parcel, named.contains(parcel.name) ? receipt : null));
+    answered.forEach(
+        parcel -> answered(parcel, keeper, named.contains(parcel.name) ? receipt : null));
   }
 
-  private void answered(Parcel parcel, @Nullable Receipt receipt) {
+  private void answered(Parcel parcel, PeerId keeper, @Nullable Receipt receipt) {
     int needed = parcel.letter == null ? 0 : parcel.letter.getNeeded();
     if (receipt == null) {
+      seatlessUntilMs.put(new Guess(parcel.job, keeper), env.clock().nowMs() + SEATLESS_MS);
       parcel.refusals++;
       if (parcel.readers.size() - parcel.refusals < needed) {
         findSeats(parcel);

@@ -1,6 +1,7 @@
 package quarry.core.mail;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import quarry.core.identity.PeerId;
@@ -18,7 +19,7 @@ final class Clerks {
   static final int AT_ONCE = 2;
 
   /** So many more get a letter for which the first have brought too few receipts. */
-  static final int SPARES = 4;
+  static final int SPARES = 2;
 
   private static final int PEERS_PER_CLERK = 750;
   private static final long LEAST_ROUND_MS = 1_000;
@@ -42,8 +43,7 @@ final class Clerks {
    * @param firstKeeper if that is always on, the same few keep all jobs, which then share clerks
    */
   static List<PeerId> of(Hash jobId, Member firstKeeper, Members members, Env env) {
-    Hasher hasher = Hasher.of("clerks 1").add(env.clock().wallMs() / TERM_MS);
-    Hash key = (firstKeeper.isAlwaysOn() ? hasher : hasher.add(jobId)).hash();
+    Hash key = keyOf(jobId, firstKeeper, env);
     String campus = env.self().campus();
     int usual = Math.max(AT_ONCE, Math.ceilDiv(members.sizeOf(campus), PEERS_PER_CLERK));
     List<Member> found =
@@ -63,6 +63,27 @@ final class Clerks {
           .forEach(clerks::add);
     }
     return clerks.stream().limit(AT_ONCE + SPARES).toList();
+  }
+
+  /** The first clerks of two other campuses, drawn at random, since liars may crowd this one. */
+  static List<PeerId> abroad(Hash jobId, Member firstKeeper, Members members, Env env) {
+    List<String> others = new ArrayList<>(members.campuses());
+    others.remove(env.self().campus());
+    Collections.shuffle(others, env.random());
+    List<String> drawn = others.subList(0, Math.min(AT_ONCE, others.size()));
+    return members
+        .closestAcrossCampuses(
+            keyOf(jobId, firstKeeper, env),
+            drawn.size(),
+            it -> isFit(it) && drawn.contains(it.identity().campus()))
+        .stream()
+        .map(Member::peer)
+        .toList();
+  }
+
+  private static Hash keyOf(Hash jobId, Member firstKeeper, Env env) {
+    Hasher hasher = Hasher.of("clerks 1").add(env.clock().wallMs() / TERM_MS);
+    return (firstKeeper.isAlwaysOn() ? hasher : hasher.add(jobId)).hash();
   }
 
   private static boolean isFit(Member member) {

@@ -29,13 +29,10 @@ import quarry.wire.SpecimenMessage;
 public final class Inbox {
   static final long UNOPENED_MS = Timings.STRANDED_MS;
 
-  /** Beyond this the oldest are opened early, so that forgeries take no true letter's place. */
-  private static final int MAX_UNOPENED_BYTES = 32 << 20;
-
   /** Or a clerk could fill a job's places with old notices. */
   private static final long MAX_DATE_ERROR_MS = 60_000;
 
-  /** In twice that time. Beyond it letters get no receipt, and their hosts come themselves. */
+  /** In twice that time. In a flood they are forgotten sooner, and no letter is refused. */
   private static final int MAX_SEEN = 400_000;
 
   private static final int REMEMBERED = 4096;
@@ -79,7 +76,7 @@ public final class Inbox {
   private Set<Long> seen = new HashSet<>(0);
 
   private Set<Long> seenBefore = Set.of();
-  private int unopenedBytes;
+  private long seenSinceMs;
   private boolean isPolling;
 
   public Inbox(Env env, Reader reader) {
@@ -108,14 +105,14 @@ public final class Inbox {
         "a bundle is padded");
     RateLimit ration =
         rations.computeIfAbsent(clerk.person(), _ -> new RateLimit(MS_PER_LETTER, BURST_MS));
-    if (!ration.hasRoom(env.clock().nowMs()) || seen.size() >= MAX_SEEN) {
+    if (!ration.hasRoom(env.clock().nowMs())) {
       env.monitor().count("mail_rationed", 1);
       return;
     }
     ration.charge(env.clock().nowMs(), Math.max(count, bundle.getSerializedSize() >> 9));
 
     for (ByteString secret : bundle.getSecretsList()) {
-      if (retract(Hash.from(secret).bytes())) {
+      if (retract(Hash.from(secret).bytes()) && !stored.isFull()) {
         stored.addSecret(secret);
       }
     }
@@ -150,7 +147,7 @@ public final class Inbox {
   private void take(Hash job, long name, Letter letter) {
     if (!note(name)) {
       return;
-    } else if (letter.getSeal().isEmpty() || reader.isJudging(job)) {
+    } else if (letter.getSeal().isEmpty() || reader.isJudging(job) || stored.isFull()) {
       open(job, letter);
     } else {
       stored.add(letter);
@@ -160,22 +157,18 @@ public final class Inbox {
 
   private void putAside(long name, Letter letter) {
     long dueMs = env.clock().nowMs() + UNOPENED_MS;
-    if (unopened.putIfAbsent(name, new Unopened(Hash.from(letter.getJobId()), letter, dueMs))
-        == null) {
-      unopenedBytes += letter.getSerializedSize();
-      openDue();
-    }
+    unopened.putIfAbsent(name, new Unopened(Hash.from(letter.getJobId()), letter, dueMs));
+    openDue();
   }
 
   private void openDue() {
     while (!unopened.isEmpty()) {
       Iterator<Unopened> oldest = unopened.values().iterator();
       Unopened next = oldest.next();
-      if (next.dueMs() > env.clock().nowMs() && unopenedBytes <= MAX_UNOPENED_BYTES) {
+      if (next.dueMs() > env.clock().nowMs()) {
         break;
       }
       oldest.remove();
-      unopenedBytes -= next.letter().getSerializedSize();
       open(next.job(), next.letter());
     }
     if (!unopened.isEmpty() && !isPolling) {
@@ -196,7 +189,6 @@ public final class Inbox {
             .map(Unopened::letter)
             .toList();
     unopened.values().removeIf(it -> it.job().equals(jobId));
-    unopenedBytes -= letters.stream().mapToInt(Letter::getSerializedSize).sum();
     letters.forEach(letter -> open(jobId, letter));
   }
 
@@ -240,22 +232,12 @@ public final class Inbox {
 
   /** Says whether it is new. It is remembered for as long as a letter's date can hold. */
   private boolean note(long mark) {
-    if (seen.isEmpty() && seenBefore.isEmpty()) {
-      forgetLater();
+    long nowMs = env.clock().nowMs();
+    if (nowMs - seenSinceMs > 2 * MAX_DATE_ERROR_MS || seen.size() >= MAX_SEEN) {
+      seenBefore = seen;
+      seen = new HashSet<>(0);
+      seenSinceMs = nowMs;
     }
     return !seenBefore.contains(mark) && seen.add(mark);
-  }
-
-  private void forgetLater() {
-    env.clock()
-        .after(
-            2 * MAX_DATE_ERROR_MS,
-            () -> {
-              seenBefore = seen;
-              seen = new HashSet<>(0);
-              if (!seenBefore.isEmpty()) {
-                forgetLater();
-              }
-            });
   }
 }

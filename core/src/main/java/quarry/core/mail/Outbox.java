@@ -22,8 +22,8 @@ import quarry.wire.SpecimenMessage;
 
 /**
  * A host's word for a job's keepers. In a small grid it goes straight to them. In a large one it
- * goes to two clerks, then to four more, and straight to the keepers only if their receipts are
- * still missing.
+ * goes to two clerks, then to two more and two of other campuses, and straight to the keepers only
+ * if their receipts are still missing.
  */
 public final class Outbox {
   /** On top of a clerk's round, for the keepers' answers. */
@@ -34,6 +34,19 @@ public final class Outbox {
    * of the grid, and its rate does not grow with the grid.
    */
   private static final long SPREAD_MS_PER_PEER = 2;
+
+  /** A job can spare one part in so many of its age. */
+  private static final int AGE_PER_GRACE = 20;
+
+  /** What a letter waits for a clerk's round, on average. */
+  private static final long LEAD_MS = 500;
+
+  private enum Kind {
+    PLAIN,
+    URGENT,
+    RETRACTABLE,
+    ASKED_FOR
+  }
 
   /** Word that may turn out to be needless. */
   public interface Notice {
@@ -54,9 +67,15 @@ public final class Outbox {
     this.mail = mail;
   }
 
-  /** How much later word may reach the keepers for going through clerks. */
-  public long delayMs() {
-    return members.mayOmitPeers() ? patienceMs() + Clerks.roundMs(members) : 0;
+  /** How long keepers wait for word that is on its way, once a job of that age has an outcome. */
+  public long graceMs(long ageMs) {
+    long mostMs = members.mayOmitPeers() ? patienceMs() + Clerks.roundMs(members) : 0;
+    return Math.min(ageMs / AGE_PER_GRACE, mostMs);
+  }
+
+  /** How much earlier a host tells of what it sees coming, so that clerks make that no later. */
+  public long leadMs() {
+    return members.mayOmitPeers() ? LEAD_MS : 0;
   }
 
   private long patienceMs() {
@@ -65,21 +84,32 @@ public final class Outbox {
 
   /** Keepers open it only if it has not been retracted soon, or when the job has an outcome. */
   public Notice tellForNow(Job job, SpecimenMessage.Builder word) {
-    Posting posting = new Posting(job, word);
-    posting.isRetractable = true;
+    Posting posting = new Posting(job, word, Kind.RETRACTABLE);
     posting.send();
     return posting;
   }
 
   public void tell(Job job, SpecimenMessage.Builder word) {
-    new Posting(job, word).send();
+    new Posting(job, word, Kind.PLAIN).send();
+  }
+
+  /**
+   * For rare word that must be out of this campus at once, and with the keepers before the end. So
+   * it goes straight to those of a job that is too young for them to wait a clerk's round.
+   */
+  public void tellUrgently(Job job, SpecimenMessage.Builder word) {
+    Posting posting = new Posting(job, word, Kind.URGENT);
+    long ageMs = env.clock().wallMs() - job.body().getCreatedMs();
+    if (job.collusion() == 0 || graceMs(ageMs) < Clerks.roundMs(members) + LEAD_MS) {
+      posting.tellStraight();
+    } else {
+      posting.send();
+    }
   }
 
   /** For word that keepers ask for if they miss it, and believe of f + 1 others. */
   public void tellSome(Job job, SpecimenMessage.Builder word) {
-    Posting posting = new Posting(job, word);
-    posting.isAskedFor = true;
-    posting.send();
+    new Posting(job, word, Kind.ASKED_FOR).send();
   }
 
   /** The same with no clerk, for what is rare and urgent. */
@@ -106,14 +136,13 @@ public final class Outbox {
   private final class Posting implements Notice {
     final Job job;
     final SpecimenMessage.Builder word;
+    final Kind kind;
     final Set<PeerId> holders = new HashSet<>(0);
     final Set<PeerId> doubtersOfDate = new HashSet<>(0);
 
     /** Those who have got the word from this peer itself, in order. */
     final List<PeerId> toldStraight = new ArrayList<>(0);
 
-    boolean isAskedFor;
-    boolean isRetractable;
     boolean isRetracted;
     ByteString secret = ByteString.EMPTY;
     Letter letter = Letter.getDefaultInstance();
@@ -122,29 +151,29 @@ public final class Outbox {
     /** The likeliest holders of seats, whose receipts alone count. */
     List<PeerId> seats = List.of();
 
-    List<PeerId> clerks = List.of();
-    int asked;
+    final List<PeerId> handed = new ArrayList<>(0);
     Clock.Timer next = () -> {};
 
-    Posting(Job job, SpecimenMessage.Builder word) {
+    Posting(Job job, SpecimenMessage.Builder word, Kind kind) {
+      this.kind = kind;
       this.job = job;
       this.word = word;
     }
 
     void send() {
       List<Member> guesses = members.mayOmitPeers() ? mail.likeliest(job.id()) : List.of();
-      clerks =
+      List<PeerId> clerks =
           guesses.isEmpty() ? List.of() : Clerks.of(job.id(), guesses.getFirst(), members, env);
       if (clerks.size() < Clerks.AT_ONCE) {
         tellStraight();
         return;
       }
-      KeeperMail.Bench bench = isAskedFor ? someOf(job) : mail.benchOf(job, guesses);
+      KeeperMail.Bench bench = isAskedFor() ? someOf(job) : mail.benchOf(job, guesses);
       seats = guesses.stream().limit(bench.seats()).map(Member::peer).toList();
       // A seat stays where it is when a closer machine comes back.
-      long alwaysOn = isAskedFor ? 0 : guesses.stream().filter(Member::isAlwaysOn).count();
+      long alwaysOn = isAskedFor() ? 0 : guesses.stream().filter(Member::isAlwaysOn).count();
       ByteString body = word.build().toByteString();
-      secret = isRetractable ? Letters.secretFor(body, env) : secret;
+      secret = kind == Kind.RETRACTABLE ? Letters.secretFor(body, env) : secret;
       letter =
           Letters.signed(
               Letter.newBuilder()
@@ -158,33 +187,45 @@ public final class Outbox {
       name = Letters.nameOf(letter);
       awaited.put(name, this);
       env.monitor().count("mail_letters", 1);
-      ask(Clerks.AT_ONCE);
-      next = env.clock().after(patienceMs(), this::askSpares);
+      hand(clerks.subList(0, Clerks.AT_ONCE));
+      Member first = guesses.getFirst();
+      if (kind == Kind.URGENT) {
+        hand(Clerks.abroad(job.id(), first, members, env));
+      }
+      next = env.clock().after(patienceMs(), () -> askSpares(clerks, first));
     }
 
-    private void ask(int upTo) {
-      for (; asked < Math.min(upTo, clerks.size()); asked++) {
-        WorkMessages.send(env, clerks.get(asked), MailMessage.newBuilder().setLetter(letter));
+    private void hand(List<PeerId> clerks) {
+      for (PeerId clerk : clerks) {
+        if (!handed.contains(clerk)) {
+          handed.add(clerk);
+          WorkMessages.send(env, clerk, MailMessage.newBuilder().setLetter(letter));
+        }
       }
     }
 
-    private void askSpares() {
+    private boolean isAskedFor() {
+      return kind == Kind.ASKED_FOR;
+    }
+
+    private void askSpares(List<PeerId> clerks, Member firstKeeper) {
       env.monitor().count("mail_spares_asked", 1);
-      ask(clerks.size());
-      long spreadMs = isAskedFor ? 0 : env.random().nextLong(SPREAD_MS_PER_PEER * members.size());
+      hand(clerks);
+      hand(Clerks.abroad(job.id(), firstKeeper, members, env));
+      long spreadMs = isAskedFor() ? 0 : env.random().nextLong(SPREAD_MS_PER_PEER * members.size());
       next = env.clock().after(patienceMs() + spreadMs, this::giveUpOnClerks);
     }
 
     private void giveUpOnClerks() {
       stop();
-      if (!isAskedFor) {
+      if (!isAskedFor()) {
         env.monitor().count("mail_past_clerks", 1);
         tellStraight();
       }
     }
 
-    private void tellStraight() {
-      if (isAskedFor) {
+    void tellStraight() {
+      if (isAskedFor()) {
         tellSomeNow(job, word);
         return;
       }
@@ -233,7 +274,7 @@ public final class Outbox {
           .setJobId(job.id().bytes())
           .setSecret(secret)
           .setReaders(letter.getReaders());
-      clerks.subList(0, asked).forEach(clerk -> WorkMessages.send(env, clerk, retraction));
+      handed.forEach(clerk -> WorkMessages.send(env, clerk, retraction));
     }
   }
 }

@@ -24,9 +24,12 @@ final class StoredLetters {
 
   private static final long KEPT_MS = 2 * Inbox.UNOPENED_MS;
 
+  private static final int MAX_BYTES = 64 << 20;
+
   private final Env env;
   private Bundle.@Nullable Builder unwritten;
   private long rows;
+  private long bytes;
 
   StoredLetters(Env env) {
     this.env = env;
@@ -37,7 +40,7 @@ final class StoredLetters {
     List<Bundle> found = new ArrayList<>();
     for (ByteString key : env.disk().keys(TABLE)) {
       rows = Math.max(rows, Hash.from(key).a() + 1);
-      deleteLater(key);
+      deleteLater(key, 0);
       try {
         ByteString row = env.disk().get(TABLE, key);
         found.add(Incoming.parse(Bundle.parser(), row == null ? ByteString.EMPTY : row));
@@ -47,6 +50,11 @@ final class StoredLetters {
       }
     }
     return found;
+  }
+
+  /** Letters are then opened as they come, so that forgeries take no true one's place. */
+  boolean isFull() {
+    return bytes > MAX_BYTES;
   }
 
   void add(Letter letter) {
@@ -70,13 +78,18 @@ final class StoredLetters {
     unwritten = null;
     ByteString key = new Hash(rows++, 0, 0, 0).bytes();
     env.disk().write(List.of(new Disk.Change(TABLE, key, row.toByteString())), _ -> {});
-    deleteLater(key);
+    bytes += row.getSerializedSize();
+    deleteLater(key, row.getSerializedSize());
   }
 
   /** One that a full disk leaves behind goes after the next start. */
-  private void deleteLater(ByteString key) {
+  private void deleteLater(ByteString key, int size) {
     env.clock()
         .after(
-            KEPT_MS, () -> env.disk().write(List.of(new Disk.Change(TABLE, key, null)), _ -> {}));
+            KEPT_MS,
+            () -> {
+              bytes -= size;
+              env.disk().write(List.of(new Disk.Change(TABLE, key, null)), _ -> {});
+            });
   }
 }

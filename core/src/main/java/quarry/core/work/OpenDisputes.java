@@ -85,7 +85,11 @@ final class OpenDisputes {
     /** A run before the job's end found no answer. It may have lacked the time or the data. */
     boolean hasFailedEarly;
 
+    /** It has held an outcome for all of its time, on one member's word. */
+    boolean hasHadItsHold;
+
     int unanswered;
+    int itemAsks;
 
     Dispute(List<Identity> parties, LieProof votes, long sinceMs) {
       this.parties = parties;
@@ -322,7 +326,17 @@ final class OpenDisputes {
             takeUp(key, dispute, longestStepMs, false);
           }
         });
-    return !open.isEmpty();
+    return open.values().stream().anyMatch(it -> it.isSeconded() || !it.hasHadItsHold);
+  }
+
+  /** An outcome has come. */
+  void beginHold() {
+    open.values().forEach(dispute -> dispute.itemAsks = 0);
+  }
+
+  /** The time of the hold that began then is up. */
+  void endHold(long sinceMs) {
+    open.values().forEach(dispute -> dispute.hasHadItsHold |= dispute.sinceMs <= sinceMs);
   }
 
   /** Asks about it again, as is done once a tick, and says whether this keeper is to run it. */
@@ -350,10 +364,12 @@ final class OpenDisputes {
   }
 
   private void takeUp(Key key, Dispute dispute, long longestStepMs, boolean isEarly) {
-    if (dispute.item == null
-        || dispute.isTakenUp
+    if (dispute.isTakenUp
         || !selfTest.canRun(job)
         || (key.isUncompared() && dispute.hasParty(env.self()))) {
+      return;
+    } else if (dispute.item == null) {
+      askForItem(key, dispute);
       return;
     }
     dispute.isTakenUp = true;
@@ -374,6 +390,16 @@ final class OpenDisputes {
             dispute.isTakenUp = false;
           }
         });
+  }
+
+  /**
+   * One that was too large for its notice. Its host may be gone, so it is asked ever more seldom.
+   */
+  private void askForItem(Key key, Dispute dispute) {
+    if (key.isUncompared() && Integer.bitCount(++dispute.itemAsks) == 1) {
+      var request = SpecimenMessage.newBuilder().setBasis(key.basis().bytes()).setWantItem(true);
+      WorkMessages.send(env, dispute.informant(), request);
+    }
   }
 
   private void confirm(Key key, Dispute dispute) {

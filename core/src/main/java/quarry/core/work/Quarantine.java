@@ -38,9 +38,6 @@ final class Quarantine implements OutcomeGate.Doubts {
   /** A wait of one part in so many of a job's age is not felt. */
   private static final int AGE_PER_GRACE = 100;
 
-  /** A job can spare one part in so many of its age for letters that are on their way. */
-  private static final int AGE_PER_MAIL = 20;
-
   /**
    * @param loneUntilMs the end for disputes that only one member has told of. That one may hold the
    *     root too, and have said how long the job's steps are
@@ -53,8 +50,8 @@ final class Quarantine implements OutcomeGate.Doubts {
   interface Post {
     void openAll(Hash jobId);
 
-    /** How long one may be on its way. */
-    long delayMs();
+    /** How long to wait for those on their way, in a job of that age. */
+    long graceMs(long ageMs);
   }
 
   private record Audit(PeerId sender, long number) {}
@@ -164,7 +161,7 @@ final class Quarantine implements OutcomeGate.Doubts {
     long cpuMicros = Math.max(0, Math.max(report.getCpuMicros(), heard.getCpuMicros()));
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
-    long mailMs = job.collusion() > 0 ? Math.min(ageMs / AGE_PER_MAIL, post.delayMs()) : 0;
+    long mailMs = job.collusion() > 0 ? post.graceMs(ageMs) : 0;
     post.openAll(job.id());
     askForDisputes();
     boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();
@@ -173,6 +170,7 @@ final class Quarantine implements OutcomeGate.Doubts {
     long nowMs = env.clock().nowMs();
     Held held = new Held(outcome, ageMs, stepMs, cpuMicros);
     long fromMs = nowMs + SLACK_MS;
+    disputes.beginHold();
     rollCall.begin();
     isCallingRoll = false;
     hold = new Hold(held, nowMs, nowMs + graceMs, fromMs + ageMs, fromMs + MAX_STEPS * stepMs);
@@ -284,6 +282,9 @@ final class Quarantine implements OutcomeGate.Doubts {
     } else if (disputes.mayLackASpecimen()) {
       // The specimen may be slower than the proof that has closed a dispute.
       untilMs = Math.max(untilMs, disputes.settledMs() + Timings.BULLETIN_MS);
+    }
+    if (nowMs >= firstLimitMs) {
+      disputes.endHold(disputed.sinceMs());
     }
     // No honest informant remembers a dissent for longer.
     long overtimeMs = disputes.isAnyPursued() ? Timings.SPECIMEN_MS : 0;

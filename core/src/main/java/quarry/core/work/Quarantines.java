@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.core.checks.NondeterminismTally;
@@ -33,14 +33,14 @@ final class Quarantines implements OutcomeGate.Evidence {
   private final DisputeStore disputes;
   private final Map<Hash, Quarantine> byJob = new HashMap<>();
 
-  /** {@code mailMs} says how long a letter may be on its way. */
+  /** {@code mailMs} says how long a job of some age waits for letters. */
   Quarantines(
       Env env,
       SelfTest selfTest,
       Provenance provenance,
       DisputeStore disputes,
       Predicate<Hash> hasEnded,
-      LongSupplier mailMs) {
+      LongUnaryOperator mailMs) {
     this.env = env;
     this.selfTest = selfTest;
     this.provenance = provenance;
@@ -102,9 +102,9 @@ final class Quarantines implements OutcomeGate.Evidence {
   /** Between the inbox and each job's quarantine. */
   private final class Desk implements Inbox.Reader, Quarantine.Post {
     private final Predicate<Hash> hasEnded;
-    private final LongSupplier mailMs;
+    private final LongUnaryOperator mailMs;
 
-    Desk(Predicate<Hash> hasEnded, LongSupplier mailMs) {
+    Desk(Predicate<Hash> hasEnded, LongUnaryOperator mailMs) {
       this.hasEnded = hasEnded;
       this.mailMs = mailMs;
     }
@@ -140,8 +140,8 @@ final class Quarantines implements OutcomeGate.Evidence {
     }
 
     @Override
-    public long delayMs() {
-      return mailMs.getAsLong();
+    public long graceMs(long ageMs) {
+      return mailMs.applyAsLong(ageMs);
     }
   }
 }

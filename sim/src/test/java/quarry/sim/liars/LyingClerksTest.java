@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import quarry.core.facts.Conviction;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hasher;
 import quarry.sim.faults.Faults;
@@ -254,6 +255,37 @@ class LyingClerksTest {
     assertThat(bundles[0]).isBetween(2, 4);
   }
 
+  @Test
+  void aDissentLeavesItsCampusAtOnceAndNobodyDialsAKeeperForIt() {
+    grid.start();
+    grid.hosts().subList(2 * ALWAYS_ON, PEERS).forEach(it -> it.peer().work().setSlots(0));
+    order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 240, LEAF_MS), 1);
+    grid.world().runFor(30_000);
+    host = grid.addHost(1);
+    Misconduct.changeReports(host, LyingClerksTest::falsified);
+    Set<Machine> told = new HashSet<>();
+    network.filter((from, to, message) -> {
+      MailMessage mail = message.getWork().getMail();
+      if (letter == null && from.equals(host.machine()) && isDissent(mail.getLetter())) {
+        letter = mail.getLetter();
+      } else if (Outbreaks.tellsOfADissent(message)) {
+        toldStraight.add(to);
+      } else if (letter != null && mail.getBundle().getLettersList().contains(letter)) {
+        // Those of its own campus are cut off with it.
+        if (from.identity().campus().equals(host.machine().identity().campus())) {
+          return false;
+        }
+        told.add(to);
+      }
+      return true;
+    });
+    awaitLetter();
+    grid.world().runFor(1500);
+
+    assertThat(told).containsAll(alwaysOn.stream().map(Host::machine).toList());
+    assertThat(toldStraight).isEmpty();
+  }
+
   /** The host comes when the job is under way. Only the keepers and a few others have cores. */
   private void start() {
     grid.start();
@@ -282,9 +314,16 @@ class LyingClerksTest {
   }
 
   private static boolean isOfALeaf(MailMessage.Letter letter) {
+    return noticeIn(letter).getItem().getCpuMicros() >= 1000L * LEAF_MS;
+  }
+
+  private static boolean isDissent(MailMessage.Letter letter) {
+    return Conviction.parse(noticeIn(letter).getVotes()).getPanelCount() > 0;
+  }
+
+  private static SpecimenMessage.Dispute noticeIn(MailMessage.Letter letter) {
     try {
-      var item = SpecimenMessage.parseFrom(letter.getBody()).getDispute().getItem();
-      return item.getCpuMicros() >= 1000L * LEAF_MS;
+      return SpecimenMessage.parseFrom(letter.getBody()).getDispute();
     } catch (IOException e) {
       throw new IllegalStateException(e);
     }

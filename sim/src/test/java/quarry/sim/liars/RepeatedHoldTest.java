@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.kernel.WorkMessages;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
@@ -35,9 +34,6 @@ class RepeatedHoldTest {
   private boolean isPairLying;
 
   @Test
-  @ExpectedToFail(
-      value = "each outcome starts a whole hold for the notices that are open",
-      withExceptions = AssertionError.class)
   void aNoticeThatHasOutlastedOneHoldStartsNoOther() {
     pair.forEach(host -> Misconduct.changeReports(host, truth -> told(host, truth)));
     Researcher researcher = grid.start().newResearcher(0);

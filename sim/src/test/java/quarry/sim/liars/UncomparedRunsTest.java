@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.core.checks.DissentingVotes;
@@ -157,6 +158,35 @@ class UncomparedRunsTest {
     assertThat(order.isClosed()).isFalse();
     long eachMs = keepersRuns() * leafMs / keepers.size();
     assertThat(eachMs).isBetween(floodMs / 8, floodMs / 4 + 2L * leafMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepersFetchAndRunAnItemThatIsTooLargeForItsNotice(boolean isFalse) {
+    start(1);
+    ByteString advice = ByteString.copyFrom(new byte[DissentingVotes.MAX_ITEM_BYTES]);
+    Misconduct.changeReports(
+        host, truth -> (isFalse ? falsified(truth) : truth).toBuilder().setAdvice(advice).build());
+    List<SpecimenMessage> told = new ArrayList<>();
+    grid.world()
+        .network()
+        .filter((from, _, message) -> {
+          SpecimenMessage news = message.getWork().getSpecimen();
+          if (from.equals(host.machine()) && news.hasDispute()) {
+            told.add(news);
+            // Only those of large items get out.
+            return !news.getDispute().hasItem() || news.getSerializedSize() > advice.size();
+          }
+          return !from.equals(host.machine()) || !message.getWork().getCheck().hasRequest();
+        });
+    host.start();
+    BooleanSupplier isTold = () -> told.stream().anyMatch(it -> !it.getDispute().hasItem());
+    assertThat(grid.world().runUntil(isTold, 30L * leafMs)).isTrue();
+    grid.world().runFor(SEEN_TO_MS);
+
+    assertThat(order.isClosed()).isFalse();
+    assertThat(keepersRuns()).isGreaterThanOrEqualTo(2);
+    assertThat(grid.world().log().count("lies_proven") > 0).isEqualTo(isFalse);
   }
 
   /** Of the same run under a later date, which makes it another item. */
