@@ -46,6 +46,8 @@ public final class Certifier {
     /** Whether this peer may sign that the item's fact is screened as its host asks. */
     boolean vouchesFor(Job job, CheckItem item);
 
+    void votesIn(Job job);
+
     boolean isSpecimen(Job job, Hash basis);
 
     void tellOfRecalls(Job job, PeerId peer);
@@ -104,7 +106,7 @@ public final class Certifier {
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
     mail = new KeeperMail(env.clock(), standing.members());
-    outbox = new Outbox(env, standing.members(), mail);
+    outbox = new Outbox(env, standing.members(), mail, scheduler::attainedMicrosOf);
     dissents =
         new DissentingVotes(
             env, outbox, basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
@@ -141,6 +143,7 @@ public final class Certifier {
 
   /** What this peer signs beside its answer to a verified item. */
   ByteString notesOn(Job job, CheckItem item) {
+    screening.ifPresent(it -> it.votesIn(job));
     return SignedNotes.of(item).path(screening.filter(it -> it.vouchesFor(job, item)).isPresent());
   }
 

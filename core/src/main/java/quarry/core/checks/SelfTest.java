@@ -134,6 +134,12 @@ public final class SelfTest implements Certifier.Screening {
   private final RateLimit arbitrationTime =
       new RateLimit(TIME_PER_ARBITRATION_TIME, Timings.LONGEST_STEP_MS);
 
+  /** The scopes of the jobs in which this peer has lately voted. */
+  private final Lru<Hash, Boolean> votedIn = new Lru<>(REMEMBERED);
+
+  /** The names of the specimens that it has passed in other jobs, and not told of. */
+  private final Lru<Hash, Boolean> untold = new Lru<>(REMEMBERED);
+
   private boolean polling;
 
   /** {@code onRecall} runs when some job's facts may have lost their worth. */
@@ -263,6 +269,11 @@ public final class SelfTest implements Certifier.Screening {
   private void tellKeepers(Case given, Result result) {
     Members members = certifier.standing.members();
     Job job = given.job();
+    if (result != Result.FAILED && members.mayOmitPeers() && !votedIn.containsKey(job.scope())) {
+      // Keepers verify each pass, and need only those of voters.
+      untold.put(given.name(), true);
+      return;
+    }
     long ageMs = Math.max(0, env.clock().wallMs() - job.body().getCreatedMs());
     long spreadMs =
         result == Result.FAILED ? 0 : Math.min(PASS_GAP_MS * members.size(), ageMs / AGE_PER_PASS);
@@ -291,6 +302,15 @@ public final class SelfTest implements Certifier.Screening {
     // A machine with the convict's bug may come to the job after days.
     cases.stream().filter(it -> !tried.containsKey(it.name())).forEach(this::tryIfAffordable);
     return true;
+  }
+
+  @Override
+  public void votesIn(Job job) {
+    if (votedIn.put(job.scope(), true) == null && !untold.isEmpty()) {
+      specimens.of(job).stream()
+          .filter(it -> untold.remove(it.name()) != null && !it.isRecalled())
+          .forEach(it -> tellKeepers(it, Result.PASSED));
+    }
   }
 
   @Override

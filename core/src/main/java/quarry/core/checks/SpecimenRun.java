@@ -124,13 +124,13 @@ final class SpecimenRun implements Evaluation.Within {
     }
   }
 
-  /** It takes its place as a check of its length would, since the job's end may wait for it. */
+  /** It takes its place as a check of no length would, since the job's end may wait for it. */
   @Override
   public void queue(Evaluation evaluation, List<Payload> payloads, long micros) {
-    long order = startedMs + Math.min(micros / 1000, maxMs);
     evaluation.queuedStep =
         scheduler.queue(
-            new QueuedStep(jobQueue, QueuedStep.Kind.CHECK, order, micros, payloads, evaluation));
+            new QueuedStep(
+                jobQueue, QueuedStep.Kind.CHECK, startedMs, micros, payloads, evaluation));
   }
 
   @Override

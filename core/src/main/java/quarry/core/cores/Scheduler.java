@@ -170,6 +170,12 @@ public final class Scheduler {
     return jobQueue == null ? 0 : jobQueue.speed;
   }
 
+  /** See {@link JobQueue#attainedMicros}. */
+  public long attainedMicrosOf(Hash job) {
+    JobQueue jobQueue = jobQueues.get(job);
+    return jobQueue == null ? 0 : jobQueue.attainedMicros();
+  }
+
   /** The busy slots that a loan of the job would get at once. None if another job's step waits. */
   public int slotsYieldingTo(Hash job) {
     for (JobQueue other : jobQueues.values()) {

@@ -38,8 +38,10 @@ public final class Clerk {
   /** What has waited for so long has gone another way, if its host is still there. */
   private static final long KEPT_MS = 30_000;
 
-  /** A host gets fewer receipts than all after so long, before it would turn to other clerks. */
-  private static final long STRAGGLERS_MS = 700;
+  /**
+   * Too few receipts go to a host this long after a round from the first, and then from the next.
+   */
+  private static final long STRAGGLERS_MS = 200;
 
   /** Of all that is kept, counted once however many keepers it is for. */
   private static final int MAX_KEPT_BYTES = 16 << 20;
@@ -70,10 +72,12 @@ public final class Clerk {
     final ByteString secret;
     final List<PeerId> readers = new ArrayList<>();
     final List<Receipt> receipts = new ArrayList<>(0);
+
+    /** How many of the receipts its host has been sent. */
+    int told;
+
     int refusals;
-    boolean isOverdue;
     boolean isLookedUp;
-    boolean isAnswered;
     boolean isStale;
 
     Parcel(PeerId host, Hash job, @Nullable Letter letter, ByteString secret) {
@@ -250,26 +254,22 @@ public final class Clerk {
       return;
     }
     parcel.receipts.add(receipt);
-    if (parcel.receipts.size() == 1) {
-      env.clock()
-          .after(
-              STRAGGLERS_MS,
-              () -> {
-                parcel.isOverdue = true;
-                tellHost(parcel, needed);
-              });
-    }
     // The host may not count the last of the readers.
-    if (parcel.receipts.size() > needed || (parcel.isOverdue && parcel.receipts.size() == needed)) {
+    if (parcel.receipts.size() == needed + 1) {
       tellHost(parcel, needed);
+    } else if (parcel.receipts.size() == parcel.told + 1 && parcel.told <= needed) {
+      env.clock().after(Clerks.roundMs(members) + STRAGGLERS_MS, () -> tellHost(parcel, needed));
     }
   }
 
   private void tellHost(Parcel parcel, int needed) {
-    if (!parcel.isAnswered) {
-      parcel.isAnswered = parcel.receipts.size() > needed;
+    if (parcel.told <= needed && parcel.told < parcel.receipts.size()) {
       var message = MailMessage.newBuilder();
-      message.getReceiptsBuilder().setLetter(parcel.name).addAllReceipts(parcel.receipts);
+      message
+          .getReceiptsBuilder()
+          .setLetter(parcel.name)
+          .addAllReceipts(parcel.receipts.subList(parcel.told, parcel.receipts.size()));
+      parcel.told = parcel.receipts.size();
       WorkMessages.send(env, parcel.host, message);
     }
   }

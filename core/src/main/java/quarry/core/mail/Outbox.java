@@ -7,13 +7,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
 import quarry.core.kernel.Env;
+import quarry.core.kernel.JobPace;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.members.Member;
 import quarry.core.members.Members;
+import quarry.model.Hash;
 import quarry.model.Malformed;
 import quarry.wire.MailMessage;
 import quarry.wire.MailMessage.Letter;
@@ -35,9 +38,6 @@ public final class Outbox {
    */
   private static final long SPREAD_MS_PER_PEER = 2;
 
-  /** A job can spare one part in so many of its age. */
-  private static final int AGE_PER_GRACE = 20;
-
   /** What a letter waits for a clerk's round, on average. */
   private static final long LEAD_MS = 500;
 
@@ -57,20 +57,26 @@ public final class Outbox {
   private final Env env;
   private final Members members;
   private final KeeperMail mail;
+  private final ToLongFunction<Hash> attainedMicros;
 
   /** By the names of their letters. */
   private final Map<Long, Posting> awaited = new HashMap<>(0);
 
-  public Outbox(Env env, Members members, KeeperMail mail) {
+  /** {@code attainedMicros} gives the least CPU time that a job is known to have had. */
+  public Outbox(Env env, Members members, KeeperMail mail, ToLongFunction<Hash> attainedMicros) {
+    this.attainedMicros = attainedMicros;
     this.env = env;
     this.members = members;
     this.mail = mail;
   }
 
-  /** How long keepers wait for word that is on its way, once a job of that age has an outcome. */
-  public long graceMs(long ageMs) {
-    long mostMs = members.mayOmitPeers() ? patienceMs() + Clerks.roundMs(members) : 0;
-    return Math.min(ageMs / AGE_PER_GRACE, mostMs);
+  /** How long keepers wait for word that is on its way, once the job has an outcome. */
+  public long graceMs(Job job, long cpuMicros) {
+    return members.mayOmitPeers() && job.collusion() > 0
+        ? Math.min(
+            JobPace.of(job, cpuMicros, env.clock().wallMs()).spareMs(),
+            patienceMs() + Clerks.roundMs(members))
+        : 0;
   }
 
   /** How much earlier a host tells of what it sees coming, so that clerks make that no later. */
@@ -99,8 +105,7 @@ public final class Outbox {
    */
   public void tellUrgently(Job job, SpecimenMessage.Builder word) {
     Posting posting = new Posting(job, word, Kind.URGENT);
-    long ageMs = env.clock().wallMs() - job.body().getCreatedMs();
-    if (job.collusion() == 0 || graceMs(ageMs) < Clerks.roundMs(members) + LEAD_MS) {
+    if (graceMs(job, attainedMicros.applyAsLong(job.id())) < Clerks.roundMs(members) + LEAD_MS) {
       posting.tellStraight();
     } else {
       posting.send();

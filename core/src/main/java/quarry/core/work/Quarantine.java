@@ -50,8 +50,8 @@ final class Quarantine implements OutcomeGate.Doubts {
   interface Post {
     void openAll(Hash jobId);
 
-    /** How long to wait for those on their way, in a job of that age. */
-    long graceMs(long ageMs);
+    /** How long to wait for those on their way. */
+    long graceMs(Job job, long cpuMicros);
   }
 
   private record Audit(PeerId sender, long number) {}
@@ -161,7 +161,7 @@ final class Quarantine implements OutcomeGate.Doubts {
     long cpuMicros = Math.max(0, Math.max(report.getCpuMicros(), heard.getCpuMicros()));
     // Word of a lie below the outcome, or of an audit, may be slower than the outcome.
     long auditMs = job.collusion() == 0 ? Math.min(ageMs / AGE_PER_GRACE, Timings.BULLETIN_MS) : 0;
-    long mailMs = job.collusion() > 0 ? post.graceMs(ageMs) : 0;
+    long mailMs = post.graceMs(job, cpuMicros);
     post.openAll(job.id());
     askForDisputes();
     boolean isBehind = 2 * unheardKeepers.size() > keepers.get().size();

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quarry.core.checks.NondeterminismTally;
@@ -17,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
 import quarry.core.mail.Inbox;
+import quarry.core.mail.Outbox;
 import quarry.model.Hash;
 import quarry.wire.Fact;
 import quarry.wire.SpecimenMessage;
@@ -33,19 +33,18 @@ final class Quarantines implements OutcomeGate.Evidence {
   private final DisputeStore disputes;
   private final Map<Hash, Quarantine> byJob = new HashMap<>();
 
-  /** {@code mailMs} says how long a job of some age waits for letters. */
   Quarantines(
       Env env,
       SelfTest selfTest,
       Provenance provenance,
       DisputeStore disputes,
       Predicate<Hash> hasEnded,
-      LongUnaryOperator mailMs) {
+      Outbox outbox) {
     this.env = env;
     this.selfTest = selfTest;
     this.provenance = provenance;
     this.disputes = disputes;
-    desk = new Desk(hasEnded, mailMs);
+    desk = new Desk(hasEnded, outbox);
     inbox = new Inbox(env, desk);
   }
 
@@ -102,11 +101,11 @@ final class Quarantines implements OutcomeGate.Evidence {
   /** Between the inbox and each job's quarantine. */
   private final class Desk implements Inbox.Reader, Quarantine.Post {
     private final Predicate<Hash> hasEnded;
-    private final LongUnaryOperator mailMs;
+    private final Outbox outbox;
 
-    Desk(Predicate<Hash> hasEnded, LongUnaryOperator mailMs) {
+    Desk(Predicate<Hash> hasEnded, Outbox outbox) {
       this.hasEnded = hasEnded;
-      this.mailMs = mailMs;
+      this.outbox = outbox;
     }
 
     @Override
@@ -140,8 +139,8 @@ final class Quarantines implements OutcomeGate.Evidence {
     }
 
     @Override
-    public long graceMs(long ageMs) {
-      return mailMs.applyAsLong(ageMs);
+    public long graceMs(Job job, long cpuMicros) {
+      return outbox.graceMs(job, cpuMicros);
     }
   }
 }

@@ -176,7 +176,7 @@ public final class Work {
             provenance,
             new DisputeStore(plain, lies),
             id -> keepers().holdsEndOf(id),
-            certifier.outbox::graceMs);
+            certifier.outbox);
     clerk = new Clerk(plain, members, certifier.mail);
     gate = new OutcomeGate(env.clock(), quarantines);
     roots =

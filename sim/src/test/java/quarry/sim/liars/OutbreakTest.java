@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.FactSources;
 import quarry.core.facts.Recall;
 import quarry.core.identity.PeerId;
@@ -343,19 +342,7 @@ class OutbreakTest extends Outbreaks {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a trial waits behind the checks that came before it",
-      withExceptions = AssertionError.class)
   void everyPeerHasTestedItselfTenSecondsAfterAConviction() {
-    assertAllTestThemselvesWithin(10_000);
-  }
-
-  @Test
-  void butItHasAfterEleven() {
-    assertAllTestThemselvesWithin(11_000);
-  }
-
-  private void assertAllTestThemselvesWithin(long limitMs) {
     for (long seed = 1; seed <= 8; seed++) {
       makeGrid(seed);
       Set<Machine> tested = new HashSet<>();
@@ -370,7 +357,7 @@ class OutbreakTest extends Outbreaks {
       infect(pair.getFirst(), 2000);
       runUntilDone(submit(4 * LEAVES, 2000), 0.1);
       convict(pair.getFirst());
-      assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, limitMs))
+      assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 10_000))
           .as("seed %d", seed)
           .isTrue();
     }
@@ -394,7 +381,7 @@ class OutbreakTest extends Outbreaks {
     Order order = submit(4 * LEAVES, 2000);
     runUntilDone(order, 0.1);
     convict(pair.getFirst());
-    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 11_000)).isTrue();
+    assertThat(grid.world().runUntil(() -> tested.size() == PEERS - 1, 10_000)).isTrue();
     grid.world().runFor(100);
     Faults faults = new Faults(grid);
     List<PeerId> keepers = order.chain().committee().peers();
