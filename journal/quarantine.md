@@ -81,7 +81,7 @@ Now a keeper asks the host once it has had time for its check, and the host repe
 The runs have different convictions, and the last has other changes too. So they show less work for the keepers, and no shorter drain at this size.
 The second row bounded what a liar can make keepers run, but a member's third late run then held no end. That weakened the defence, so it was replaced.
 
-The two long holds were each for one liar's notice of an item of over 32 KiB, which no keeper can run. That holds a job for eight steps, as it always did. Laptops that wake also tell of more runs during a hold, and each can add a step.
+The two long holds were each for one liar's notice of an item of over 32 KiB, which no keeper can run. That held a job for eight steps. [Keepers now fetch such an item](bugs/one-notice-holds-a-result-twice.md). Laptops that wake also tell of more runs during a hold, and each can add a step.
 After those, a job with a conviction waits for its roll call, for up to 80 s here, and for a repair of 40 to 100 s. A liar who is caught during the repair brings both again.
 
 ## Still open

@@ -1,11 +1,14 @@
-# One notice holds a result twice (open)
+# One notice held a result twice
 
 **Who found it.** A model developer, in a [trace of the simulated fleet](rounds-begin-again.md#the-fleets-last-14-minutes).
 
 **How it showed.** A job had its result, and its keepers held it for 303 s for one notice that no second member had given and that no keeper ran. The result was then repaired after a conviction, and held for 301 s more, for the same notice. Its value was right.
 
-**Cause.** `Quarantine.begin` gives each outcome a new hold of eight of the job's steps. A notice stays in `OpenDisputes` when a hold ends, and nothing records that it has had its time.
+**Causes.** `Quarantine.begin` gave each outcome a new hold of eight of the job's steps, and nothing recorded that a notice had had its time. And no keeper could run the item, since it was over 32 KiB and so not in the notice.
 
-**No fix yet.** A notice that has outlasted one whole hold should not start another, unless a second member gives it meanwhile. Newer notices must still get their full time.
+**Fix.** A notice that has been open for one whole hold starts no other, unless a second member gives it. Newer notices get their full time. A keeper whose turn it is to run a large item now asks its host for it.
+That ends the first hold after about one step if the host is there, and catches a false run that used to go uncompared.
 
-**Test.** `RepeatedHoldTest` is expected to fail. A newcomer tells of a late check, without its item, and is gone. Two peers that alone signed the job's first steps are convicted during the hold. With steps of 30 s, the repaired result then waits 244 s.
+**What stays.** A host that tells of a large item, and is then silent, holds the job once for eight steps. A liar can do so on purpose. It looks exactly like an honest laptop that sleeps and may come back, so a shorter hold would thin the defence.
+
+**Tests.** `RepeatedHoldTest`, in which the repaired result waited 244 s. `UncomparedRunsTest.keepersFetchAndRunAnItemThatIsTooLargeForItsNotice`.

@@ -26,4 +26,4 @@ With the first fix alone, seed 61 still had jobs open from 1,000 to 1,680 s with
 | 301 | The repaired result was held again for as long, **for the same notice** |
 
 The other job was held for 44 s, recalled, and repaired round by round in about four minutes. So the time goes to [the quarantine](../quarantine.md#runs-that-nobody-compared), and little work is repeated. The trace did not show who gave the notice.
-The second hold is [still open](one-notice-holds-a-result-twice.md), and the roll call need not wait for the first.
+The second hold was [mended later](one-notice-holds-a-result-twice.md), and the roll call need not wait for the first.
