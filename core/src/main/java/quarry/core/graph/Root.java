@@ -22,6 +22,7 @@ public final class Root {
   final Progress.Builder overheads = Progress.newBuilder();
 
   boolean decisive;
+  private boolean isTroubled;
   boolean resting;
   boolean oneStep;
   private boolean unhurried;
@@ -72,6 +73,15 @@ public final class Root {
   /** Says that its lender will want a certificate if the outcome is true. */
   public void setDecisive(boolean decisive) {
     this.decisive = decisive;
+  }
+
+  /** Whether its lender has said that an earlier try of its step gave trouble. */
+  public boolean isTroubled() {
+    return isTroubled;
+  }
+
+  public void setTroubled(boolean isTroubled) {
+    this.isTroubled = isTroubled;
   }
 
   /** Whether its lender goes on by the hint, so that the certificate may wait for others. */

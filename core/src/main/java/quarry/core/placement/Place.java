@@ -471,10 +471,15 @@ final class Place implements QueuedStep.Errand {
     // A proof that needs any of a step needs all of it, so the steps of a search stay short.
     int stretch = node.isWanted() ? jobContext.jobQueue().pace().stretch() : 1;
     StepOrder.Builder order = StepOrder.newBuilder().setTask(node.task()).setStretch(stretch);
-    order.setHost(jobContext.env().self().peer().bytes()).setWary(retries.any() || inheritedMs > 0);
+    order.setHost(jobContext.env().self().peer().bytes()).setWary(hasGivenTrouble());
     order.setServed(served()).setPredecessor(node.root().predecessor());
     ByteString at = cut == null ? split : cut;
     return (at == null ? order.setEager(placement.wantsTasks(node)) : order.setCut(at)).build();
+  }
+
+  /** Here or, by its lender's word, elsewhere. The loss of a holder is no trouble of the task's. */
+  boolean hasGivenTrouble() {
+    return retries.any() || (node.isRoot() && node.root().isTroubled());
   }
 
   /** The peer whom it serves, if it is a seat. */

@@ -232,6 +232,7 @@ final class PlaceLoans implements LendableTask {
             .setLongestStepMs(Math.clamp(jobContext.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
             .setDecisive(node.isDecisive())
+            .setTroubled(place.hasGivenTrouble())
             .addAllSuspects(jobContext.suspects().toTell())
             .addAllLeads(jobContext.jobQueue().leads().toTell())
             .addAllStock(jobContext.services().payloads().stock(node.task().getPayloadsList()));

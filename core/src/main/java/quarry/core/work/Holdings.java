@@ -298,6 +298,7 @@ final class Holdings {
     Holding holding =
         open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
     holding.root.setDecisive(lend.getDecisive());
+    holding.root.setTroubled(lend.getTroubled());
     lend.getEarlierList().forEach(ticket -> holding.root.setPredecessor(ticket.getHolder()));
     if (!holding.isJobRoot()) {
       workMatcher.hosts(lender.peer(), share.job);

@@ -443,7 +443,10 @@ final class KeptRoot implements LendableTask, Offering {
   @Override
   public LoanMessage.Lend.Builder offer() {
     var lend =
-        LoanMessage.Lend.newBuilder().setTask(job().body().getRoot()).addAllUnserved(unserved);
+        LoanMessage.Lend.newBuilder()
+            .setTask(job().body().getRoot())
+            .addAllUnserved(unserved)
+            .setTroubled(!retries.reason().isEmpty());
     return origin == null ? lend : lend.setOrigin(origin);
   }
 

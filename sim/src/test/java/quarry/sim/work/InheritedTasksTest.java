@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.faults.Misconduct;
 import quarry.sim.grid.Fleet;
@@ -17,9 +16,6 @@ import quarry.wire.StepOrder;
 /** A wary step ends a job's passes, and the plain recursion then makes all their calls again. */
 class InheritedTasksTest {
   @Test
-  @ExpectedToFail(
-      value = "every task that another peer has had counts as one that gave trouble",
-      withExceptions = AssertionError.class)
   void aTaskWhoseHolderHasGoneIsNotTriedWarily() {
     Grid grid = new Grid(1, Fleet.uniform(10));
     List<StepOrder> wary = new ArrayList<>();
