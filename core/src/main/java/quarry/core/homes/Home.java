@@ -19,6 +19,7 @@ import quarry.core.kernel.Env;
 import quarry.core.kernel.JobPace;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
+import quarry.core.members.Members;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.model.Hasher;
@@ -49,21 +50,24 @@ public final class Home {
   private final Provenance provenance;
   private final Payloads payloads;
   private final LedgerStore ledgerStore;
+  private final LedgerMover mover;
   private final CheckpointFetcher checkpointFetcher;
   private final ByteQuota byteQuota;
   private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
 
-  public Home(Env env, Provenance provenance, Payloads payloads) {
+  public Home(Env env, Members members, Provenance provenance, Payloads payloads) {
     this.env = env;
     this.provenance = provenance;
     this.payloads = payloads;
     ledgerStore = new LedgerStore(env);
+    mover = new LedgerMover(env, members, ledgerStore);
     checkpointFetcher = new CheckpointFetcher(env, payloads);
     byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
   }
 
   public void start() {
     ledgerStore.load();
+    mover.keepGoing();
   }
 
   /** Calls back once what is here would survive a restart, or cannot be made to. */
@@ -94,7 +98,10 @@ public final class Home {
         old == null && ledgerStore.keysOf(key.taskId()).contains(ending)
             ? Timings.ENDING_MS
             : ledgerStore.retentionMs();
-    store(key, from, Hash.from(deposit.getJobId()), ledger, keepMs);
+    store(
+        key,
+        row(from, Hash.from(deposit.getJobId()), ledger).setOfRoot(deposit.getOfRoot()),
+        keepMs);
     Reader reader = readers.get(key.taskId());
     boolean isFactsAlone =
         changes.getAgeMs() == 0
@@ -105,6 +112,34 @@ public final class Home {
         && env.clock().nowMs() - reader.sinceMs()
             < (isFactsAlone ? Timings.LATE_FACTS_MS : lateMs)) {
       answer(reader.peer(), found(key.taskId(), List.of(changes)));
+    }
+  }
+
+  /**
+   * Its content names its writer, so the copies of several old homes are kept once, and none passes
+   * for a holder's own. It keeps its date, or moves would outlast the retention.
+   */
+  public void takeMoved(Identity from, HomeMessage.Moved moved) {
+    if (byteQuota.isSpent(from.owner())) {
+      return;
+    }
+    StoredLedger stored = moved.getStored();
+    Ledger ledger = stored.getLedger().toBuilder().clearWriter().clearState().build();
+    long weight = Weight.of(ledger);
+    byteQuota.charge(from.owner(), weight);
+    Malformed.unless(
+        ledger.getSerializedSize() <= MAX_LEDGER_BYTES && weight <= MAX_LEDGER_WEIGHT,
+        "no home has kept so large a ledger");
+    Hash jobId = Hash.from(stored.getJobId());
+    Hash name = Hasher.of("moved 1").add(jobId).add(ledger).hash();
+    LedgerStore.Key key =
+        new LedgerStore.Key(Hash.from(moved.getTaskId()), PeerId.from(name.bytes()));
+    if (!ledgerStore.keysOf(key.taskId()).contains(key)) {
+      StoredLedger.Builder row =
+          row(from, jobId, ledger.toBuilder().setWriter(name.bytes()).build())
+              .setOfRoot(stored.getOfRoot())
+              .setWrittenMs(Math.clamp(stored.getWrittenMs(), 0, env.clock().wallMs()));
+      store(key, row, ledgerStore.retentionMs());
     }
   }
 
@@ -129,7 +164,8 @@ public final class Home {
                   .addAllState(links.getStateList())
                   .addAllStock(payloads.stock(links.getStateList()))
                   .build();
-          store(key, from, Hash.from(checkpoint.getJobId()), ledger, ledgerStore.retentionMs());
+          store(
+              key, row(from, Hash.from(checkpoint.getJobId()), ledger), ledgerStore.retentionMs());
         });
   }
 
@@ -162,7 +198,7 @@ public final class Home {
     if (fact.fact().getSerializedSize() <= MAX_LEDGER_BYTES
         && Weight.of(fact.fact()) <= MAX_LEDGER_WEIGHT) {
       LedgerStore.Key key = new LedgerStore.Key(fact.taskId(), PeerId.from(job.id().bytes()));
-      store(key, from, job.id(), outcome.build(), keepMs);
+      store(key, row(from, job.id(), outcome.build()), keepMs);
     }
   }
 
@@ -202,16 +238,17 @@ public final class Home {
         .build();
   }
 
-  private void store(LedgerStore.Key key, Identity from, Hash jobId, Ledger ledger, long keepMs) {
-    ledgerStore.put(
-        key,
-        StoredLedger.newBuilder()
-            .setLedger(ledger)
-            .setJobId(jobId.bytes())
-            .setOwnerKey(from.owner().bytes())
-            .setWrittenMs(env.clock().wallMs())
-            .build(),
-        keepMs);
+  private StoredLedger.Builder row(Identity from, Hash jobId, Ledger ledger) {
+    return StoredLedger.newBuilder()
+        .setLedger(ledger)
+        .setJobId(jobId.bytes())
+        .setOwnerKey(from.owner().bytes())
+        .setWrittenMs(env.clock().wallMs());
+  }
+
+  private void store(LedgerStore.Key key, StoredLedger.Builder row, long keepMs) {
+    ledgerStore.put(key, row.build(), keepMs);
+    mover.keepGoing();
   }
 
   /** An orphan's note has no age, and leaves the rest of its writer's ledger as it is. */

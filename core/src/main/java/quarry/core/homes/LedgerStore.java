@@ -43,7 +43,9 @@ final class LedgerStore {
   private static final class Row {
     final ByteString ownerKey;
     final ByteString jobId;
+    final boolean isOfRoot;
     final int bytes;
+    final long sinceMs;
     final long untilMs;
 
     /** One that is kept for less than the retention is never written. */
@@ -53,11 +55,14 @@ final class LedgerStore {
     @Nullable ByteString unwritten;
 
     boolean onDisk;
+    boolean isMoved;
 
-    Row(StoredLedger stored, long untilMs) {
+    Row(StoredLedger stored, long sinceMs, long untilMs) {
       ownerKey = stored.getOwnerKey();
       jobId = stored.getJobId();
+      isOfRoot = stored.getOfRoot();
       bytes = stored.getSerializedSize() + OVERHEAD_BYTES;
+      this.sinceMs = sinceMs;
       this.untilMs = untilMs;
     }
   }
@@ -98,14 +103,31 @@ final class LedgerStore {
     }
     found.sort(Comparator.comparingLong(entry -> entry.getValue().getWrittenMs()));
     for (Map.Entry<Key, StoredLedger> entry : found) {
-      long ageMs = Math.max(0, env.clock().wallMs() - entry.getValue().getWrittenMs());
-      add(entry.getKey(), entry.getValue(), retentionMs() - ageMs).onDisk = true;
+      add(entry.getKey(), entry.getValue(), retentionMs()).onDisk = true;
     }
   }
 
   /** As long as a job can be resumed. */
   long retentionMs() {
     return env.trust().charter().getBody().getRetentionMs();
+  }
+
+  boolean isEmpty() {
+    return rows.isEmpty();
+  }
+
+  List<Key> keys() {
+    return List.copyOf(rows.keySet());
+  }
+
+  /** Whether the row has been here so long as it is, and has not been passed on. */
+  boolean isUnmovedFor(Key key, long ms) {
+    Row row = rows.get(key);
+    return row != null && !row.isPassing && !row.isMoved && env.clock().nowMs() - row.sinceMs >= ms;
+  }
+
+  void setMoved(Key key) {
+    Objects.requireNonNull(rows.get(key)).isMoved = true;
   }
 
   List<Key> keysOf(Hash taskId) {
@@ -119,6 +141,10 @@ final class LedgerStore {
 
   boolean isOfJob(Key key, ByteString jobId) {
     return Objects.requireNonNull(rows.get(key)).jobId.equals(jobId);
+  }
+
+  boolean isOfRoot(Key key) {
+    return Objects.requireNonNull(rows.get(key)).isOfRoot;
   }
 
   /** Replaces a row. If its owner has no room, that owner's oldest go. */
@@ -159,8 +185,10 @@ final class LedgerStore {
     toDelete.replace(key, env.clock().nowMs() + afterMs);
   }
 
+  /** {@code keepMs} counts from when it was written. */
   private Row add(Key key, StoredLedger stored, long keepMs) {
-    Row row = new Row(stored, env.clock().nowMs() + keepMs);
+    long ageMs = Math.max(0, env.clock().wallMs() - stored.getWrittenMs());
+    Row row = new Row(stored, env.clock().nowMs(), env.clock().nowMs() + keepMs - ageMs);
     rows.put(key, row);
     byTask.computeIfAbsent(key.taskId(), _ -> new LinkedHashSet<>()).add(key);
     account(row, 1);

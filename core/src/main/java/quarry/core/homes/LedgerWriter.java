@@ -41,7 +41,11 @@ public final class LedgerWriter {
 
   /** The steady peers closest to the task's ID, of different owners and campuses. */
   static List<PeerId> homes(Members members, Job job, Hash taskId, int more) {
-    int count = more + (taskId.equals(job.rootId()) ? ROOT_HOMES : HOMES);
+    return homes(members, taskId, taskId.equals(job.rootId()), more);
+  }
+
+  static List<PeerId> homes(Members members, Hash taskId, boolean isRoot, int more) {
+    int count = more + (isRoot ? ROOT_HOMES : HOMES);
     return members.closestAcrossCampuses(taskId, count, _ -> true).stream()
         .map(Member::peer)
         .toList();
@@ -125,6 +129,7 @@ public final class LedgerWriter {
     return HomeMessage.Deposit.newBuilder()
         .setTaskId(taskId.bytes())
         .setJobId(job.id().bytes())
+        .setOfRoot(taskId.equals(job.rootId()))
         .setChanges(changes);
   }
 }

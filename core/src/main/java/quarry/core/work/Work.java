@@ -142,7 +142,7 @@ public final class Work {
       certifier.onProof(selfTest::publish);
     }
     lender = new Lender(env, standing);
-    home = new Home(plain, provenance, payloads);
+    home = new Home(plain, members, provenance, payloads);
     checkpoints = new CheckpointWriter(plain, members);
     ledgerLookups = new LedgerLookups(env, members);
     partScreen = new PartScreen(plain, certifier.mail, selfTest);
@@ -356,6 +356,7 @@ public final class Work {
       case DEPOSIT -> home.deposit(from, message.getDeposit());
       case ENDING -> home.end(from, message.getEnding());
       case CHECKPOINT -> home.checkpoint(from, message.getCheckpoint());
+      case MOVED -> home.takeMoved(from, message.getMoved());
       case FETCHED -> checkpoints.answered(from.peer(), message.getFetched());
       case LOOKUP -> home.lookup(from, message.getLookup());
       case FOUND -> {

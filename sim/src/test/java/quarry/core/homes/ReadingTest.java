@@ -147,7 +147,12 @@ class ReadingTest {
 
   @Test
   void aHomeShowsAnOutcomeOnceHoweverManyHoldersHaveCopiedIt() {
-    Home home = new Home(script.env, script.peer.work().provenance(), script.peer.payloads());
+    Home home =
+        new Home(
+            script.env,
+            script.peer.membership().members(),
+            script.peer.work().provenance(),
+            script.peer.payloads());
     Fact fact = script.fact(CHILD, Script.value("x"), 1, 2);
     Fact forgery = script.fact(CHILD, Script.value("y"), 3);
     for (int writer = 1; writer <= 3; writer++) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
@@ -39,9 +38,6 @@ class MovedHomesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a live holder writes its ledger to new homes",
-      withExceptions = AssertionError.class)
   void andAlsoBeforeTheyJoined() {
     assertThat(stepsOfTheResumed(this::addDesktops)).isLessThan(LEAVES / 2);
   }
