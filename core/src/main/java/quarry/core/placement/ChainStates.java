@@ -2,6 +2,7 @@ package quarry.core.placement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import quarry.core.facts.Evidence;
 import quarry.core.facts.Facts;
 import quarry.core.graph.Chains;
@@ -24,15 +25,16 @@ final class ChainStates {
   }
 
   /**
-   * The states of a chain's links, back to the last that is here. Asking for each in turn would
-   * take longer than making it did, and a checkpoint says which of them a home has.
+   * The states of a chain's links, back to the last that is here or {@code isWorthAsking} for.
+   * Asking for each in turn would take longer than making it did, and a checkpoint says which a
+   * home has.
    */
-  static List<Payload> notHere(Node head, Payloads payloads) {
+  static List<Payload> notHere(Node head, Payloads payloads, Predicate<Node> isWorthAsking) {
     List<Payload> absent = new ArrayList<>();
     for (Node link : Chains.openLinks(head).reversed()) {
       List<Payload> state =
           of(head, link).stream().filter(it -> payloads.missingBytes(List.of(it)) > 0).toList();
-      if (state.isEmpty() && !absent.isEmpty()) {
+      if ((state.isEmpty() || isWorthAsking.test(link)) && !absent.isEmpty()) {
         break;
       }
       absent.addAll(state);
