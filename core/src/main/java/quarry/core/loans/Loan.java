@@ -124,6 +124,11 @@ public final class Loan {
     return adopted;
   }
 
+  /** Whether the task's homes may have work of this holder or an earlier one, whatever it says. */
+  public boolean mayHaveLedgers() {
+    return backup || adopted || hasSpawned();
+  }
+
   /** What lets another peer take it over. */
   public LoanMessage.Ticket asTicket() {
     return LoanMessage.Ticket.newBuilder()

@@ -342,7 +342,7 @@ final class PlaceLoans implements LendableTask {
         jobContext.nowMs() - loan.sinceMs(),
         loan.silentMs(),
         back == null ? !place.staysHere : !back.getTrouble().isEmpty());
-    if (back == null || back.getDeposited()) {
+    if (back == null || back.getDeposited() || loan.mayHaveLedgers()) {
       placement.recovery.lost(place, loan, back == null);
     } else {
       place.unread = passedOn;
