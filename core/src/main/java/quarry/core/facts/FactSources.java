@@ -2,6 +2,7 @@ package quarry.core.facts;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +69,7 @@ public final class FactSources {
     return machinesBelow(fact).size() < MAX_VOTERS;
   }
 
-  /** Whether each step at or below a verified fact has a voter who has passed the specimen. */
+  /** Whether all but f of a verified fact's voters have passed, and all but f of those below it. */
   public static boolean isClear(Job job, Fact fact, Hash specimen, Predicate<PeerId> hasPassed) {
     return fact.getScreenedForList().contains(specimen.a())
         || (job.collusion() > 0
@@ -77,17 +78,32 @@ public final class FactSources {
             && areFewUntested(job, machinesBelow(fact).stream(), hasPassed));
   }
 
+  /**
+   * Whether all but f of the voters have passed on each step at or below a verified fact. More may
+   * be untested, if they never signed together. Unfolding the fact would then find nothing to redo.
+   */
+  static boolean isEachStepClear(Job job, Fact fact, Predicate<PeerId> hasPassed) {
+    if (job.collusion() == 0
+        || !listsAll(fact)
+        || !areFewUntested(job, ownVoters(fact), hasPassed)) {
+      return false;
+    }
+    Set<Long> untested = untested(machinesBelow(fact).stream(), hasPassed).collect(toSet());
+    return SignerGroups.showAtMost(job.collusion(), fact, untested::contains);
+  }
+
   private static boolean areFewUntested(
       Job job, Stream<Fact.Voter> voters, Predicate<PeerId> hasPassed) {
+    return untested(voters, hasPassed).limit(job.collusion() + 1L).count() <= job.collusion();
+  }
+
+  /** The members who have a machine among these that has not passed. */
+  private static Stream<Long> untested(Stream<Fact.Voter> voters, Predicate<PeerId> hasPassed) {
     return voters
-            .filter(it ->
-                it.getMachine().size() != Hash.BYTES
-                    || !hasPassed.test(PeerId.from(it.getMachine())))
-            .map(Fact.Voter::getMember)
-            .distinct()
-            .limit(job.collusion() + 1L)
-            .count()
-        <= job.collusion();
+        .filter(it ->
+            it.getMachine().size() != Hash.BYTES || !hasPassed.test(PeerId.from(it.getMachine())))
+        .map(Fact.Voter::getMember)
+        .distinct();
   }
 
   /** Where the item of a verified fact is, or null if that has no other facts in it. */

@@ -2,6 +2,7 @@ package quarry.core.facts;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
@@ -132,7 +133,8 @@ public final class Recall {
 
   /** Of a verified fact. */
   public boolean spares(Job job, Fact fact) {
-    return FactSources.isClear(
-        job, fact, specimen, it -> Arrays.binarySearch(passes, digest(specimen, it)) >= 0);
+    Predicate<PeerId> hasPassed = it -> Arrays.binarySearch(passes, digest(specimen, it)) >= 0;
+    return FactSources.isClear(job, fact, specimen, hasPassed)
+        || FactSources.isEachStepClear(job, fact, hasPassed);
   }
 }

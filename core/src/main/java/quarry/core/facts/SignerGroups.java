@@ -72,7 +72,10 @@ final class SignerGroups {
 
   /** Whether the facts below it list theirs too, unlike in a job that has outlasted an upgrade. */
   static boolean areKnownFor(Fact fact) {
-    Fact.Groups list = listIn(fact);
+    return areKnownIn(listIn(fact));
+  }
+
+  private static boolean areKnownIn(Fact.Groups list) {
     return list.getMembersCount() > 0 && list.getMembers(0) != NO_MEMBER;
   }
 
@@ -86,6 +89,16 @@ final class SignerGroups {
         .filter(group -> group.stream().allMatch(isLiar::test))
         .min(Comparator.comparingInt(List::size))
         .orElse(List.of());
+  }
+
+  /** Whether the fact lists every group below it, and none has more than so many of those. */
+  static boolean showAtMost(int count, Fact fact, LongPredicate among) {
+    Fact.Groups list = listIn(fact);
+    List<List<Long>> groups = groupsOf(list);
+    return areKnownIn(list)
+        && groups.size() < MAX_GROUPS
+        && list.getMembersCount() + Facts.MAX_VOTES <= MAX_MEMBERS
+        && groups.stream().allMatch(group -> group.stream().filter(among::test).count() <= count);
   }
 
   /** A list that no honest peer made ends at its first fault. */

@@ -35,6 +35,35 @@ class SourcesTest {
   }
 
   @Test
+  void untestedVotersLeaveAFactClearOnlyIfTheyNeverSignedTogether() {
+    Fact top = above(above(fact(3, 4), fact(3, 5)), fact(6, 4));
+
+    assertThat(isClearWithout(top, 4, 5, 1)).isTrue();
+    assertThat(isClearWithout(top, 3, 5)).isFalse();
+    assertThat(isClearWithout(top, 1, 2)).isFalse();
+  }
+
+  @Test
+  void norIfItsGroupsAreNotAllKnown() {
+    List<Fact.Voter> voters = FactSources.voters(List.of(fact(3, 4)));
+    Fact earlier = fact(5, 6).toBuilder().addAllVotersBelow(voters).build();
+    Fact.Groups.Builder many = Fact.Groups.newBuilder();
+    IntStream.range(0, 200).forEach(many::addMembers);
+    IntStream.range(0, SignerGroups.MAX_GROUPS)
+        .forEach(i -> many.addPlaces(2 * (i % 100)).addPlaces(2 * (100 + i / 100) + 1));
+    Fact.Builder huge = above(fact(3, 4)).toBuilder();
+    huge.setVotersBelow(0, SignerGroups.entryOf(many.build()));
+
+    assertThat(isClearWithout(above(earlier), 3, 4)).isFalse();
+    assertThat(isClearWithout(above(huge.build()), 3, 4)).isFalse();
+  }
+
+  private boolean isClearWithout(Fact fact, int... untested) {
+    return FactSources.isEachStepClear(
+        script.job, fact, it -> IntStream.of(untested).mapToObj(script::id).noneMatch(it::equals));
+  }
+
+  @Test
   void aResultIsInDoubtOnlyIfItsConvictsSignedTogether() {
     Fact result = signedAbove(above(fact(3, 4), fact(5, 6)), false, false);
 

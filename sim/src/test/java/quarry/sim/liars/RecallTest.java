@@ -24,6 +24,7 @@ import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.SimNetwork;
 import quarry.wire.CheckItem;
 import quarry.wire.Fact;
 import quarry.wire.Message;
@@ -234,6 +235,8 @@ class RecallTest extends Outbreaks {
             .filter(it -> !order.chain().committee().peers().contains(it.machine().id()))
             .toList();
     runUntilDone(order, 0.5);
+    // Only the steps that they have signed together are done again.
+    letCheckEachOther(sound.subList(0, 4));
     sound.subList(0, 4).forEach(it -> new Faults(grid).destroy(it, false));
     isDecoyDue = true;
     awaitConvictions(1);
@@ -250,6 +253,17 @@ class RecallTest extends Outbreaks {
 
     assertRight();
     assertThat(outcomeOf(order).getScreenedForCount()).isEqualTo(2);
+  }
+
+  private void letCheckEachOther(List<Host> hosts) {
+    SimNetwork.Undo draw =
+        grid.world()
+            .network()
+            .filter((from, to, message) ->
+                !message.getWork().hasCheck()
+                    || hosts.contains(grid.hostOf(from)) == hosts.contains(grid.hostOf(to)));
+    grid.world().runFor(12_000);
+    draw.undo();
   }
 
   @Override
