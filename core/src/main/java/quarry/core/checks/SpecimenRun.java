@@ -114,7 +114,9 @@ final class SpecimenRun implements Evaluation.Within {
       evaluation.cpuMicros += micros;
       found(evaluation, null);
     } else {
-      long leftMs = dueMs - (evaluation.cpuMicros + micros) / 1000;
+      // A peer that came to the job with the specimen had no long item of its own yet.
+      long leftMs =
+          Math.max(dueMs, 2 * itemTimes.longestMs(job)) - (evaluation.cpuMicros + micros) / 1000;
       boolean yields = leftMs <= 0 || nowMs < yieldsUntilMs;
       if (queuedStep != null) {
         scheduler.setSpare(queuedStep, yields && queuedStep.isRunning());
