@@ -30,7 +30,7 @@ import quarry.wire.SpecimenMessage;
  * Recall}. See journal/recalls.md.
  */
 final class RollCall {
-  /** From a conviction, absent voters get one part in so many of the time that a redo takes. */
+  /** From a conviction, absent voters get at most one part in so many of the job's time. */
   private static final int AGE_PER_ROLL_CALL = 4;
 
   /** Calls come ever more seldom, each after one part in so many of the time so far. */
@@ -41,6 +41,15 @@ final class RollCall {
     /** A job may have been waiting for most of its age. */
     long absenceMs() {
       return Math.min(ageMs, cpuMicros / 1000) / AGE_PER_ROLL_CALL;
+    }
+
+    /**
+     * The part of that by which it exceeds a repair, which redoes what two untested have signed.
+     */
+    long waivedMs(int passed, int voters) {
+      double untested = 1 - (double) passed / Math.max(1, voters);
+      return (long)
+          ((double) absenceMs() * Math.max(0, 1 - AGE_PER_ROLL_CALL * untested * untested));
     }
   }
 
@@ -54,6 +63,9 @@ final class RollCall {
     boolean hasAlarmed;
     long sinceMs;
     long untilMs;
+
+    /** Those who are there have answered by then. */
+    long presentUntilMs;
 
     Roll(SpecimenPasses passes) {
       this.passes = passes;
@@ -136,7 +148,10 @@ final class RollCall {
     if (waitMs > 0 || untested.isEmpty()) {
       return waitMs;
     }
-    affordableMs = Math.min(affordableMs, 2 * ageMs());
+    // From the end of the whole wait, so that an early alarm brings the last one no nearer.
+    long untilMs = untested.stream().mapToLong(it -> rollOf(it).untilMs).max().orElseThrow();
+    affordableMs =
+        Math.min(affordableMs, 2 * (ageMs() + Math.max(0, untilMs - env.clock().nowMs())));
     // Together, so that one pass through the job's facts serves them all.
     untested.forEach(it -> alarm(it, isOverdue(held, it)));
     boolean isHopeless = keepers.get().size() < Recall.overdueAlarmsNeeded(job) && isOverdue(held);
@@ -165,7 +180,8 @@ final class RollCall {
       roll.sinceMs = nowMs;
       // A peer runs one specimen of a job at a time.
       long testedMs = foundMs(lie) + held.absenceMs() + (1 + specimens) * lie.testMs();
-      roll.untilMs = job.collusion() == 0 ? nowMs : Math.max(nowMs + lie.testMs(), testedMs);
+      roll.presentUntilMs = job.collusion() == 0 ? nowMs : nowMs + lie.testMs();
+      roll.untilMs = job.collusion() == 0 ? nowMs : Math.max(roll.presentUntilMs, testedMs);
     }
     List<PeerId> voters =
         FactSources.voters(List.of(held.outcome())).stream()
@@ -178,9 +194,13 @@ final class RollCall {
       // The convict may have served the item to one voter alone, and at the last moment.
       roll.hasWitness = true;
       roll.sinceMs = nowMs;
-      roll.untilMs = Math.max(roll.untilMs, nowMs + 2 * lie.testMs());
+      roll.presentUntilMs = Math.max(roll.presentUntilMs, nowMs + 2 * lie.testMs());
+      roll.untilMs = Math.max(roll.untilMs, roll.presentUntilMs);
     }
-    if (nowMs >= roll.untilMs
+    // With no alarm to follow, the wait is all that guards against the absent.
+    long waivedMs = mayAlarm(held, lie) ? held.waivedMs(witnesses.size(), voters.size()) : 0;
+    long dueMs = Math.max(roll.presentUntilMs, roll.untilMs - waivedMs);
+    if (nowMs >= dueMs
         || (witnesses.size() == voters.size() && FactSources.listsAll(held.outcome()))) {
       return 0;
     }
@@ -192,7 +212,7 @@ final class RollCall {
     }
     voters.stream().filter(it -> !roll.passes.has(it)).forEach(it -> send(it, message));
     long gapMs = Math.max(Timings.TICK_MS, (nowMs - roll.sinceMs) / WAIT_PER_CALL);
-    return Math.min(roll.untilMs - nowMs, gapMs);
+    return Math.min(dueMs - nowMs, gapMs);
   }
 
   /**
