@@ -169,7 +169,15 @@ public final class PayloadStore implements Payloads {
   @Override
   public Hold fetchFiles(
       Hash job, List<Payload> files, List<PeerId> sources, Consumer<Fetched> done) {
-    return fetch(new Claim(job, files, Purpose.FILE), files, sources, done);
+    return fetchFiles(job, job, files, sources, done);
+  }
+
+  /** The same, in a crowd with only those who give it this name, in place of the job's. */
+  public Hold fetchFiles(
+      Hash job, Hash crowd, List<Payload> files, List<PeerId> sources, Consumer<Fetched> done) {
+    Claim claim = new Claim(job, files, Purpose.FILE);
+    claim.crowd = crowd;
+    return fetch(claim, files, sources, done);
   }
 
   private Hold fetch(
@@ -178,9 +186,9 @@ public final class PayloadStore implements Payloads {
     return claim;
   }
 
-  /** Whether its requests for the job's files have lately brought nothing. */
-  public boolean areFilesStuck(Hash job) {
-    return transfers.areFilesStuck(job);
+  /** Whether its requests for files in that crowd have lately brought nothing. */
+  public boolean areFilesStuck(Hash crowd) {
+    return transfers.areFilesStuck(crowd);
   }
 
   /** Gives the fetches of these that are under way more sources. */
@@ -358,20 +366,20 @@ public final class PayloadStore implements Payloads {
     }
   }
 
-  private void await(Hash job, Entry entry, List<PeerId> sources, Runnable waiter) {
+  private void await(Claim waiter, Entry entry, List<PeerId> sources) {
     if (entry.arrival == null && !cache.hasRoomFor(entry)) {
       env.monitor().count("payloads_without_room", 1);
       entry.lackedRoom = true;
       waiter.run();
       return;
     }
-    Entry.Arrival arrival = entry.arrival != null ? entry.arrival : begin(job, entry);
+    Entry.Arrival arrival = entry.arrival != null ? entry.arrival : begin(waiter, entry);
     arrival.waiters.add(waiter);
     requireNonNull(arrival.fetch)
         .addSources(Stream.concat(sources.stream(), entry.sources().stream()).toList());
   }
 
-  private Entry.Arrival begin(Hash job, Entry entry) {
+  private Entry.Arrival begin(Claim claim, Entry entry) {
     Entry.Arrival arrival = new Entry.Arrival();
     cache.change(entry, () -> entry.arrival = arrival);
     Consumer<Fetch.End> done =
@@ -382,8 +390,8 @@ public final class PayloadStore implements Payloads {
     List<Part> all = Parts.of(entry.payload);
     arrival.fetch =
         entry.isFile()
-            ? transfers.fetchFile(job, all, isSpare.test(job), done)
-            : transfers.fetchValue(entry.payload, all, isSpare.test(job), done);
+            ? transfers.fetchFile(claim.crowd, all, isSpare.test(claim.job), done)
+            : transfers.fetchValue(entry.payload, all, isSpare.test(claim.job), done);
     return arrival;
   }
 
@@ -412,12 +420,14 @@ public final class PayloadStore implements Payloads {
     private final Hash job;
     private final Purpose purpose;
     private final @Nullable Interest interest;
+    private Hash crowd;
     private Runnable report = () -> {};
     private int awaited;
     private boolean released;
 
     Claim(Hash job, List<Payload> payloads, Purpose purpose) {
       this.job = job;
+      crowd = job;
       this.purpose = purpose;
       interest = payloads.isEmpty() ? null : cache.interestOf(job);
       if (interest != null) {
@@ -450,7 +460,7 @@ public final class PayloadStore implements Payloads {
       entries.stream()
           .filter(entry -> !entry.isFile())
           .forEach(entry -> sources.reversed().forEach(entry::heldBy));
-      wanted.forEach(entry -> await(job, entry, sources, this));
+      wanted.forEach(entry -> await(this, entry, sources));
       for (Entry entry : wanted.size() <= MAX_HURRIED ? wanted.reversed() : List.<Entry>of()) {
         if (entry.arrival != null) {
           requireNonNull(entry.arrival.fetch).hurry();

@@ -60,19 +60,19 @@ public final class Transfers {
     return fetch(value, RetryPolicy.VALUES, parts, isSpare, done);
   }
 
-  /** The same for a file, whose crowd is everyone who wants any file of the job. */
-  public Fetch fetchFile(Hash job, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
-    return fetch(topicOf(job), RetryPolicy.FILES, parts, isSpare, done);
+  /** The same for a file, whose crowd has a name. That of a job is for all its files. */
+  public Fetch fetchFile(Hash crowd, List<Part> parts, boolean isSpare, Consumer<Fetch.End> done) {
+    return fetch(topicOf(crowd), RetryPolicy.FILES, parts, isSpare, done);
   }
 
   /** A wait for room, or for bytes that arrive slowly, does not count. */
-  public boolean areFilesStuck(Hash job) {
-    Download download = downloads.get(topicOf(job));
+  public boolean areFilesStuck(Hash crowd) {
+    Download download = downloads.get(topicOf(crowd));
     return download != null && download.failingMs() >= STUCK_MS;
   }
 
-  private static Payload topicOf(Hash job) {
-    return Payload.newBuilder().setHash(job.bytes()).build();
+  private static Payload topicOf(Hash crowd) {
+    return Payload.newBuilder().setHash(crowd.bytes()).build();
   }
 
   private Fetch fetch(

@@ -164,6 +164,7 @@ final class ChunkReads {
         isTransferring = true;
         replaceTransfer(
             payloads.fetchFiles(
+                route.job(),
                 crowdOf(route, chunk),
                 List.of(chunk),
                 List.of(from),

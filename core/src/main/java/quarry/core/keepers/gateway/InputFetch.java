@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import quarry.core.identity.PeerId;
+import quarry.core.payloads.PayloadStore;
 import quarry.core.payloads.Payloads;
 import quarry.model.Hash;
 import quarry.wire.Payload;
 
 /** Gets chunks of a job's inputs from where its keepers should be, and then from where they are. */
 final class InputFetch implements Payloads.Hold {
-  private final Payloads payloads;
+  private final PayloadStore payloads;
   private final KeeperSearch sources;
   private final Hash job;
   private final Hash crowd;
@@ -20,7 +21,7 @@ final class InputFetch implements Payloads.Hold {
   private boolean released;
 
   InputFetch(
-      Payloads payloads,
+      PayloadStore payloads,
       KeeperSearch sources,
       Hash job,
       Hash crowd,
@@ -35,7 +36,7 @@ final class InputFetch implements Payloads.Hold {
     this.done = done;
     List<PeerId> likely =
         Stream.concat(readers.stream(), sources.likely(job).stream()).distinct().toList();
-    hold = payloads.fetchFiles(crowd, chunks, likely, this::firstEnded);
+    hold = payloads.fetchFiles(job, crowd, chunks, likely, this::firstEnded);
   }
 
   @Override
@@ -57,6 +58,7 @@ final class InputFetch implements Payloads.Hold {
       Payloads.Hold before = hold;
       hold =
           payloads.fetchFiles(
+              job,
               crowd,
               chunks,
               found,

@@ -150,7 +150,7 @@ public final class GatewayReplies {
       tell.getRefusalBuilder().setReason(hindrance.getReason());
     }
     tell.setHasFiles(tenure != null);
-    tell.setIsStuck(tenure == null && keeperContext.payloads().areFilesStuck(id));
+    tell.setIsStuck(tenure == null && keeperContext.areFilesStuck(id));
     tell.setCramped(tenure != null && tenure.isCramped());
     tell.setMute(tenure != null && (tenure.isMute() || keeperContext.disk().isFailing()));
     watch.toldReceipt = !tell.getReceipt().isEmpty();

@@ -16,6 +16,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.payloads.Payloads;
 import quarry.core.payloads.Pins;
+import quarry.model.Hash;
 import quarry.model.inputs.InputIndex;
 import quarry.wire.InputTree;
 import quarry.wire.Payload;
@@ -299,7 +300,8 @@ final class InputShare {
           fetches.remove(hold[0]);
           hold[0].release();
         };
-    hold[0] = keeperContext.payloads().fetchFiles(job.id(), payloads, sources, fetched);
+    Hash crowd = keeperContext.crowdForCopies(job.id());
+    hold[0] = keeperContext.payloads().fetchFiles(job.id(), crowd, payloads, sources, fetched);
     fetches.put(hold[0], payloads);
     if (!sources.isEmpty()) {
       watch(hold[0], sources.getFirst(), -1);

@@ -94,6 +94,19 @@ public record KeeperContext(
     return sources.stream().distinct().filter(peer -> !peer.equals(self())).toList();
   }
 
+  /**
+   * The crowd in which this keeper copies a job's inputs. It knows who has each segment, so in a large
+   * grid it copies alone: a crowd's news and guesses were two fifths of those messages.
+   */
+  public Hash crowdForCopies(Hash job) {
+    return members.mayOmitPeers() ? Hasher.of("copies 1").add(job).add(self().key()).hash() : job;
+  }
+
+  /** Whether its requests for the job's code or inputs have lately brought nothing. */
+  public boolean areFilesStuck(Hash job) {
+    return payloads.areFilesStuck(job) || payloads.areFilesStuck(crowdForCopies(job));
+  }
+
   /** Of this many peers, one is alive and honest. */
   public int survivors() {
     return charter().getLyingKeepers() + charter().getCrashedKeepers() + 1;
