@@ -56,7 +56,7 @@ final class Station implements Program, Roots {
   BiFunction<ClientRequest, ClientReply, ClientReply> gatewayLie = (_, reply) -> reply;
 
   private final Bench bench;
-  private PayloadStore payloads;
+  PayloadStore payloads;
 
   Station(Bench bench, Machine machine) {
     this.bench = bench;

@@ -42,7 +42,7 @@ public final class Depots {
     errands = new Errands(context, keepers, new Rows(context));
     rangeReads = new RangeReads(errands);
     chunkReads = new ChunkReads(errands);
-    ration = new FillRation(context.env().clock());
+    ration = new FillRation(context::nowMs);
     depot = new Depot(errands, rangeReads, chunkReads, ration);
     ends = new Ends(errands, probes, ration);
   }

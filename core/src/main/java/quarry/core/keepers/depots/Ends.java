@@ -123,6 +123,7 @@ final class Ends {
         chain -> {
           if (chain != null) {
             ends.put(chain.id(), chain);
+            ration.reached(chain.id());
             earlier.putAll(watch.calls);
             watch.calls.clear();
             earlier.forEach((asker, call) -> tell(asker, call, chain));
@@ -193,7 +194,13 @@ final class Ends {
 
     @Override
     void askKeepers() {
-      errands.keepers.findEnd(route.job(), done);
+      long begunMs = errands.context.nowMs();
+      errands.keepers.findEnd(
+          route.job(),
+          chain -> {
+            errands.turn.ended(chain != null, begunMs);
+            done.accept(chain);
+          });
     }
 
     @Override

@@ -3,9 +3,9 @@ package quarry.core.keepers.depots;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.OwnerId;
-import quarry.core.kernel.Clock;
 import quarry.core.kernel.RateLimit;
 import quarry.model.Hash;
 
@@ -39,19 +39,22 @@ final class FillRation {
 
   /** Since the job's last fetch that succeeded. */
   private static final class Failures {
+    /** Who named the job first, until anything of it has come. */
+    @Nullable OwnerId namedBy;
+
     final Lru<OwnerId, Long> latestMs = new Lru<>(MAX_REMEMBERED);
     long retryMs = Long.MIN_VALUE;
   }
 
-  private final Clock clock;
+  private final LongSupplier clockMs;
   private final Map<OwnerId, Long> openByOwner = new HashMap<>();
   private final Lru<OwnerId, RateLimit> risks = new Lru<>(4 * MAX_REMEMBERED);
   private final Lru<Hash, Failures> jobs = new Lru<>(MAX_REMEMBERED);
   private LongSupplier spareBytes = () -> Long.MAX_VALUE;
   private long openBytes;
 
-  FillRation(Clock clock) {
-    this.clock = clock;
+  FillRation(LongSupplier clockMs) {
+    this.clockMs = clockMs;
   }
 
   void readSpareTrafficFrom(LongSupplier bytes) {
@@ -64,9 +67,9 @@ final class FillRation {
 
   /** Whether this depot takes the job on for the asker, or has done so already. */
   boolean admits(OwnerId asker, Hash job) {
-    if (jobs.get(job) == null && riskOf(asker).hasRoom(clock.nowMs())) {
-      riskOf(asker).charge(clock.nowMs(), 1);
-      jobs.put(job, new Failures());
+    if (jobs.get(job) == null && riskOf(asker).hasRoom(clockMs.getAsLong())) {
+      riskOf(asker).charge(clockMs.getAsLong(), 1);
+      jobs.computeIfAbsent(job, _ -> new Failures()).namedBy = asker;
     }
     return jobs.containsKey(job);
   }
@@ -76,7 +79,7 @@ final class FillRation {
     RateLimit risk = risks.get(asker);
     if (openBytes >= 4 * OWNER_BYTES
         || openByOwner.getOrDefault(asker, 0L) >= OWNER_BYTES
-        || (risk != null && !risk.hasRoom(clock.nowMs()))
+        || (risk != null && !risk.hasRoom(clockMs.getAsLong()))
         || !admits(asker, job)
         || !mayTry(asker, jobs.computeIfAbsent(job, _ -> new Failures()))) {
       return false;
@@ -87,17 +90,24 @@ final class FillRation {
 
   void close(OwnerId asker, Hash job, long bytes, boolean hasCome) {
     count(asker, -Math.max(bytes, LEAST_CHARGE_BYTES));
-    Failures failures = jobs.computeIfAbsent(job, _ -> new Failures());
     if (hasCome) {
-      failures.latestMs.clear();
+      reached(job);
     } else {
-      failures.latestMs.put(asker, clock.nowMs());
-      riskOf(asker).charge(clock.nowMs(), 1);
+      jobs.computeIfAbsent(job, _ -> new Failures()).latestMs.put(asker, clockMs.getAsLong());
+      riskOf(asker).charge(clockMs.getAsLong(), 1);
+    }
+  }
+
+  /** Something of the job has come. So it exists, and a stage may go on to name hundreds more. */
+  void reached(Hash job) {
+    Failures before = jobs.put(job, new Failures());
+    if (before != null && before.namedBy != null) {
+      riskOf(before.namedBy).charge(clockMs.getAsLong(), -1);
     }
   }
 
   private boolean mayTry(OwnerId asker, Failures failures) {
-    long nowMs = clock.nowMs();
+    long nowMs = clockMs.getAsLong();
     if (failures.latestMs.size() < FAILING_OWNERS) {
       return true;
     } else if (nowMs < failures.retryMs

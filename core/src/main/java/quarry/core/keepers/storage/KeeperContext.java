@@ -95,8 +95,8 @@ public record KeeperContext(
   }
 
   /**
-   * The crowd in which this keeper copies a job's inputs. It knows who has each segment, so in a large
-   * grid it copies alone: a crowd's news and guesses were two fifths of those messages.
+   * The crowd in which this keeper copies a job's inputs. It knows who has each segment, so in a
+   * large grid it copies alone: a crowd's news and guesses were two fifths of those messages.
    */
   public Hash crowdForCopies(Hash job) {
     return members.mayOmitPeers() ? Hasher.of("copies 1").add(job).add(self().key()).hash() : job;
