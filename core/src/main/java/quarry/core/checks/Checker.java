@@ -276,14 +276,15 @@ public final class Checker {
     checkQuotas.charge(from.owner(), bytes / BYTES_PER_MICRO);
     spareCheckCapacity.requested(from.owner(), bytes);
     Batch batch = new Batch(key, from, job, request, bytes);
-    if (waitMs > Timings.CHECK_SLACK_MS / 2) {
+    boolean isDelayed = waitMs > Timings.CHECK_SLACK_MS / 2;
+    if (isDelayed) {
       reply(key, CheckMessage.newBuilder().setWaitMs((int) waitMs));
     }
     if (!request.getDispute()) {
       matcher().checksFor(from.peer(), job);
     }
     batches.put(key, batch);
-    batch.askLater();
+    batch.askLater(CheckPatience.firstSignMs(batch.pace(), micros, isDelayed ? waitMs : 0));
     loadedJobs.open(job, from.peer(), batch::begin);
     for (Batch excess = backlog.excess(); excess != null; excess = backlog.excess()) {
       excess.refuse();
@@ -378,7 +379,6 @@ public final class Checker {
     long prepaidMicros;
 
     int agreed;
-    int looks;
     int askedInVain;
     int evictions;
     boolean hasCalledPanel;
@@ -435,15 +435,19 @@ public final class Checker {
       return key.isAudit();
     }
 
+    JobPace pace() {
+      return new JobPace(request.getSpareMs());
+    }
+
     /** A withdrawal may be lost, or never sent to a peer that slept, and a check can be long. */
-    void askLater() {
+    void askLater(long signInMs) {
+      long delayMs = Math.min(signInMs, Timings.STILL_WANTED_MS);
       asking =
           env.clock()
               .after(
-                  Timings.STILL_WANTED_MS,
+                  delayMs,
                   () -> {
-                    long quietMs = new JobPace(request.getSpareMs()).stillWantedMs();
-                    if (looks++ % (quietMs / Timings.STILL_WANTED_MS) == 0) {
+                    if (delayMs == signInMs) {
                       reply(key, CheckMessage.newBuilder().setStillWanted(true));
                     }
                     if ((isAudit() || !certifier.standing.members().isAlive(key.requester()))
@@ -451,7 +455,7 @@ public final class Checker {
                       forsaken.accept(job);
                     }
                     if (isOpen()) {
-                      askLater();
+                      askLater(delayMs == signInMs ? pace().stillWantedMs() : signInMs - delayMs);
                       review();
                     }
                   });

@@ -226,7 +226,7 @@ final class VoteCollector {
     Engagement engagement = engaged.get(from);
     if (!checkerSearch.bid(from, waitMs) && engagement != null && !engagement.excused) {
       engagement.excused = true;
-      engagement.dueMs += Math.min(waitMs, Timings.CHECK_SLACK_MS + micros / 1000);
+      engagement.dueMs += CheckPatience.excusedMs(micros, waitMs);
     }
   }
 
