@@ -53,6 +53,10 @@ public final class Home {
   private final LedgerMover mover;
   private final CheckpointFetcher checkpointFetcher;
   private final ByteQuota byteQuota;
+
+  /** Others' junk may spend it, and must not stop the deposit that then follows. */
+  private final ByteQuota searchQuota;
+
   private final Lru<Hash, Reader> readers = new Lru<>(MAX_READERS);
 
   public Home(Env env, Members members, Provenance provenance, Payloads payloads) {
@@ -63,6 +67,7 @@ public final class Home {
     mover = new LedgerMover(env, members, ledgerStore);
     checkpointFetcher = new CheckpointFetcher(env, payloads);
     byteQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
+    searchQuota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER / 4, Timings.TICK_MS);
   }
 
   public void start() {
@@ -81,7 +86,10 @@ public final class Home {
     }
     LedgerStore.Key key = new LedgerStore.Key(Hash.from(deposit.getTaskId()), from.peer());
     Ledger changes =
-        deposit.getChanges().toBuilder().setWriter(from.peer().bytes()).clearState().build();
+        withNamedFacts(from, deposit).toBuilder()
+            .setWriter(from.peer().bytes())
+            .clearState()
+            .build();
     StoredLedger old = ledgerStore.get(key);
     Ledger ledger =
         old == null ? changes : merged(old.getLedger(), changes, deposit.getDroppedList());
@@ -113,6 +121,31 @@ public final class Home {
             < (isFactsAlone ? Timings.LATE_FACTS_MS : lateMs)) {
       answer(reader.peer(), found(key.taskId(), List.of(changes)));
     }
+  }
+
+  /** Asks the writer for those that are in no ledger of the task. */
+  private Ledger withNamedFacts(Identity from, HomeMessage.Deposit deposit) {
+    NamedFacts named = new NamedFacts(deposit.getChanges());
+    if (named.areAllFound()) {
+      return deposit.getChanges();
+    }
+    for (LedgerStore.Key key : ledgerStore.keysOf(Hash.from(deposit.getTaskId())).reversed()) {
+      StoredLedger stored =
+          named.areAllFound() || searchQuota.isSpent(from.owner()) ? null : ledgerStore.get(key);
+      if (stored != null) {
+        searchQuota.charge(from.owner(), Weight.of(stored));
+        named.lookIn(stored.getLedger());
+      }
+    }
+    if (!named.areAllFound()) {
+      var lacking =
+          HomeMessage.Lacking.newBuilder()
+              .setTaskId(deposit.getTaskId())
+              .setJobId(deposit.getJobId())
+              .addAllTasks(named.missing());
+      WorkMessages.send(env, from.peer(), HomeMessage.newBuilder().setLacking(lacking));
+    }
+    return named.resolved();
   }
 
   /**

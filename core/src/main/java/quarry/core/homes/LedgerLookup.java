@@ -134,6 +134,9 @@ public final class LedgerLookup {
   /** The tasks that the last holder has said something of. */
   private final Set<Long> mentioned = new HashSet<>();
 
+  /** The size of the fact that was read of each task, which tells it from a later one. */
+  private final Map<Long, Integer> factsRead = new HashMap<>();
+
   final Hash taskId;
   private List<PeerId> homes = List.of();
   private @Nullable Ledger last;
@@ -219,6 +222,13 @@ public final class LedgerLookup {
   /** Whether it has ended, and nobody waits for late news any more. */
   boolean isSpent() {
     return over && (!listener.isWanted() || env.clock().nowMs() - startMs >= Timings.LATE_FACTS_MS);
+  }
+
+  /** Whether that home is likely to have the entry's fact from an earlier holder. */
+  boolean expectsAt(PeerId home, Ledger.Entry entry) {
+    return entry.hasFact()
+        && factsRead.getOrDefault(entry.getTask(), 0) == entry.getFact().getSerializedSize()
+        && homes.contains(home);
   }
 
   boolean hasAsked(PeerId holder) {
@@ -372,6 +382,9 @@ public final class LedgerLookup {
       if (isCheckpoint) {
         // Its earlier links only lead to the last, so their own states may be lost.
         store.markOffered(Facts.payloads(fact.fact()));
+      }
+      if (factsRead.size() < MAX_SIGHTINGS) {
+        factsRead.put(entry.getTask(), entry.getFact().getSerializedSize());
       }
       store.add(fact.costing(Cost.of(entry.getCost()).asRegained()), rank);
       locate(fact, ledger);

@@ -14,6 +14,7 @@ import quarry.core.members.Members;
 import quarry.model.Hash;
 import quarry.model.Weight;
 import quarry.wire.HomeMessage;
+import quarry.wire.Ledger;
 import quarry.wire.LoanMessage;
 
 /** The looks that this peer has under way, or that may still get late news. */
@@ -64,6 +65,14 @@ public final class LedgerLookups {
   public boolean hasAsked(Hash taskId, PeerId holder) {
     LedgerLookup ledgerLookup = readings.get(taskId);
     return ledgerLookup != null && ledgerLookup.hasAsked(holder);
+  }
+
+  /**
+   * Whether this peer has lately read the entry's fact from a ledger that this home should have.
+   */
+  public boolean expectsAt(Hash taskId, PeerId home, Ledger.Entry entry) {
+    LedgerLookup ledgerLookup = readings.get(taskId);
+    return ledgerLookup != null && ledgerLookup.expectsAt(home, entry);
   }
 
   public void found(Identity from, HomeMessage.Found found) {

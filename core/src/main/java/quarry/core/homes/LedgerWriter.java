@@ -1,9 +1,14 @@
 package quarry.core.homes;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import quarry.core.facts.Certified;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -29,6 +34,13 @@ public final class LedgerWriter {
   private final Job job;
   private final Hash taskId;
   private Map<Long, Ledger.Entry> sent = Map.of();
+
+  /** The tasks among those whose facts each home has got only by name. */
+  private final Map<PeerId, Set<Long>> named = new HashMap<>(0);
+
+  /** The last ledger, without its entries. */
+  private Ledger header = Ledger.getDefaultInstance();
+
   private List<PeerId> homes = List.of();
   private int ticks;
 
@@ -51,11 +63,16 @@ public final class LedgerWriter {
         .toList();
   }
 
-  /** Sends what has changed, and the whole ledger to a peer that has become a home since. */
-  public void update(Ledger ledger) {
+  /**
+   * Sends what has changed, and the whole ledger to a peer that has become a home since.
+   *
+   * @param isExpectedAt whether a home is likely to have an entry's fact, so that its name will do
+   */
+  public void update(Ledger ledger, BiPredicate<PeerId, Ledger.Entry> isExpectedAt) {
     Map<Long, Ledger.Entry> entries = new LinkedHashMap<>();
     var all = deposit(ledger.toBuilder().clearEntries());
     var changes = all.clone();
+    header = all.getChanges();
     long bytes = ledger.getSerializedSize();
     // Parents come first, so what does not fit is the least of it.
     List<Ledger.Entry> fitting = new ArrayList<>(ledger.getEntriesList());
@@ -83,10 +100,42 @@ public final class LedgerWriter {
     for (PeerId home : homes) {
       if (!old.contains(home)) {
         all.getChangesBuilder().clearEntries().addAllEntries(fitting);
-        WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(all));
+        send(home, all.clone(), isExpectedAt);
       } else if (hasNews) {
-        WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(changes));
+        send(home, changes.clone(), isExpectedAt);
       }
+    }
+    named.keySet().retainAll(homes);
+    named.values().forEach(tasks -> tasks.retainAll(sent.keySet()));
+  }
+
+  private void send(
+      PeerId home,
+      HomeMessage.Deposit.Builder deposit,
+      BiPredicate<PeerId, Ledger.Entry> isExpectedAt) {
+    Ledger changes = deposit.getChanges();
+    for (int i = 0; i < changes.getEntriesCount(); i++) {
+      Ledger.Entry entry = changes.getEntries(i);
+      if (isExpectedAt.test(home, entry)) {
+        named.computeIfAbsent(home, _ -> new HashSet<>()).add(entry.getTask());
+        deposit.getChangesBuilder().setEntries(i, NamedFacts.naming(entry));
+      }
+    }
+    WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(deposit));
+  }
+
+  /** Sends a home the facts that were only named to it, and that it lacks. It gets each once. */
+  public void lacking(PeerId home, List<Long> tasks) {
+    Set<Long> owed = named.getOrDefault(home, new HashSet<>(0));
+    Ledger.Builder changes = header.toBuilder();
+    for (long task : tasks) {
+      if (owed.remove(task)) {
+        changes.addEntries(Objects.requireNonNull(sent.get(task)));
+      }
+    }
+    if (changes.getEntriesCount() > 0) {
+      env.monitor().count("homes_facts_lacking", changes.getEntriesCount());
+      WorkMessages.send(env, home, HomeMessage.newBuilder().setDeposit(deposit(changes)));
     }
   }
 

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import quarry.core.facts.Facts;
 import quarry.core.facts.OwnEvidence;
 import quarry.core.graph.Node;
 import quarry.core.graph.Root;
+import quarry.core.homes.LedgerLookups;
 import quarry.core.homes.LedgerWriter;
 import quarry.core.identity.PeerId;
 import quarry.core.kernel.Env;
@@ -74,8 +76,13 @@ final class Depositor {
     return Ledgers.of(jobShare.placement, root, ageMs(), kept);
   }
 
+  /** It names no facts, since this peer may be gone when a home asks for them. */
   void deposit(Ledger ledger) {
-    ledgerWriter.update(ledger);
+    deposit(ledger, (_, _) -> false);
+  }
+
+  private void deposit(Ledger ledger, BiPredicate<PeerId, Ledger.Entry> isExpectedAt) {
+    ledgerWriter.update(ledger, isExpectedAt);
     root.node().setStored();
     root.deposited(env.clock().nowMs());
   }
@@ -104,7 +111,8 @@ final class Depositor {
         && ticks - depositedTick >= jobShare.jobContext.jobQueue().pace().ticks()) {
       depositedTick = ticks;
       depositedMicros = micros;
-      deposit(ledger(Set.of()));
+      LedgerLookups readings = jobShare.jobContext.services().readings();
+      deposit(ledger(Set.of()), (home, it) -> readings.expectsAt(root.node().id(), home, it));
       Checkpoints.offer(jobShare.placement, root, ageMs(), false);
     }
   }
@@ -113,6 +121,10 @@ final class Depositor {
   void depositLast(Set<Node> kept) {
     deposit(ledger(kept));
     Checkpoints.offer(jobShare.placement, root, ageMs(), true);
+  }
+
+  void lacking(PeerId home, List<Long> tasks) {
+    ledgerWriter.lacking(home, tasks);
   }
 
   void unreachable(PeerId peer) {

@@ -28,6 +28,7 @@ import quarry.core.stealing.Demand;
 import quarry.core.stealing.WorkMatcher;
 import quarry.model.Hash;
 import quarry.model.Malformed;
+import quarry.wire.HomeMessage;
 import quarry.wire.LoanMessage;
 import quarry.wire.Progress;
 import quarry.wire.Task;
@@ -202,6 +203,14 @@ final class Holdings {
     JobShare share = shares.get(leads.getJob());
     if (share != null && share.job.reliesOn(from, env.trust())) {
       share.jobContext.jobQueue().leads().hear(from.peer(), leads.getLeadsList());
+    }
+  }
+
+  void lacking(PeerId home, HomeMessage.Lacking lacking) {
+    JobShare share = shareOf(Hash.from(lacking.getJobId()));
+    Holding holding = share == null ? null : share.holdings.get(Hash.from(lacking.getTaskId()));
+    if (holding != null) {
+      holding.depositor.lacking(home, lacking.getTasksList());
     }
   }
 

@@ -358,6 +358,7 @@ public final class Work {
       case CHECKPOINT -> home.checkpoint(from, message.getCheckpoint());
       case MOVED -> home.takeMoved(from, message.getMoved());
       case FETCHED -> checkpoints.answered(from.peer(), message.getFetched());
+      case LACKING -> holdings.lacking(from.peer(), message.getLacking());
       case LOOKUP -> home.lookup(from, message.getLookup());
       case FOUND -> {
         if (message.getFound().getForClient()) {
