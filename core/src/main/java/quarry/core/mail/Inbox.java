@@ -1,6 +1,7 @@
 package quarry.core.mail;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -8,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.Person;
@@ -35,6 +37,12 @@ public final class Inbox {
   /** In twice that time. In a flood they are forgotten sooner, and no letter is refused. */
   private static final int MAX_SEEN = 400_000;
 
+  private static final int PASSES_PER_SECOND = 50;
+
+  /** Beyond so many they are opened as they come. */
+  private static final int MAX_PASSES = 32_000;
+
+  private static final int MAX_PASS_BYTES = 2 << 10;
   private static final int REMEMBERED = 4096;
 
   /** An honest clerk sends one full bundle a second at most. */
@@ -48,7 +56,7 @@ public final class Inbox {
 
     boolean hasEnded(Hash jobId);
 
-    /** Whether it is about to judge an outcome of the job. */
+    /** Whether it is about to judge an outcome of the job, or to raise an alarm. */
     boolean isJudging(Hash jobId);
 
     /** Whether it would make use of the word, if that were the writer's. It verifies nothing. */
@@ -68,6 +76,11 @@ public final class Inbox {
 
   /** By their names, the oldest first. */
   private final Map<Long, Unopened> unopened = new LinkedHashMap<>(0);
+
+  /** They come in bursts, as when a cut heals, and are not needed before their job's outcome. */
+  private final ArrayDeque<Unopened> passes = new ArrayDeque<>(0);
+
+  private final RateLimit passTime = RateLimit.perSecond(PASSES_PER_SECOND);
 
   /** By their seals. */
   private final Lru<ByteString, Opened> opened = new Lru<>(REMEMBERED);
@@ -147,11 +160,22 @@ public final class Inbox {
   private void take(Hash job, long name, Letter letter) {
     if (!note(name)) {
       return;
+    } else if (!reader.isJudging(job) && passes.size() < MAX_PASSES && isPass(letter)) {
+      passes.add(new Unopened(job, letter, 0));
+      openDue();
     } else if (letter.getSeal().isEmpty() || reader.isJudging(job) || stored.isFull()) {
       open(job, letter);
     } else {
       stored.add(letter);
       putAside(name, letter);
+    }
+  }
+
+  private static boolean isPass(Letter letter) {
+    try {
+      return letter.getSerializedSize() <= MAX_PASS_BYTES && Letters.bodyOf(letter).hasTested();
+    } catch (Malformed unreadable) {
+      return false;
     }
   }
 
@@ -171,7 +195,12 @@ public final class Inbox {
       oldest.remove();
       open(next.job(), next.letter());
     }
-    if (!unopened.isEmpty() && !isPolling) {
+    while (!passes.isEmpty() && passTime.hasRoom(env.clock().nowMs())) {
+      passTime.charge(env.clock().nowMs(), 1);
+      Unopened next = passes.removeFirst();
+      open(next.job(), next.letter());
+    }
+    if (!(unopened.isEmpty() && passes.isEmpty()) && !isPolling) {
       isPolling = true;
       env.clock()
           .atTick(() -> {
@@ -184,11 +213,12 @@ public final class Inbox {
   /** Before an outcome is judged, or another keeper is told what this one knows. */
   public void openAll(Hash jobId) {
     List<Letter> letters =
-        unopened.values().stream()
+        Stream.concat(unopened.values().stream(), passes.stream())
             .filter(it -> it.job().equals(jobId))
             .map(Unopened::letter)
             .toList();
     unopened.values().removeIf(it -> it.job().equals(jobId));
+    passes.removeIf(it -> it.job().equals(jobId));
     letters.forEach(letter -> open(jobId, letter));
   }
 

@@ -25,8 +25,8 @@ import quarry.wire.SpecimenMessage;
 
 /**
  * A host's word for a job's keepers. In a small grid it goes straight to them. In a large one it
- * goes to two clerks, then to two more and two of other campuses, and straight to the keepers only
- * if their receipts are still missing.
+ * goes to two clerks, then to four more, and then to one keeper after another, until a quorum's
+ * receipts have come.
  */
 public final class Outbox {
   /** On top of a clerk's round, for the keepers' answers. */
@@ -36,7 +36,10 @@ public final class Outbox {
    * Slow keepers look like lying clerks. So the last resort is spread over this long for each peer
    * of the grid, and its rate does not grow with the grid.
    */
-  private static final long SPREAD_MS_PER_PEER = 2;
+  private static final long SPREAD_MS_PER_PEER = 1;
+
+  /** Keepers take a letter only near its date. */
+  private static final long MAX_SPREAD_MS = 30_000;
 
   /** What a letter waits for a clerk's round, on average. */
   private static final long LEAD_MS = 500;
@@ -217,16 +220,24 @@ public final class Outbox {
       env.monitor().count("mail_spares_asked", 1);
       hand(clerks);
       hand(Clerks.abroad(job.id(), firstKeeper, members, env));
-      long spreadMs = isAskedFor() ? 0 : env.random().nextLong(SPREAD_MS_PER_PEER * members.size());
-      next = env.clock().after(patienceMs() + spreadMs, this::giveUpOnClerks);
+      long spreadMs = Math.min(SPREAD_MS_PER_PEER * members.size(), MAX_SPREAD_MS);
+      // A committee allows for f liars, or for two.
+      int tries = isAskedFor() ? 0 : Math.max(2, job.collusion()) + 1;
+      next =
+          env.clock().after(patienceMs() + env.random().nextLong(spreadMs), () -> askKeeper(tries));
     }
 
-    private void giveUpOnClerks() {
-      stop();
-      if (!isAskedFor()) {
-        env.monitor().count("mail_past_clerks", 1);
-        tellStraight();
+    /** Any peer can be a clerk. One keeper at a time costs them an eleventh of telling them all. */
+    private void askKeeper(int tries) {
+      List<PeerId> unheard =
+          seats.stream().filter(it -> !handed.contains(it) && !holders.contains(it)).toList();
+      if (tries == 0 || unheard.isEmpty()) {
+        stop();
+        return;
       }
+      env.monitor().count("mail_past_clerks", 1);
+      hand(List.of(unheard.get(env.random().nextInt(unheard.size()))));
+      next = env.clock().after(patienceMs(), () -> askKeeper(tries - 1));
     }
 
     void tellStraight() {

@@ -73,6 +73,9 @@ final class Quarantine implements OutcomeGate.Doubts {
   private @Nullable Hold hold;
   private boolean isCallingRoll;
 
+  /** An alarm may then be due before any outcome, and lists who has passed. */
+  private boolean hasHeardOfAFailure;
+
   /** What this keeper has heard itself, since another's account may be false. */
   private Progress heard = Progress.getDefaultInstance();
 
@@ -193,6 +196,10 @@ final class Quarantine implements OutcomeGate.Doubts {
     return hold != null;
   }
 
+  boolean needsAllWord() {
+    return isHolding() || hasHeardOfAFailure;
+  }
+
   /** Why it is holding. */
   String reason() {
     return !isCallingRoll
@@ -246,12 +253,21 @@ final class Quarantine implements OutcomeGate.Doubts {
           disputes.compared(
               from, Hash.from(message.getBasis()), PeerId.from(message.getCompared().getHost()));
       default -> {
+        if (message.hasWantPasses() ? isKeeper(from.peer()) : isFirstFailure(message)) {
+          post.openAll(job.id());
+        }
         rollCall.hear(from, message);
         if (isCallingRoll && hold != null && rollCall.doubts(hold.held()).isEmpty()) {
           changed.run();
         }
       }
     }
+  }
+
+  private boolean isFirstFailure(SpecimenMessage message) {
+    boolean isFirst = !hasHeardOfAFailure && message.getTested().getFailed();
+    hasHeardOfAFailure |= isFirst;
+    return isFirst;
   }
 
   @Override

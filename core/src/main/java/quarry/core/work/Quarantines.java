@@ -120,7 +120,7 @@ final class Quarantines implements OutcomeGate.Evidence {
 
     @Override
     public boolean isJudging(Hash jobId) {
-      return of(jobId.bytes()).filter(Quarantine::isHolding).isPresent();
+      return of(jobId.bytes()).filter(Quarantine::needsAllWord).isPresent();
     }
 
     @Override

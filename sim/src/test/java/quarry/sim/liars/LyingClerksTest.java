@@ -95,13 +95,25 @@ class LyingClerksTest {
   }
 
   @Test
-  void theHostTellsTheKeepersItselfIfAllClerksWithhold() {
+  void theHostGoesToAKeeperIfAllClerksWithhold() {
     start();
-    network.filter((_, _, message) -> !isBundle(message));
+    network.filter((from, _, message) -> isKeeper(from) || !isBundle(message));
     awaitLetter();
-    vanishAfter(6000);
+    vanishAfter(5300);
 
-    assertThat(clerks).hasSize(6);
+    assertThat(clerks).hasSize(7);
+    assertCaught();
+  }
+
+  @Test
+  void andToAThirdIfTwoKeepersDoSoToo() {
+    start();
+    network.filter((from, _, message) -> clerks.indexOf(from) > 7 || !isBundle(message));
+    awaitLetter();
+    vanishAfter(15_000);
+
+    assertThat(clerks).hasSize(9);
+    assertThat(toldStraight).isEmpty();
     assertCaught();
   }
 
@@ -109,19 +121,22 @@ class LyingClerksTest {
   void orIfTheyDeliverToTooFew() {
     start();
     Set<Machine> few = new HashSet<>();
-    network.filter((_, to, message) ->
-        !isBundle(message) || few.contains(to) || (few.size() < 6 && few.add(to)));
+    network.filter((from, to, message) ->
+        isKeeper(from)
+            || !isBundle(message)
+            || few.contains(to)
+            || (few.size() < 6 && few.add(to)));
     awaitLetter();
     vanishAfter(6000);
 
-    assertThat(toldStraight).hasSizeGreaterThanOrEqualTo(ALWAYS_ON - few.size());
+    assertThat(clerks).anyMatch(this::isKeeper);
     assertCaught();
   }
 
   @Test
   void orIfTheyForgeReceipts() {
     start();
-    network.filter((_, _, message) -> !isBundle(message));
+    network.filter((from, _, message) -> isKeeper(from) || !isBundle(message));
     awaitLetter();
     long name = Hasher.of("letter name 1").add(letter.toByteString()).hash().a();
     for (Host keeper : alwaysOn) {
@@ -327,6 +342,10 @@ class LyingClerksTest {
     } catch (IOException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  private boolean isKeeper(Machine machine) {
+    return alwaysOn.contains(grid.hostOf(machine));
   }
 
   private static boolean isBundle(Message message) {
