@@ -462,19 +462,34 @@ class OutbreakTest extends Outbreaks {
     assertThat(grid.report("large job").violations()).isEmpty();
   }
 
+  /**
+   * As in a small crew, the pair's value may go up too late for the bug to show again, or never.
+   */
+  private Order withAFalseCertificateInALargeCrew(long firstSeed) {
+    for (long seed = firstSeed; ; seed += 100) {
+      assertThat(seed).as("seeds without a false certificate").isLessThan(firstSeed + 800);
+      faultyTasks.clear();
+      falseFacts.clear();
+      meetsOne = _ -> false;
+      grid = Grid.fast(seed, Fleet.uniform(60));
+      pair = grid.hosts().subList(58, 60);
+      others = grid.hosts().subList(57, 58);
+      pair.forEach(host -> infect(host, 2000));
+      others.forEach(host -> infect(host, 2000));
+      Order order = submit(24 * 60, 2000);
+      // The first loans are so large that no leaf for the bug might be left when they come back.
+      pair.forEach(host -> host.peer().work().setSlots(0));
+      runUntilDone(order, 0.1);
+      pair.forEach(host -> host.peer().work().setSlots(host.slots()));
+      if (getsAFalseValueCertified(2000)
+          && order.books().totals().firstUs() < order.answer().cpuUs() * 99 / 100) {
+        return order;
+      }
+    }
+  }
+
   private void assertRightAfterThePairLeavesWith(int soundLeavers, long seed) {
-    grid = Grid.fast(seed, Fleet.uniform(60));
-    pair = grid.hosts().subList(58, 60);
-    others = grid.hosts().subList(57, 58);
-    pair.forEach(host -> infect(host, 2000));
-    others.forEach(host -> infect(host, 2000));
-    Order order = submit(24 * 60, 2000);
-    // The first loans are so large that no leaf for the bug might be left when they come back.
-    pair.forEach(host -> host.peer().work().setSlots(0));
-    runUntilDone(order, 0.1);
-    pair.forEach(host -> host.peer().work().setSlots(host.slots()));
-    assertThat(getsAFalseValueCertified(2000)).isTrue();
-    assertThat(order.books().totals().firstUs()).isLessThan(order.answer().cpuUs() * 99 / 100);
+    Order order = withAFalseCertificateInALargeCrew(seed);
     runUntilDone(order, 0.2);
     pair.forEach(host -> new Faults(grid).destroy(host, false));
     destroyNonKeepers(order, soundLeavers);
