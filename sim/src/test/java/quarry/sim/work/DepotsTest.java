@@ -61,6 +61,9 @@ class DepotsTest {
   /** The requests for inputs that were sent to keepers. */
   private int reads;
 
+  /** Only a host is told the root. */
+  private int rangesOfHosts;
+
   private int chunksToDepots;
   private List<PeerId> seated = List.of();
   private boolean keepersServe = true;
@@ -72,6 +75,7 @@ class DepotsTest {
 
     assertThat(depots).hasSizeBetween(4, 8).containsAll(rangeAskers);
     assertThat(reads).isBetween(CHUNKS, 12 * CHUNKS);
+    assertThat(rangesOfHosts).isZero();
     assertThat(count(Depots.PASSED_BY) + count(Depots.REFUSED)).isZero();
   }
 
@@ -184,9 +188,9 @@ class DepotsTest {
   }
 
   private boolean watch(Machine from, Machine to, Message message) {
-    // A checker that asks its host names the root, and no job.
     var range = message.getKeepers().getRange();
-    boolean wantsRange = range.hasWanted() && range.getWanted().getBlockRoot().isEmpty();
+    boolean wantsRange = range.hasWanted();
+    rangesOfHosts += wantsRange && !range.getWanted().getBlockRoot().isEmpty() ? 1 : 0;
     boolean wantsChunk = message.getPayloads().getWant().getPart().getSize() == CHUNK_BYTES;
     var ask = message.getKeepers().getDepot().getAsk();
     if (!ask.getJobId().isEmpty()) {

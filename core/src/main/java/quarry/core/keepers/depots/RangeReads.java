@@ -10,7 +10,10 @@ import quarry.model.PayloadHash;
 import quarry.wire.DepotMessage;
 import quarry.wire.InputRange;
 
-/** Gets short ranges by a route. Whenever that fails, the caller fetches the whole chunk. */
+/**
+ * Gets short ranges by a route. Whenever that fails, the caller fetches the whole chunk. A checker
+ * asks a depot too, and not its host, whose bytes would mostly cross a relay's line twice.
+ */
 final class RangeReads {
   private static final int MAX_ASKED = 3;
 
@@ -49,7 +52,7 @@ final class RangeReads {
     var sources =
         route.isToKeepers()
             ? new InputRanges.Sources(readers, errands.keepers.likely(route.job()), null)
-            : new InputRanges.Sources(readers, List.of(), onward);
+            : new InputRanges.Sources(List.of(), List.of(), onward);
     return errands.keepers.ranges.fetch(route.job(), range, sources, overheadBytes, done);
   }
 
