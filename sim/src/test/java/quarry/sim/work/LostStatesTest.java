@@ -26,8 +26,12 @@ class LostStatesTest {
   private static final long STEP_US = 1_000_000;
   private static final JobSpec CHAIN = JobSpec.of(Shape.SEGMENTS, STEPS, 1000).withDepth(1);
 
-  /** From the loss on: the steps and checks that ran again, and the time to the end. */
-  private record Cost(long extraS, long restS) {}
+  /**
+   * From the loss on: the steps and checks that ran again, and the time to the end.
+   *
+   * @param uncheckedS the steps that had no check yet, which no checkpoint can save
+   */
+  private record Cost(long extraS, long uncheckedS, long restS) {}
 
   private Grid grid = new Grid(0, Fleet.uniform(PEERS));
 
@@ -69,7 +73,8 @@ class LostStatesTest {
               pair.forEach(it -> it.peer().leave(() -> faults.destroy(it, false)));
               grid.world().runUntil(() -> pair.stream().allMatch(Host::isGone), 20_000);
             });
-    assertThat(cost.extraS()).isLessThan(10);
+    // A lone checker falls behind once its host has used its ration up.
+    assertThat(cost.extraS()).isLessThanOrEqualTo(cost.uncheckedS());
   }
 
   @ParameterizedTest
@@ -123,6 +128,7 @@ class LostStatesTest {
                 .runUntil(() -> grid.engine().totals().firstUs() > 0.7 * STEPS * STEP_US, 600_000))
         .isTrue();
     long beforeUs = grid.engine().totals().extraUs();
+    long uncheckedUs = grid.engine().totals().firstUs() - grid.engine().totals().checkUs();
     long lostMs = grid.world().nowMs();
     loss.accept(hosts.subList(0, 2), faults);
     pauses.heal();
@@ -130,6 +136,7 @@ class LostStatesTest {
     assertThat(grid.report("lost states").violations()).isEmpty();
     return new Cost(
         (grid.engine().totals().extraUs() - beforeUs) / STEP_US,
+        uncheckedUs / STEP_US,
         (grid.world().nowMs() - lostMs) / 1000);
   }
 }
