@@ -40,4 +40,5 @@ At first a late graph was taken at once if it was further. With no copy left, ea
 A late link is now taken only once its state has come, which left 10. Those are paid by holders that have no work of their own yet, or that reach an old holder's links. Each costs a failed fetch.
 The strikes are each holder's own. Passing them on would let one liar strike out the graphs of a whole subtree.
 
-That is not always free. In one run of 16 in which the homes' checkpoint was 26 links behind the dead end, a later holder met the dead links a third time, and 76 s ran again in place of 50 to 56. Why it lost those ten links was not traced.
+That is not always free. In one run of 16 in which the homes' checkpoint was 26 links behind the dead end, a later holder met the dead links a third time, and 76 s ran again in place of 50 to 56. That holder had just taken the chain over, and so had none of its states. It struck them all out, though the last holder still had the latest good one.
+If the lost state's voters have gone, the strikes now stop at a link with a live voter. The two worst of 17 seeds went from 76 and 62 s to 66 and 50 s.

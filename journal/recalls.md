@@ -103,4 +103,4 @@ My first test delayed all alarms but the liar's and one honest one, and passed w
 - **One case is given up.** A proven second machine used to void everything, whoever had passed. Now a false voter that was mended before the test keeps its false step.
   The same would have held for one whose run was merely slow, which counted as a pass. That no longer counts once any machine has failed.
 - A restart loses a peer's items, so a recall after a blackout redoes the job.
-- A long chain of rounds is unfolded from its end, one item at a time, and its doubted steps run again one round after another.
+- A long chain of rounds is unfolded from its end, one item at a time. Its doubted steps ran again one round after another, until [a later change](repeated-work.md).

@@ -72,6 +72,9 @@ public final class FactStore {
     /** Of a void fact of the task, whose parts may still be good. */
     private @Nullable Origin origin;
 
+    /** The value of a void fact. It is most likely right. */
+    private @Nullable Outcome expected;
+
     /** How credible the fact's graph or the cut is. Two hosts may have cut one task differently. */
     private int rank;
 
@@ -158,6 +161,12 @@ public final class FactStore {
   }
 
   private void salvage(Certified voided, int rank) {
+    Outcome outcome = voided.fact().getOutcome();
+    Known task = open(voided.taskId().a());
+    if (outcome.hasValue() && outcome.getPayloadsCount() == 0 && task.expected == null) {
+      addNote(task, outcome.getSerializedSize());
+      task.expected = outcome;
+    }
     Origin origin = FactSources.originOf(voided.fact());
     if (origin != null) {
       addOrigin(voided.taskId(), origin);
@@ -186,7 +195,13 @@ public final class FactStore {
     return task == null || task.hasOutcome() ? null : task.origin;
   }
 
-  /** The same, once. */
+  /** What the task came to in a fact that is void, unless a good outcome is known. */
+  public @Nullable Outcome expectedOf(Hash taskId) {
+    Known task = known.isEmpty() ? null : peek(taskId);
+    return task == null || task.hasOutcome() ? null : task.expected;
+  }
+
+  /** The same as {@link #originOf}, once. */
   public @Nullable Origin takeOrigin(Hash taskId) {
     Origin origin = originOf(taskId);
     if (origin != null) {

@@ -101,6 +101,11 @@ final class Branches implements Join.Listener {
   /** Those of them that have waited, with their inputs. */
   private final Map<Integer, Task> fired = new HashMap<>();
 
+  /**
+   * The vertices that have only been told what their tasks are {@link TaskGraph#expect}ed to give.
+   */
+  final BitSet expected = new BitSet(0);
+
   private final List<Edge> needless = new ArrayList<>();
 
   /** Throws {@link Malformed} if the graph is not one, or could lead back to the node. */
@@ -159,7 +164,18 @@ final class Branches implements Join.Listener {
       old.edges().stream()
           .filter(edge -> edge.told != null && edge.child.outcome == null)
           .forEach(edge -> retracted.put(edge.child, edge));
+      // A shortcut has the graph of a later link, and all the rounds after that hang on these.
+      for (Branches link = old.nextLink(); link != null; link = link.nextLink()) {
+        link.edges().stream()
+            .filter(edge -> edge.from.expected.get(edge.vertex))
+            .forEach(edge -> retracted.put(edge.child, edge));
+      }
     }
+  }
+
+  private @Nullable Branches nextLink() {
+    Edge tail = edges[last()];
+    return tail == null ? null : tail.child.branches;
   }
 
   /** Its edge in the graph that this one replaces, if it has told that an outcome and lost it. */
@@ -189,6 +205,7 @@ final class Branches implements Join.Listener {
 
   void setEdge(int vertex, @Nullable Edge edge) {
     edges[vertex] = edge;
+    expected.clear(vertex);
   }
 
   List<Edge> edges() {
@@ -279,6 +296,11 @@ final class Branches implements Join.Listener {
 
   private static boolean isAnyOutside(List<Edge> edges, BitSet vertices) {
     return edges.stream().anyMatch(it -> !vertices.get(it.vertex));
+  }
+
+  /** In a search, a false value would cancel work. */
+  boolean takesExpectations(int vertex) {
+    return node.wanted && isCertain(vertex) && !hasAny && !hasFirst && !refusesHints;
   }
 
   boolean refuses(Node child) {

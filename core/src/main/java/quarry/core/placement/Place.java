@@ -19,6 +19,7 @@ import quarry.core.tiles.Tiling;
 import quarry.wire.Graph;
 import quarry.wire.LoanMessage;
 import quarry.wire.Origin;
+import quarry.wire.Outcome;
 import quarry.wire.Progress;
 import quarry.wire.StepOrder;
 import quarry.wire.StepReport;
@@ -120,6 +121,10 @@ final class Place implements QueuedStep.Errand {
 
   /** Settles it by what is known, leaves it with its holder, or makes it ready. */
   void find() {
+    Outcome expected = jobContext.store().expectedOf(node.id());
+    if (expected != null) {
+      placement.graph.expect(node, expected);
+    }
     if (isToBeUnfolded()) {
       // With no ticket it only has the task read, here or by a thief.
       var own = LoanMessage.Ticket.newBuilder().setHolder(jobContext.env().self().peer().bytes());

@@ -67,6 +67,21 @@ class CheapRepairsTest extends Outbreaks {
     assertThat(grid.world().nowMs() - caughtMs).isLessThan(order.tookMs() / 8);
   }
 
+  /** One after another, each round would wait for a step that is done again. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void allRoundsAreRepairedAtOnce(long seed) {
+    Order order = start(seed, 30, JobSpec.of(Shape.WIDE_ROUNDS, 800, 5000).withDepth(20), 5000);
+    runUntilDone(order, 0.9);
+    destroy(order, 4);
+    convict(liar());
+    assertThat(grid.world().runUntil(() -> count("checks_recalls") > 0, 600_000)).isTrue();
+    long recalledMs = grid.world().nowMs();
+
+    assertRight();
+    assertThat(grid.world().nowMs() - recalledMs).isLessThan(50_000);
+  }
+
   private Order start(long seed, int peers, JobSpec spec, int faultyLeafMs) {
     grid = Grid.fast(seed, Fleet.uniform(peers));
     infect(liar(), faultyLeafMs);
