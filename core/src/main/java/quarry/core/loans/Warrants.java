@@ -16,12 +16,8 @@ public final class Warrants {
 
   /** The sponsor has lent the top task, whose holder says that it has lent the other on. */
   public static Hash digest(Job job, Hash topId, Hash taskId, PeerId holder, long nonce) {
-    return digest(job.id(), topId, taskId, holder, nonce);
-  }
-
-  static Hash digest(Hash jobId, Hash topId, Hash taskId, PeerId holder, long nonce) {
     return Hasher.of("warrant 1")
-        .add(jobId)
+        .add(job.id())
         .add(topId)
         .add(taskId)
         .add(holder.key())

@@ -1,6 +1,5 @@
 package quarry.core.work;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +22,6 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Leases;
 import quarry.core.loans.Lender;
 import quarry.core.loans.Loan;
-import quarry.core.loans.Mandates;
 import quarry.core.loans.Warrants;
 import quarry.core.members.Eligibility;
 import quarry.model.Hash;
@@ -56,10 +54,6 @@ final class Sponsor {
    */
   private record Passed(LoanMessage.Demand below, long ticketAbove, long sinceMs) {}
 
-  final Mandates mandates;
-
-  private final Deputies deputies;
-  private final DeputyRoutes routes;
   private final Env env;
   private final Lender lender;
   private final Holdings holdings;
@@ -81,9 +75,6 @@ final class Sponsor {
     this.env = env;
     this.lender = lender;
     this.holdings = holdings;
-    mandates = new Mandates(env);
-    deputies = new Deputies(env, lender, standing);
-    routes = new DeputyRoutes(env.clock());
     quota = new ByteQuota(env.clock(), MAX_BYTES_PER_OWNER, Timings.TICK_MS);
     sweeps =
         new Repeater(
@@ -97,12 +88,10 @@ final class Sponsor {
     Malformed.unless(
         Integer.toUnsignedLong(demand.getHops()) <= MAX_HOPS, "a demand has come too far");
     Loan loan = lender.loanOf(demand.getTicket());
-    if (quota.isSpent(from.owner())) {
-      return;
-    } else if (loan == null) {
-      signAsDeputy(from, demand);
-      return;
-    } else if (!loan.holder().equals(from.peer()) || loan.task().terms().getResting()) {
+    if (loan == null
+        || !loan.holder().equals(from.peer())
+        || loan.task().terms().getResting()
+        || quota.isSpent(from.owner())) {
       return;
     }
     var next = demand.toBuilder();
@@ -121,33 +110,18 @@ final class Sponsor {
   }
 
   void answered(Identity from, LoanMessage.Warrant warrant) {
-    DeputyRoutes.Route route = routes.answeredBy(from.peer(), warrant.getTicket());
-    long ticket = route == null ? warrant.getTicket() : route.ticket;
-    Holding holding = holdings.byTicket(ticket);
-    if (holding == null || (route == null && holding.claims.isAnothers(ticket, from.peer()))) {
+    Holding holding = holdings.byTicket(warrant.getTicket());
+    if (holding == null || holding.claims.isAnothers(warrant.getTicket(), from.peer())) {
       return;
-    } else if (warrant.getNumber() == 0 && route == null) {
+    } else if (warrant.getNumber() == 0) {
       holding.warrant.shown(
           from, warrant, sponsor -> isSecondWord(sponsor, from, holding, warrant));
     } else if (!quota.isSpent(from.owner())) {
       Passed demand = passed.get(warrant.getNumber());
-      if (demand != null && demand.ticketAbove() == ticket) {
+      if (demand != null && demand.ticketAbove() == warrant.getTicket()) {
         passed.remove(warrant.getNumber());
-        if (route == null && holding.isJobRoot() && !warrant.getDeputy().isEmpty()) {
-          routes.named(ticket, PeerId.from(warrant.getDeputy()));
-        } else if (route != null && isSignedFor(holding, demand.below(), warrant)) {
-          route.answered(demand.below().getNonce());
-        }
         passDown(from, holding, demand.below(), warrant);
       }
-    }
-  }
-
-  private void signAsDeputy(Identity from, LoanMessage.Demand demand) {
-    LoanMessage.Warrant.Builder warrant = mandates.sign(from, demand);
-    if (warrant != null) {
-      quota.charge(from.owner(), SIGNATURE_BYTES);
-      WorkMessages.send(env, from.peer(), LoanMessage.newBuilder().setWarrant(warrant));
     }
   }
 
@@ -182,13 +156,8 @@ final class Sponsor {
         .map(it -> share.holdings.get(it.id()))
         .filter(Objects::nonNull)
         .forEach(it -> sponsors.addAll(it.claims.awaiting()));
-    if (demand.getAttempt() > 0) {
-      sponsors.forEach(it -> routes.repeated(it.ticket(), demand.getNonce()));
-    }
     // A keeper of this member's own is the last resort.
-    sponsors.sort(
-        Comparator.<Leases.Claim, Boolean>comparing(it -> it.identity().person().equals(env.self().person()))
-            .thenComparing(it -> routes.hasFailed(it.ticket())));
+    sponsors.sort(Comparator.comparing(it -> it.identity().person().equals(env.self().person())));
     if (!sponsors.isEmpty() && demand.getHops() < MAX_HOPS) {
       Leases.Claim sponsor = sponsors.get(Math.floorMod(demand.getAttempt(), sponsors.size()));
       passed.put(++lastNumber, new Passed(demand, sponsor.ticket(), env.clock().nowMs()));
@@ -198,13 +167,7 @@ final class Sponsor {
               .setTicket(sponsor.ticket())
               .setNumber(lastNumber)
               .setHops(demand.getHops() + 1);
-      DeputyRoutes.Route route = routes.inUse(sponsor.ticket());
-      if (route != null) {
-        route.asked(demand.getNonce(), env.clock().nowMs());
-        next.setTicket(Mandates.passFor(sponsor.ticket()));
-      }
-      PeerId to = route == null ? sponsor.lender() : route.deputy;
-      WorkMessages.send(env, to, LoanMessage.newBuilder().setDemand(next));
+      WorkMessages.send(env, sponsor.lender(), LoanMessage.newBuilder().setDemand(next));
     }
   }
 
@@ -229,9 +192,6 @@ final class Sponsor {
             .setSignature(env.signer().sign(digest));
     if (record != null) {
       warrant.setRecord(record);
-    } else if (loan.task() instanceof KeptRoot && !from.person().equals(env.self().person())) {
-      PeerId deputy = deputies.signed(demand.getTicket(), loan, from);
-      warrant.setDeputy(deputy == null ? ByteString.EMPTY : deputy.bytes());
     }
     quota.charge(from.owner(), SIGNATURE_BYTES + warrant.getRecord().getSerializedSize());
     WorkMessages.send(env, from.peer(), LoanMessage.newBuilder().setWarrant(warrant));

@@ -331,7 +331,6 @@ public final class Work {
       case NOTE -> notes.receive(from, message.getNote());
       case LEADS -> holdings.hear(from, message.getLeads());
       case DEMAND -> sponsor.demanded(from, message.getDemand());
-      case MANDATE -> sponsor.mandates.receive(from, message.getMandate());
       case WARRANT -> sponsor.answered(from, message.getWarrant());
       case TAKE_OVER -> handover.takeOver(from, message.getTakeOver());
       case REPORT -> lender.reported(from, message.getReport());
