@@ -1,7 +1,7 @@
 # Where a volunteer's bytes and events go
 
 **The problem.** The median volunteer of `fleet` should move 500 MiB a day, and a peer should have 15 to 20 events a second, so that 30,000 can be simulated. They had about 2,000 and 70.
-The guess was that one cause lay behind that and behind rough shares: loans spread each job over the grid, and peers keep changing jobs. **That guess was wrong, and both aims are still missed by far.**
+The guess was that one cause lay behind that and behind rough shares: loans spread each job over the grid, and peers keep changing jobs. **That guess was wrong, and both aims are still missed by far.** [A later attempt](signs-of-life.md) says who is capped, and why.
 
 **The method.** A throwaway probe counted every frame by its kind, every loan and fetch by its cause, and each job's cores. All figures are simulated, on 200 peers at f = 1, with no drain. Each is from one run, unless seeds are given.
 
