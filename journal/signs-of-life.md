@@ -81,6 +81,6 @@ There is no gain. Eight peers keep all their links busy, and their jobs are youn
 
 ## What stands in the way
 
-- **Relays.** A fifth of all bytes are passed on, by the fifth of the peers that have an address. That is about 4,300 MiB a day for each of those, which is nearly the cap. Two peers behind NAT would need a direct link.
+- **Relays.** A fifth of all bytes are passed on, by the fifth of the peers that have an address. By arithmetic that is about 3,500 MiB a day for each of those, or three quarters of the cap. Two peers behind NAT would need a direct link.
 - **Homes.** One peer in twenty stores every fact three times. A leaf's fact has 850 bytes, of which its value has 11, and its two credentials 470. Naming credentials across links would need a way to ask for one that is unknown.
 - **The rest is flat.** The frames that are left set the times in which a loan is taken back, a board is replaced and a death is noticed. With no files at all the median is still 1,275 MiB a day.
