@@ -159,11 +159,6 @@ public final class Scheduler {
             .anyMatch(it -> it.job.owner().equals(job.owner()) && !it.job.id().equals(job.id()));
   }
 
-  /** Whether another job has run here, and is not over. */
-  public boolean hasRival(JobQueue jobQueue) {
-    return jobQueues.values().stream().anyMatch(it -> it != jobQueue && it.hasRunHere);
-  }
-
   /** The free slots that no turn is fetching payloads for. */
   public int idleSlots() {
     return Math.max(0, slots.free() - fetching);

@@ -93,10 +93,6 @@ final class Branches implements Join.Listener {
   private final BitSet ofCertainAny = new BitSet();
 
   private final BitSet ofResultAny = new BitSet();
-
-  /** The inputs of each ANY, but its first. */
-  final BitSet younger = new BitSet(0);
-
   private final LinkedHashMap<Integer, Task> readied = new LinkedHashMap<>();
 
   /** Ready tasks that get their nodes later, so that a huge graph costs little at any one time. */
@@ -142,11 +138,6 @@ final class Branches implements Join.Listener {
     } catch (Malformed e) {
       memory.release();
       throw e;
-    }
-    for (Vertex vertex : any ? graph.getVerticesList() : List.<Vertex>of()) {
-      if (vertex.getKind() == Vertex.Kind.ANY) {
-        vertex.getInputsList().stream().skip(1).forEach(younger::set);
-      }
     }
     certain.set(last());
     spread(certain, kind -> kind != Vertex.Kind.ANY && kind != Vertex.Kind.CHECK);
@@ -281,7 +272,7 @@ final class Branches implements Join.Listener {
     }
     BitSet choice = (BitSet) deferred.clone();
     if (hasAny || hasFirst) {
-      choice.and(promising(false));
+      choice.and(promising());
     }
     List<Integer> taken =
         (choice.isEmpty() && orSpeculative && !isInTurn ? deferred : choice)
@@ -406,10 +397,8 @@ final class Branches implements Join.Listener {
    * The vertices that are worth running now: all but those that wait, in a search, behind a first
    * input that has not come. If that one of an ANY is false, the others most likely are too. A
    * FIRST needs an input only if all before it have no answer, so it goes on a few at a time.
-   *
-   * @param oneByOne whether each input of an ANY waits for all before it
    */
-  BitSet promising(boolean oneByOne) {
+  BitSet promising() {
     BitSet promising = new BitSet();
     promising.set(last());
     for (int v = last(); v >= 0; v = promising.previousSetBit(v - 1)) {
@@ -417,8 +406,7 @@ final class Branches implements Join.Listener {
       Vertex.Kind kind = graph.getVertices(v).getKind();
       boolean search = kind == Vertex.Kind.ANY || kind == Vertex.Kind.FIRST;
       int open = kind == Vertex.Kind.FIRST ? FIRST_INPUTS_AT_ONCE : inputs.size();
-      if ((oneByOne && kind == Vertex.Kind.ANY)
-          || (search && !inputs.isEmpty() && join.outcome(inputs.getFirst()) == null)) {
+      if (search && !inputs.isEmpty() && join.outcome(inputs.getFirst()) == null) {
         open = 1;
       }
       for (int i = 0; i < inputs.size() && open > 0; i++) {

@@ -231,7 +231,6 @@ final class PlaceLoans implements LendableTask {
             .setTask(node.task())
             .setLongestStepMs(Math.clamp(jobContext.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
-            .setUnordered(placement.graph.search().isUnordered())
             .setDecisive(node.isDecisive())
             .setTroubled(place.hasGivenTrouble())
             .addAllSuspects(jobContext.suspects().toTell())

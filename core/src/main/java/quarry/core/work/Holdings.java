@@ -299,9 +299,6 @@ final class Holdings {
     if (lend.getExhaustive()) {
       share.graph.search().assumeExhaustive();
     }
-    if (lend.getUnordered()) {
-      share.graph.search().assumeUnordered();
-    }
     services
         .payloads()
         .heard(share.job, lend.getTask().getPayloadsList(), lender.peer(), lend.getStockList());

@@ -73,7 +73,6 @@ final class JobShare {
             provenance,
             placement::unproven);
     graph.start(placement, batcher);
-    graph.search().yieldWhile(() -> services.scheduler().hasRival(jobContext.jobQueue()));
     jobContext.jobQueue().weighBy(graph::openBytes, graph::heapBytes);
     wants = new WantedPayloads(job, graph, services.payloads());
   }
