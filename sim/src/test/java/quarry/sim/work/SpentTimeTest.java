@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.client.Answer;
 import quarry.core.client.JobStatus;
 import quarry.sim.faults.Faults;
@@ -50,15 +51,30 @@ class SpentTimeTest {
   })
   void theCpuTimeIsWhatTheWorkersUsed(Fault fault, Shape shape, int leaves, int leafMs) {
     for (int seed = 1; seed <= 3; seed++) {
-      Grid grid = new Grid(seed, Fleet.uniform(PEERS)).start();
-      Order order = grid.newResearcher(0).submit(JobSpec.of(shape, leaves, leafMs), 1);
-      grid.world().runFor(15_000);
-      for (Host host : grid.hosts()) {
-        fault.strike(new Faults(grid), host);
-        grid.world().runFor(4_000);
-      }
-      assertTrueTotal(grid, order);
+      assertTrueTotalAfter(fault, JobSpec.of(shape, leaves, leafMs), seed);
     }
+  }
+
+  /** About one seed in a hundred shows it, and which ones changes with the order of events. */
+  @Test
+  @ExpectedToFail(
+      value = "see journal/bugs/spent-time-lost-in-hand-overs.md",
+      withExceptions = AssertionError.class)
+  void alsoHoweverOftenALongRootChangesHands() {
+    for (int seed = 119; seed < 800; seed++) {
+      assertTrueTotalAfter(Fault.CRASH, JobSpec.of(Shape.BINARY, 1, 120_000), seed);
+    }
+  }
+
+  private static void assertTrueTotalAfter(Fault fault, JobSpec spec, int seed) {
+    Grid grid = new Grid(seed, Fleet.uniform(PEERS)).start();
+    Order order = grid.newResearcher(0).submit(spec, 1);
+    grid.world().runFor(15_000);
+    for (Host host : grid.hosts()) {
+      fault.strike(new Faults(grid), host);
+      grid.world().runFor(4_000);
+    }
+    assertTrueTotal(grid, order);
   }
 
   @ParameterizedTest
