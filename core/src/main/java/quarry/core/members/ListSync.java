@@ -20,6 +20,9 @@ final class ListSync {
   /** After this long without a settled peer to copy from, there is none: all are starting. */
   private static final long SETTLES_ALONE_MS = 3000;
 
+  /** Within this time, about one steady peer in twenty comes or goes. */
+  private static final long SHORT_SLEEP_MS = 3_600_000;
+
   private static final byte ANSWER_BURST = 127;
   private static final long ANSWER_REFILL_MS = 20;
 
@@ -31,6 +34,10 @@ final class ListSync {
   private @Nullable ListAntiEntropy running;
   private @Nullable ListDownload listDownload;
   private boolean settled;
+
+  /** Whether nothing but a short sleep has unsettled it. */
+  private boolean hasOnlySlept;
+
   private long unsettledSinceMs;
   private long comparedMs;
   private int backoff;
@@ -54,6 +61,16 @@ final class ListSync {
     return settled;
   }
 
+  boolean isRecent() {
+    return settled || hasOnlySlept;
+  }
+
+  void woke(long sleptMs) {
+    boolean wasSettled = settled;
+    unsettle();
+    hasOnlySlept = wasSettled && sleptMs < SHORT_SLEEP_MS;
+  }
+
   /** This peer has been away, and takes the next settled peer's word for who has died meanwhile. */
   void unsettle() {
     if (settled && running != null) {
@@ -61,6 +78,7 @@ final class ListSync {
       running = null;
     }
     settled = false;
+    hasOnlySlept = false;
     unsettledSinceMs = env.clock().nowMs();
   }
 

@@ -51,6 +51,11 @@ public interface Members {
     return true;
   }
 
+  /** Whether its list names nearly all who are on duty. A short sleep does not change that. */
+  default boolean knowsWhoIsOnDuty() {
+    return settled();
+  }
+
   /** How many peers are alive. The unlisted are estimated, so peers differ by a few percent. */
   int size();
 

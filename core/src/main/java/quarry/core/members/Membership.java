@@ -528,7 +528,7 @@ public final class Membership {
     }
     if (lateMs > SLEEP_MS) {
       rota.woke();
-      listSync.unsettle();
+      listSync.woke(lateMs);
       awayUntilMs = env.clock().nowMs() + AWAY_MS;
       links.all().forEach(neighbour -> links.introduce(neighbour, true));
     }

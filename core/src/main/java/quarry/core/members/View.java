@@ -103,6 +103,11 @@ record View(
   }
 
   @Override
+  public boolean knowsWhoIsOnDuty() {
+    return repair.isRecent();
+  }
+
+  @Override
   public int size() {
     return list.roster().live + headcount.unlisted();
   }

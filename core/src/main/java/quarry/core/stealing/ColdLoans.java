@@ -7,6 +7,7 @@ import quarry.core.identity.PeerId;
 import quarry.core.kernel.EarliestTimer;
 import quarry.core.kernel.Env;
 import quarry.core.kernel.Timings;
+import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.model.Hash;
 
@@ -18,6 +19,9 @@ final class ColdLoans {
   /** The rest of two seconds is for finding a thief. */
   private static final long LONGEST_WAIT_MS = 1_000;
 
+  /** Strangers take longer to find, and a lender invites only so many at a time. */
+  private static final long LONGEST_WAIT_IN_LARGE_GRID_MS = 600;
+
   private static final long LONGEST_IDLE_MS = 500;
 
   /** A job that has had the time of so many starts most likely has as much to come. */
@@ -26,13 +30,15 @@ final class ColdLoans {
   private record OnOffer(long sinceMs, boolean isUnheld) {}
 
   private final Env env;
+  private final Members members;
   private final WarmPeers warmPeers;
   private final EarliestTimer earliestTimer;
   private Map<Hash, OnOffer> offers = Map.of();
 
   /** {@code wake} runs when a wait ends. */
-  ColdLoans(Env env, WarmPeers warmPeers, Runnable wake) {
+  ColdLoans(Env env, Members members, WarmPeers warmPeers, Runnable wake) {
     this.env = env;
+    this.members = members;
     this.warmPeers = warmPeers;
     earliestTimer = new EarliestTimer(env.clock(), wake);
   }
@@ -93,7 +99,9 @@ final class ColdLoans {
       return Timings.STARTS_OF_PATIENCE * startMs();
     }
     long payingMs = PAYING_STARTS * startMs();
-    return demand.attainedMicros() / 1000 >= payingMs ? 0 : Math.min(payingMs, LONGEST_WAIT_MS);
+    long longestMs =
+        members.size() > Lifelines.SMALL_GRID ? LONGEST_WAIT_IN_LARGE_GRID_MS : LONGEST_WAIT_MS;
+    return demand.attainedMicros() / 1000 >= payingMs ? 0 : Math.min(payingMs, longestMs);
   }
 
   private long startMs() {

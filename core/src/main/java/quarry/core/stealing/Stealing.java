@@ -87,7 +87,7 @@ public final class Stealing implements WorkMatcher {
     warmPeers = new WarmPeers(env, members);
     fetches = new JobFetches(env, members, shares, warmPeers);
     hostSearch = new HostSearch(env, members, warmPeers);
-    coldLoans = new ColdLoans(env, warmPeers, this::changed);
+    coldLoans = new ColdLoans(env, members, warmPeers, this::changed);
     thief = new Thief(env, members, workload, lifelines, fetches);
     pledges = new Pledges(env, workload, thief);
     pledged = new PledgedCores(env);
@@ -420,7 +420,7 @@ public final class Stealing implements WorkMatcher {
       return;
     }
     if (introduction.hasVictim()) {
-      thief.introduced(PeerId.from(introduction.getVictim()), introduction.getOffer());
+      thief.introduced(from.peer(), PeerId.from(introduction.getVictim()), introduction.getOffer());
     } else {
       boards.introduce(from.peer(), introduction);
     }

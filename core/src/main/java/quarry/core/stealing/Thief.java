@@ -204,13 +204,14 @@ final class Thief {
     }
   }
 
-  /** An offer by way of a board. The answer needs a dial, which is too slow to hold a core for. */
-  void introduced(PeerId victim, Offer offer) {
+  /** An offer by way of a board. The answer may need a dial, too slow to hold a core for. */
+  void introduced(PeerId board, PeerId victim, Offer offer) {
     long nowMs = env.clock().nowMs();
     if (idleSlots() > 0
         && (!offer.getOnlyBackups() || takesBackups())
         && introductions.hasRoom(nowMs)) {
       introductions.charge(nowMs, 1);
+      env.network().suggestRelay(victim, board);
       watch(victim);
     }
   }

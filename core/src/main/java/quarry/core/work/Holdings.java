@@ -158,7 +158,7 @@ final class Holdings {
       return;
     }
     // Without its member list a newcomer finds neither homes nor holders, and would start afresh.
-    boolean blind = lend.getAgeMs() != 0 && !services.standing().members().settled();
+    boolean blind = lend.getAgeMs() != 0 && !services.standing().members().knowsWhoIsOnDuty();
     boolean welcome =
         lender.peer().equals(env.self().peer())
             ? job != null && lend.getTask().equals(job.body().getRoot())

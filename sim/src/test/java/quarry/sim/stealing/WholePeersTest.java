@@ -3,15 +3,19 @@ package quarry.sim.stealing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quarry.core.kernel.Env;
+import quarry.core.members.Members;
 import quarry.core.stealing.Workload.Surplus;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
 import quarry.sim.grid.Host;
 import quarry.sim.grid.Order;
 import quarry.sim.grid.Researcher;
+import quarry.sim.grid.SetUp;
 import quarry.sim.history.Waits;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.wire.Message;
 
 /** The search for work beside real gossip, loans and checks. */
 class WholePeersTest {
@@ -65,6 +69,37 @@ class WholePeersTest {
     Host newcomer = grid.addHost(1);
     newcomer.start();
     assertThat(grid.world().runUntil(() -> newcomer.machine().runningSteps() > 0, 2_000)).isTrue();
+  }
+
+  /** While a job is repaired, nearly all its tasks have been begun before. */
+  @Test
+  void aPeerThatWakesTakesATaskThatOthersHaveBegunWhileItCatchesUpOnTheList() {
+    Grid grid = new Grid(1, Fleet.uniform(8));
+    grid.hosts().forEach(host -> host.machine().wrap(WholePeersTest::lendingBegunTasks));
+    Host laptop = grid.start().hosts().getLast();
+    laptop.peer().work().setSlots(0);
+    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 200, 60_000), 0);
+    grid.world().runFor(5_000);
+    grid.world()
+        .network()
+        .filter((_, to, it) -> !(to.equals(laptop.machine()) && it.getMembers().hasBeat()));
+    // That is how a sleep shows, and the others have no time to take it for dead.
+    laptop.machine().shiftWallClock(60_000);
+    Members members = laptop.peer().membership().members();
+    SetUp.require(grid.world().runUntil(() -> !members.settled(), 2_000), "it notices its sleep");
+    laptop.peer().work().setSlots(1);
+    assertThat(grid.world().runUntil(() -> laptop.machine().runningSteps() > 0, 2_000)).isTrue();
+    assertThat(members.settled()).isFalse();
+  }
+
+  private static Env lendingBegunTasks(Env env) {
+    return env.withNetwork((to, message) -> {
+      Message.Builder sent = message.toBuilder();
+      if (message.getWork().getLoan().hasLend()) {
+        sent.getWorkBuilder().getLoanBuilder().getLendBuilder().setAgeMs(1);
+      }
+      env.network().send(to, sent.build());
+    });
   }
 
   @Test
