@@ -12,9 +12,20 @@ The meter was not changed. All figures are simulated, and from single runs with 
 |---|---|---|
 | A young job's tasks wait a second for warm peers, but were offered to strangers all the same. Each refusal held a thief's core for a round trip, and used up the lender's ration of requests | Most waits over 2 s while 10,000 peers filled | Strangers get no offer until they may have the task. In a test on 100 peers, refusals fell from 1,079 to 10 |
 | A thief tried one stale offer after another, and passed up twenty meanwhile. One answer could take half a second, if it needed a dial | The same waits | After 0.4 s of that, it asks up to three lenders at a time. [One liar could starve it](bugs/silent-lender-starves-a-thief.md) too |
-| [A liar had honest peers barred](bugs/slander-keeps-a-peer-from-work.md) from the last job | The 5.4 s at 200 peers, seed 70312 | None |
+| A laptop that woke [gave back every task that had been begun](bugs/woken-peer-gives-begun-tasks-back.md), until its list had caught up | 2.4 s at 1,000 peers, seed 62, and over 2 s at 10,000 | After a sleep of under an hour, its old list will do |
+| A peer with a new address gets offers through its board, and looked each lender up before it answered. That took 0.3 to 0.6 s | 1.8 s at 10,000 | It answers through that board |
+| The second that a young job waits for warm peers left too little for the search | About twenty waits of 1.7 to 2.0 s at 10,000 | 0.6 s on a grid of over 64 peers |
+| A new host heard nothing from its boards for over a second. Its line was probably full of code that it served | 2.7 s at 10,000 | None. The cause is a guess |
+| **[A liar had honest peers barred](bugs/slander-keeps-a-peer-from-work.md)** from the jobs that had tasks | The 5.4 s at 200 peers, seed 70312. 26 of 28 traced peers at 1,000, seed 62, whose worst wait was 8.6 s | **None** |
 
-With [handshakes off the thread](handshakes.md) and offers through boards, the worst wait while 10,000 peers filled fell from 6.0 to 2.9 s. The first two rows were traced in that run.
+| Worst wait while the grid fills, s | 5,000 peers | 10,000 |
+|---|---|---|
+| Before | | 6.0 |
+| [Handshakes off the thread](handshakes.md) | | 2.7 |
+| And the first two cures, with the changes to offers below | 3.4 | 2.7 and 3.1 |
+| And the next three | 1.7 | not run |
+
+Other changes landed between these runs. The worst wait is one peer's, so it shows little until the last cause of its size has gone. The cures were not measured apart at this size.
 
 ## Offers
 
@@ -48,6 +59,17 @@ At 10,000 peers, a cut had filled 290 of 490 steady threads. I expected to need 
 |---|---|---|
 | Before, cut at 105 s | 82%, 80%, 80% | 218, 293, 303 |
 | With handshakes off the thread and offers through boards, cut at 40 s | 44%, 32%, 21% | none |
+
+Half the dials that were left were detours. A message for a steady peer across the cut dialled each of its two relays, only to bounce. So a peer whose detours keep failing now dials relays for them once in 5 s.
+
+| 10,000 peers, two spans of 15 s early in the cut | Dials a second at a steady peer | Of those, as a relay | Busy |
+|---|---|---|---|
+| Before | 101, 47 | 46, 20 | 36%, 22% |
+| With the ration | 80, 33 | 29, 6 | 33%, 22% |
+
+Goodput was 0.35 in both. The price is that a peer behind a firewall may be reached 5 s later during a cut. At 600 peers the ration showed nothing, since most links were open.
+
+**What is left** at a steady peer of 10,000 that is calm: the census takes 65 ms a second, and deposits 20. Two thirds of its 25 dials a second are for homes and for look-ups. Those follow the peers that it serves, and not the grid.
 
 ## The last of eleven long tasks
 

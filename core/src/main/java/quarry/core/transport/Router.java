@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.core.cache.Lru;
 import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
+import quarry.core.kernel.RateLimit;
 import quarry.core.members.Member;
 import quarry.wire.MembersMessage;
 import quarry.wire.MembersMessage.Routing;
@@ -21,6 +22,11 @@ import quarry.wire.Message;
 public abstract class Router<L extends Connection<F>, F> {
   private static final int PATHS_REMEMBERED = 4096;
   private static final int LOAD_NEWS_TICKS = 10;
+
+  /** When a campus is cut off, nearly every detour fails, and each has cost two relays a link. */
+  private static final long FAILED_DETOUR_MS = 5_000;
+
+  private static final int FAILED_DETOURS_BURST = 3;
 
   /** How a relay looks from here, the least promising first. */
   private enum Prospect {
@@ -44,6 +50,12 @@ public abstract class Router<L extends Connection<F>, F> {
   private final Receipts receipts;
   private final Lru<Path, Long> failedAtMs = new Lru<>(PATHS_REMEMBERED);
   private final Set<PeerId> toldLoad = new HashSet<>();
+
+  /** The peers that could not be dialled, and for which a relay has been dialled instead. */
+  private final Lru<PeerId, Boolean> detours = new Lru<>(LinkRules.IDLE_LINKS);
+
+  private final RateLimit failedDetours =
+      new RateLimit(FAILED_DETOUR_MS, FAILED_DETOURS_BURST * FAILED_DETOUR_MS);
   private int ticks;
 
   @SuppressWarnings("this-escape") // Its parts call it only after it has been made.
@@ -119,6 +131,9 @@ public abstract class Router<L extends Connection<F>, F> {
   public final boolean sendThroughRelay(PeerId to, Message message) {
     PeerId relay = bestRelay(to);
     if (relay != null) {
+      if (routes.linkTo(relay) == null && routes.hasFailed(to)) {
+        detours.put(to, true);
+      }
       seal(to, message).forEach(frame -> routes.send(relay, frame));
       receipts.sent(relay, to, sizeOf(message) > LinkRules.PACKET_BYTES / 2);
     }
@@ -210,6 +225,9 @@ public abstract class Router<L extends Connection<F>, F> {
     failedAtMs.put(new Path(relay, to), routes.clock.nowMs());
     PeerId next = routes.linkTo(to) == null ? bestRelay(to) : to;
     if (next == null) {
+      if (detours.remove(to) != null && failedDetours.hasRoom(routes.clock.nowMs())) {
+        failedDetours.charge(routes.clock.nowMs(), 1);
+      }
       lost(to);
     } else {
       routes.send(next, envelope);
@@ -247,11 +265,13 @@ public abstract class Router<L extends Connection<F>, F> {
 
   private @Nullable PeerId bestRelay(PeerId to) {
     List<PeerId> announced = announcedBy(to);
+    boolean mayDial = !routes.hasFailed(to) || failedDetours.hasRoom(routes.clock.nowMs());
     PeerId best = null;
     Prospect bestProspect = Prospect.NONE;
     for (PeerId relay : relaysOf(to)) {
       Long failedMs = failedAtMs.get(new Path(relay, to));
-      if (failedMs != null && routes.clock.nowMs() - failedMs < LinkRules.BOUNCE_REMEMBERED_MS) {
+      if ((failedMs != null && routes.clock.nowMs() - failedMs < LinkRules.BOUNCE_REMEMBERED_MS)
+          || !(mayDial || routes.linkTo(relay) != null)) {
         continue;
       }
       Prospect prospect = prospectOf(relay, announced.indexOf(relay) >= LinkRules.DRAWN_RELAYS);

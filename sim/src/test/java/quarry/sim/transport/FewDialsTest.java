@@ -12,13 +12,18 @@ import quarry.sim.grid.Host;
 import quarry.sim.grid.SetUp;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
+import quarry.sim.world.Machine;
 import quarry.sim.world.World;
+import quarry.wire.MembersMessage;
+import quarry.wire.Message;
 
-/** Offers to strangers that need no new link. */
+/** Messages to strangers that need no new link, or are not worth one. */
 class FewDialsTest {
   private static final int LISTED = 170;
   private static final int UNLISTED = 40;
   private static final JobSpec JOB = JobSpec.of(Shape.BINARY, 1_000, 20_000);
+  private static final Message QUERY =
+      Message.newBuilder().setMembers(MembersMessage.newBuilder().setLengthQuery(1)).build();
 
   private record Pair(PeerId from, PeerId to) {}
 
@@ -83,5 +88,33 @@ class FewDialsTest {
     return Math.floorMod(host.machine().identity().owner().key().b(), 3) == 0
         && unlisted.stream()
             .noneMatch(it -> it.daemon().transport().relays().contains(host.machine().id()));
+  }
+
+  @Test
+  void aPeerWhoseDetoursKeepFailingDialsFewRelays() {
+    start();
+    Machine sender = listed.get(2).machine();
+    List<Host> gone = listed.subList(100, 130);
+    gone.forEach(host -> host.destroy(false));
+    for (Host host : gone) {
+      sender.env().network().send(host.machine().id(), QUERY);
+      grid.world().runFor(200);
+    }
+    assertThat(sender.thread().dials().byKind().get("members.length_query")).isBetween(1L, 10L);
+
+    Machine walledOff = listed.get(99).machine();
+    grid.world().network().cut((from, to) -> from.equals(sender) && to.equals(walledOff));
+    boolean[] isAnswered = {false};
+    grid.world()
+        .network()
+        .filter((from, to, it) -> {
+          isAnswered[0] |= from.equals(walledOff) && to.equals(sender);
+          return true;
+        });
+    for (int s = 0; s < 10; s++) {
+      sender.env().network().send(walledOff.id(), QUERY);
+      grid.world().runFor(1_000);
+    }
+    assertThat(isAnswered[0]).as("a detour that works is still found").isTrue();
   }
 }
