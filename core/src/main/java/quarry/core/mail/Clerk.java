@@ -88,6 +88,10 @@ public final class Clerk {
       name = letter == null ? 0 : Letters.nameOf(letter);
     }
 
+    int needed() {
+      return letter == null ? 0 : letter.getNeeded();
+    }
+
     int bytes() {
       return letter == null ? Hash.BYTES : letter.getSerializedSize();
     }
@@ -164,6 +168,7 @@ public final class Clerk {
         .map(Member::peer)
         .forEach(keeper -> put(parcel, keeper));
     mail.seatsIfKnown(parcel.job).forEach(keeper -> put(parcel, keeper));
+    findSeatsIfTooFew(parcel);
   }
 
   private boolean isSeatless(Guess guess) {
@@ -244,13 +249,11 @@ public final class Clerk {
   }
 
   private void answered(Parcel parcel, PeerId keeper, @Nullable Receipt receipt) {
-    int needed = parcel.letter == null ? 0 : parcel.letter.getNeeded();
+    int needed = parcel.needed();
     if (receipt == null) {
       seatlessUntilMs.put(new Guess(parcel.job, keeper), env.clock().nowMs() + SEATLESS_MS);
       parcel.refusals++;
-      if (parcel.readers.size() - parcel.refusals < needed) {
-        findSeats(parcel);
-      }
+      findSeatsIfTooFew(parcel);
       return;
     }
     parcel.receipts.add(receipt);
@@ -274,10 +277,13 @@ public final class Clerk {
     }
   }
 
-  /** Too many of the likeliest keepers have no seat. */
-  private void findSeats(Parcel parcel) {
+  /** The likeliest keepers may have no seats. */
+  private void findSeatsIfTooFew(Parcel parcel) {
     long nowMs = env.clock().nowMs();
-    if (!parcel.isLookedUp && mail.seatsIfKnown(parcel.job).isEmpty() && lookups.hasRoom(nowMs)) {
+    if (parcel.readers.size() - parcel.refusals < parcel.needed()
+        && !parcel.isLookedUp
+        && mail.seatsIfKnown(parcel.job).isEmpty()
+        && lookups.hasRoom(nowMs)) {
       parcel.isLookedUp = true;
       lookups.charge(nowMs, 1);
       mail.missedBy(List.of(), parcel.job, seats -> seats.forEach(it -> put(parcel, it)));

@@ -18,8 +18,10 @@ import quarry.model.Hasher;
 final class Clerks {
   static final int AT_ONCE = 2;
 
-  /** So many more get a letter for which the first have brought too few receipts. */
-  static final int SPARES = 2;
+  /** So many get a letter for which the first have brought too few receipts. */
+  static final int IN_ALL = 6;
+
+  private static final int MOST_AT_HOME = 4;
 
   private static final int PEERS_PER_CLERK = 750;
   private static final long LEAST_ROUND_MS = 1_000;
@@ -47,34 +49,31 @@ final class Clerks {
     String campus = env.self().campus();
     int usual = Math.max(AT_ONCE, Math.ceilDiv(members.sizeOf(campus), PEERS_PER_CLERK));
     List<Member> found =
-        members.closestOnDuty(
-            key, usual + SPARES, it -> isFit(it) && it.identity().campus().equals(campus));
+        members.closestOnDuty(key, usual, it -> isFit(it) && it.identity().campus().equals(campus));
 
     List<PeerId> clerks = new ArrayList<>(found.stream().map(Member::peer).toList());
     // Each host keeps to the same ones, and so to its links.
     long own = env.self().peer().key().a() | 1;
-    clerks
-        .subList(0, Math.min(usual, clerks.size()))
-        .sort(Comparator.comparingLong(it -> it.key().a() * own));
-    if (clerks.size() < AT_ONCE + SPARES) {
-      members.closestOnDuty(key, AT_ONCE + SPARES, Clerks::isFit).stream()
+    clerks.sort(Comparator.comparingLong(it -> it.key().a() * own));
+    if (clerks.size() < AT_ONCE) {
+      members.closestOnDuty(key, AT_ONCE, Clerks::isFit).stream()
           .map(Member::peer)
           .filter(it -> !clerks.contains(it))
           .forEach(clerks::add);
     }
-    return clerks.stream().limit(AT_ONCE + SPARES).toList();
+    return clerks.stream().limit(MOST_AT_HOME).toList();
   }
 
-  /** The first clerks of two other campuses, drawn at random, since liars may crowd this one. */
-  static List<PeerId> abroad(Hash jobId, Member firstKeeper, Members members, Env env) {
+  /** Clerks of other campuses, drawn at random, since liars may crowd this one. */
+  static List<PeerId> abroad(int count, Hash jobId, Member firstKeeper, Members members, Env env) {
     List<String> others = new ArrayList<>(members.campuses());
     others.remove(env.self().campus());
     Collections.shuffle(others, env.random());
-    List<String> drawn = others.subList(0, Math.min(AT_ONCE, others.size()));
+    List<String> drawn = others.subList(0, Math.min(count, others.size()));
     return members
         .closestAcrossCampuses(
             keyOf(jobId, firstKeeper, env),
-            drawn.size(),
+            Math.min(count, AT_ONCE * drawn.size()),
             it -> isFit(it) && drawn.contains(it.identity().campus()))
         .stream()
         .map(Member::peer)

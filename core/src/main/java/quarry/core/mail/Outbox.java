@@ -198,7 +198,7 @@ public final class Outbox {
       hand(clerks.subList(0, Clerks.AT_ONCE));
       Member first = guesses.getFirst();
       if (kind == Kind.URGENT) {
-        hand(Clerks.abroad(job.id(), first, members, env));
+        hand(Clerks.abroad(Clerks.AT_ONCE, job.id(), first, members, env));
       }
       next = env.clock().after(patienceMs(), () -> askSpares(clerks, first));
     }
@@ -219,7 +219,7 @@ public final class Outbox {
     private void askSpares(List<PeerId> clerks, Member firstKeeper) {
       env.monitor().count("mail_spares_asked", 1);
       hand(clerks);
-      hand(Clerks.abroad(job.id(), firstKeeper, members, env));
+      hand(Clerks.abroad(Clerks.IN_ALL - clerks.size(), job.id(), firstKeeper, members, env));
       long spreadMs = Math.min(SPREAD_MS_PER_PEER * members.size(), MAX_SPREAD_MS);
       // A committee allows for f liars, or for two.
       int tries = isAskedFor() ? 0 : Math.max(2, job.collusion()) + 1;

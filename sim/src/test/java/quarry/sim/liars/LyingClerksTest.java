@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import quarry.core.facts.Conviction;
+import quarry.core.job.Job;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hasher;
 import quarry.sim.faults.Faults;
@@ -207,6 +208,33 @@ class LyingClerksTest {
     grid.world().runFor(500);
     tellKeepers(grid.hostOf(clerks.getFirst()), bundle);
 
+    assertCaught();
+  }
+
+  @Test
+  void clerksFindKeepersWhoseOwnersHaveCloserMachines() {
+    start();
+    for (Host keeper : alwaysOn) {
+      for (int i = 0; i < 5; i++) {
+        grid.addHost(grid.world().addMachine(0, keeper.machine().owner()), 0).start();
+      }
+    }
+    grid.world().runFor(10_000);
+    Set<Machine> told = new HashSet<>();
+    network.filter((_, to, message) -> {
+      if (message.getWork().getMail().getBundle().getLettersList().contains(letter)) {
+        told.add(to);
+      }
+      return true;
+    });
+    awaitLetter();
+    var closest = host.peer().membership().members().surest(Job.keepersKey(order.id().a()), 16);
+    assertThat(closest.stream().filter(it -> order.chain().committee().peers().contains(it.peer())))
+        .hasSizeLessThan(4);
+    vanishAfter(50);
+    grid.world().runFor(5000);
+
+    assertThat(told).map(Machine::id).containsAll(order.chain().committee().peers());
     assertCaught();
   }
 
