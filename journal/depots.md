@@ -42,8 +42,8 @@ Only the last of each group was built. The others are judged by arithmetic.
 | 10,000 peers, in the cut: a keeper's dials a second for questions about jobs | 32 | 5 |
 | After the healing: a keeper's ms a second for ranges; its dials for them | 135 to 225; 17 to 42, at 10,000 | 9 to 17; under 0.1, **at 5,000** |
 | 1,000 peers, seed 61: a keeper's frames of ranges a second, less those that it relays | about 58 | at most 32 |
-| 200 peers, 3,000 leaves over 30 MB: frames of ranges and payloads at the dozen, with the upload and both changes below | 20,607; 20,120 | 7,665; 7,754 |
-| That job's time, s | 41.6; 43.2 | **44.4; 43.9** |
+| 200 peers, 3,000 leaves over 30 MB: frames of ranges and payloads at the dozen, with the upload and both changes below | 20,607; 20,120; 19,157 | 7,665; 7,754; 7,475 |
+| That job's time, s | 41.6; 43.2; 42.9 | **44.4; 43.9; 44.9** |
 | 200 peers, leaves that each read 5 MB of 20: until 50 have their bytes, s | 3.5; 3.2 | **5.2; 4.9** |
 | The same of 500 MB, while the keepers still copy it | 7.1; 6.5 | **8.6; 8.7** |
 | 4 real peers on two shared cores, 40 files of 3 MB: the run, s. Such a grid has no depots | 7.0; 6.7; 7.5 | 6.1; 8.0; 7.5 |
