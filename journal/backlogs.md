@@ -51,6 +51,8 @@ With `StarvedRoots` it stayed at 1.5 against 2.0, and no keeper was replaced.
 - **Sparing absent keepers all but questions** let questions go to vacant seats, whose old keepers answered. The storm tests caught that.
 - **A wrong guess** was that a walk of 2,000 empty job queues costs little. With a real worker pool it took a third of the thread.
 
+[Later changes](what-a-job-costs-its-keepers.md#hand-overs-in-a-backlog) made the hand-overs faster, and put them in a better order.
+
 ## What stays
 
 - A keeper admits 2,048 jobs however slow it is. If two pairs go before the hand-overs are through, jobs are stranded: `BacklogTest.soDoFewerOnAFifthOfThat`. The margin on half a core is small.

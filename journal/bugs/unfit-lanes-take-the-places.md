@@ -14,5 +14,6 @@ A root that is taken gives its place up at once, and its lane goes to the back. 
 
 **Fix.** Roots that their keeper's own machine could not run have eight places of their own. And for 6 s from its turn, a lane passes the place of a root that is taken to its next.
 So where the keeper could run what no thief can, a lane waits for one round of the others, and not for one round for each root.
+In the test, the second rule alone ends all 40 jobs in 12.5 s, and both in 0.6 s.
 
 **Test.** `PassedOverRootsTest.andBesideThoseOfManyResearchers`.
