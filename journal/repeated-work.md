@@ -45,6 +45,19 @@ An alarm is the stricter end of a roll call, so an earlier one gives nothing up.
 
 **Rounds.** A void value only lets waiting tasks fire. If a join could end on it, its holder would report that it only awaits checks, and could not hand over.
 
+## The fleet afterwards
+
+These builds also have the day's other changes, so every run has other convictions. The runs on 1,000 peers lack the change to rounds. The seeds are those that were traced, and so are not fresh. No job was wrong.
+
+| Peers, seed | Repeated: before | After | The drain in seconds: before | After |
+|---|---|---|---|---|
+| 1,000, 61 | 22% | **10.0%** | 630 | **514** |
+| 1,000, 62 | 7% when it was stopped | 4.8% | over 300 | 282 |
+| 300, 61 | 7.7% | 5.5% | 263 | 252 |
+| 300, 62 | 3.2% | **4.6%** | 272 | **303** |
+
+So seed 61 misses both aims, and one small run got worse. In the first row two jobs stayed open for the last 345 s, which was not traced. In the bell and the minute after it, goodput on 1,000 peers stayed over 0.44.
+
 ## What failed, and wrong guesses
 
 | Idea | What happened |
@@ -60,7 +73,7 @@ An alarm is the stricter end of a roll call, so an earlier one gives nothing up.
 
 - **Stale copies of a job.** Most of seed 61's repairs were of one job, whose result was being held. A liar and then a former holder of the root woke, and each filled the idle grid with the root's old tasks for about 12 s.
   The next repair redid over half of the job, with hardly an item missing. By my reading it adopted those holders, who had no item to unfold. I found no small case that shows it.
-- **Items of untested sleepers.** A repair still redoes about three times the steps whose voters are both untested.
+- **Items of untested sleepers.** A repair still redoes one to four times the steps whose voters are both untested.
 - **Specimens.** In a grid of 1,000 nearly every peer meets each job, and so runs each of its specimens. One of 22 s cost 1.7% of a run on 300 peers.
 - **The drain has a floor of about 260 s.** A job of eleven rounds has four or five left when the load ends, since it [gets two thirds of its share](fleet-traffic.md).
   On an idle grid a round takes 40 to 50 s: its longest leaf is 30 s, and some slow machine has one. The last check takes as long again.
