@@ -168,10 +168,16 @@ class LiesTest {
 
   @Test
   void auditsOfAnHonestGridCostLittleAndAllPass() {
-    Report report = new Audits(Audits.Manner.BROKEN, 0, 1000).run(new Settings(16, 1));
-    assertThat(report.violations()).isEmpty();
-    assertThat(report.number("audits")).isPositive();
-    assertThat(report.number("work_over_sequential")).isBetween(1.01, 1.06);
+    // Audits are drawn, so one run's cost differs from the next's by about 0.004.
+    int seeds = 8;
+    double meanWork = 0;
+    for (int seed = 1; seed <= seeds; seed++) {
+      Report report = new Audits(Audits.Manner.BROKEN, 0, 1000).run(new Settings(16, seed));
+      assertThat(report.violations()).isEmpty();
+      assertThat(report.number("audits")).isPositive();
+      meanWork += report.number("work_over_sequential") / seeds;
+    }
+    assertThat(meanWork).isBetween(1.04, 1.058);
   }
 
   @Test
