@@ -44,20 +44,20 @@ public final class Recall {
     Malformed.unless(
         job.electorate().count(signers) == signers.size(),
         "a recall needs the alarms of more members");
-    int[] all =
+    IntStream all =
         alarms.stream()
-            .flatMapToInt(it -> it.getPassesList().stream().mapToInt(Integer::intValue).distinct())
-            .sorted()
-            .toArray();
-    int f = job.collusion();
+            .map(it -> IntStream.range(0, it.getPassesCount()).map(it::getPasses))
+            .flatMapToInt(listed -> occurringOver(0, listed));
     // Those that over f keepers list, so that no liar can clear a machine.
-    return new Recall(
-        specimen,
-        IntStream.range(f, all.length)
-            .filter(i -> all[i] == all[i - f])
-            .map(i -> all[i])
-            .distinct()
-            .toArray());
+    return new Recall(specimen, occurringOver(job.collusion(), all).toArray());
+  }
+
+  /** Sorted, and each once. A stream's own {@code distinct} would box thousands of them. */
+  private static IntStream occurringOver(int times, IntStream digests) {
+    int[] all = digests.sorted().toArray();
+    return IntStream.range(times, all.length)
+        .filter(i -> all[i] == all[i - times] && (i == times || all[i] != all[i - times - 1]))
+        .map(i -> all[i]);
   }
 
   /** With so many, liars can neither put a machine on the list nor take one off it. */
