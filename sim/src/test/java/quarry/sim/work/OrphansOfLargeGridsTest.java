@@ -3,6 +3,7 @@ package quarry.sim.work;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quarry.sim.grid.Fleet;
@@ -18,6 +19,9 @@ class OrphansOfLargeGridsTest {
   private final Order order =
       grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 40, 1_000_000), 1);
   private final List<Machine> asked = new ArrayList<>();
+
+  /** The sender of each question that a depot has put since the orphan asked it. */
+  private final List<Machine> askingOn = new ArrayList<>();
 
   @Test
   void anOrphanAsksOnePeerAtATimeAndStillLearnsOfTheEnd() {
@@ -44,6 +48,10 @@ class OrphansOfLargeGridsTest {
     makeAnOrphan();
     grid.world().runFor(25_000);
     assertThat(asked).hasSizeBetween(1, 3).doesNotContainAnyElementsOf(keepers);
+    // Nor does its depot search for the job. It asks one peer in 4 s at most.
+    assertThat(askingOn)
+        .isNotEmpty()
+        .allMatch(depot -> Collections.frequency(askingOn, depot) <= 7);
   }
 
   private Machine makeAnOrphan() {
@@ -58,6 +66,8 @@ class OrphansOfLargeGridsTest {
           var word = message.getKeepers();
           if (from.equals(orphan) && (word.hasAsk() || word.getDepot().hasAsk())) {
             asked.add(to);
+          } else if (asked.contains(from) && word.hasAsk()) {
+            askingOn.add(from);
           }
           return !(to.equals(orphan) && message.hasWork());
         });
