@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.model.PayloadHash.CHUNK_BYTES;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,6 +98,36 @@ class DepotsTest {
 
     assertThat(laterRows).hasSizeGreaterThan(4);
     assertThat(depots).hasSizeBetween(4, 8).containsAll(rangeAskers);
+  }
+
+  /** A depot is also a host, and may stand in several rows. So it may ask itself. */
+  @Test
+  void aDepotDoesNotWaitForItsOwnRead() {
+    record Asked(Machine host, Machine depot, Message message) {}
+    List<Asked> withheld = new ArrayList<>();
+    List<DepotMessage> answers = new ArrayList<>();
+    submit(READER);
+    grid.world()
+        .network()
+        .filter((from, to, message) -> {
+          DepotMessage word = message.getKeepers().getDepot();
+          boolean asksForRange = word.getAsk().hasRange() && !from.equals(to);
+          if (asksForRange) {
+            withheld.add(new Asked(from, to, message));
+          } else if (word.getCall() == Long.MAX_VALUE) {
+            answers.add(word);
+          }
+          return !asksForRange;
+        });
+    assertThat(grid.world().runUntil(() -> !withheld.isEmpty(), 60_000)).isTrue();
+
+    // The first row's depot for this chunk is asked as one of the second row.
+    Asked first = withheld.getFirst();
+    Message.Builder ask = first.message.toBuilder();
+    ask.getKeepersBuilder().getDepotBuilder().setCall(Long.MAX_VALUE).getAskBuilder().setRow(1);
+    grid.hostOf(first.depot).peer().receive(first.host.identity(), ask.build());
+    grid.world().runFor(2_000);
+    assertThat(answers).anyMatch(DepotMessage::hasRange);
   }
 
   /** With honest depots it takes about 35 s. */

@@ -51,8 +51,9 @@ final class RangeReads {
         };
     var sources =
         route.isToKeepers()
-            ? new InputRanges.Sources(readers, errands.keepers.likely(route.job()), null)
-            : new InputRanges.Sources(List.of(), List.of(), onward);
+            ? new InputRanges.Sources(
+                readers, errands.keepers.likely(route.job()), null, route.row())
+            : new InputRanges.Sources(List.of(), List.of(), onward, route.row());
     return errands.keepers.ranges.fetch(route.job(), range, sources, overheadBytes, done);
   }
 

@@ -79,8 +79,10 @@ public final class InputRanges {
    * Whom to ask, in this order.
    *
    * @param readers peers that have just read the range
+   * @param row of depots that is asked, or negative for none. Those ask only earlier rows.
    */
-  public record Sources(List<PeerId> readers, List<PeerId> keepers, @Nullable Onward onward) {}
+  public record Sources(
+      List<PeerId> readers, List<PeerId> keepers, @Nullable Onward onward, int row) {}
 
   /**
    * What a chunk's ranges have wasted, in messages and in blocks that came before. Once that is its
@@ -129,9 +131,10 @@ public final class InputRanges {
   public Payloads.Hold fetch(
       Hash job, InputRange range, Sources sources, long overheadBytes, Consumer<ByteString> done) {
     Request request = new Request(job, range, sources, overheadBytes, done);
-    // The cores of one peer mostly read side by side.
+    // The cores of one peer mostly read side by side. But one that asks a later row may be waiting
+    // for this very request, since this peer is a depot too.
     requests.values().stream()
-        .filter(other -> other.willBring(range))
+        .filter(other -> other.row <= sources.row && other.willBring(range))
         .findFirst()
         .ifPresentOrElse(other -> other.followers.add(request), request::start);
     return request;
@@ -229,6 +232,7 @@ public final class InputRanges {
     private final InputRange range;
     private final List<PeerId> readers;
     private final List<PeerId> keepers;
+    private final int row;
     private final long overheadBytes;
     private final List<Request> followers = new ArrayList<>(0);
     private final Consumer<ByteString> done;
@@ -252,6 +256,7 @@ public final class InputRanges {
       readers = sources.readers;
       keepers = sources.keepers;
       onward = sources.onward;
+      row = sources.row;
       this.overheadBytes = overheadBytes;
       this.done = done;
       requests.put(call, this);
