@@ -236,6 +236,10 @@ public final class Lender {
     send(loan.holder, LoanMessage.newBuilder().setRelease(release.setHeir(loan.lending.heir)));
   }
 
+  void releaseAfter(Loan loan, long delayMs) {
+    env.clock().after(delayMs, () -> release(loan, false));
+  }
+
   void renewSoon(Loan loan) {
     if (loans.containsKey(loan.ticket)) {
       toRenew.add(loan);

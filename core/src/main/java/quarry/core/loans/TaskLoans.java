@@ -192,6 +192,20 @@ public final class TaskLoans {
     }
   }
 
+  /** Has the newest holder take over another lender's loan of the task. */
+  public void mergeWith(LoanMessage.Ticket rival) {
+    if (!isHeldBy(PeerId.from(rival.getHolder())) && !loans.isEmpty()) {
+      lender.count("loans_rivals_named");
+      offer(loans.getLast(), lent.offer().setMerging(true).addEarlier(rival));
+    }
+  }
+
+  /** Ends a loan, and leaves another peer the time to show its ticket. */
+  public void releaseAfter(Loan loan, long delayMs) {
+    remove(loan);
+    lender.releaseAfter(loan, delayMs);
+  }
+
   /** A run has won, with this outcome if that is known. */
   public void overtakenBy(@Nullable Outcome outcome) {
     Stream.concat(loans.stream(), lost.stream())

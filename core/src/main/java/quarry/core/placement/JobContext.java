@@ -36,7 +36,8 @@ public record JobContext(
       VoteThreshold scrutiny,
       IntSupplier thievesWaiting,
       IntSupplier pledgingPeers,
-      Predicate<Job> isOutrun) {}
+      Predicate<Job> isOutrun,
+      java.util.function.BooleanSupplier isOnSmallSide) {}
 
   public Job job() {
     return jobQueue.job();

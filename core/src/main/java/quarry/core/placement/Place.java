@@ -92,6 +92,7 @@ final class Place implements QueuedStep.Errand {
 
   /** See {@link NeededTaskPriority}. */
   boolean overtakes;
+  int offCentre;
 
   private final Placement placement;
   final JobContext jobContext;
@@ -131,6 +132,10 @@ final class Place implements QueuedStep.Errand {
       unread = unread.isEmpty() ? List.of(own.build()) : unread;
 
       makeReady();
+      return;
+    }
+    FactStore.Known heard = node.kind() == Vertex.Kind.CHECK ? null : jobContext.store().peek(node.id());
+    if (heard != null && state != State.READING && placement.rivals.unite(node, heard)) {
       return;
     }
     FactStore.Known known =
@@ -195,6 +200,7 @@ final class Place implements QueuedStep.Errand {
 
   void makeReady() {
     become(State.READY);
+    offCentre = isMirrored() ? node.offCentre() : 0;
     if (!node.root().runs(node) || (node.isHeldBack() && unread.isEmpty())) {
       return;
     }
@@ -237,6 +243,10 @@ final class Place implements QueuedStep.Errand {
               this);
       jobContext.services().scheduler().queue(queuedStep);
     }
+  }
+
+  boolean isMirrored() {
+    return placement.taskOrder.isMirrored;
   }
 
   boolean isQueued() {

@@ -53,6 +53,7 @@ public final class Placement implements Placer {
   final TaskGraph graph;
   final StealableTasks shelf;
   final Recovery recovery;
+  final RivalTrees rivals;
   final Tiler tiler;
   final RangeDealer dealer;
   final TaskOrder taskOrder = new TaskOrder(this);
@@ -83,8 +84,14 @@ public final class Placement implements Placer {
     sinceMs = jobContext.nowMs();
     shelf = new StealableTasks(jobContext.jobQueue(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
+    rivals = new RivalTrees(this);
     tiler = new Tiler(this);
+    taskOrder.isMirrored = mirrors();
     dealer = new RangeDealer(jobContext, tiler, shelf);
+  }
+
+  private boolean mirrors() {
+    return Boolean.getBoolean("mirror") && jobContext.services().isOnSmallSide().getAsBoolean();
   }
 
   public Offering offering() {
@@ -106,6 +113,7 @@ public final class Placement implements Placer {
 
   /** Takes over other holders of a task that has a place here already. */
   public void merge(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
+    rivals.begin();
     if (!jobContext.services().readings().extend(node.id(), jobContext.store(), earlier)) {
       recovery.read(node, earlier, ageMs);
     }
@@ -351,6 +359,10 @@ public final class Placement implements Placer {
   }
 
   public void tick() {
+    if (taskOrder.isMirrored != mirrors()) {
+      taskOrder.isMirrored = mirrors();
+      places.values().stream().filter(it -> it.state == Place.State.READY).toList().forEach(Place::makeReady);
+    }
     taskOrder.tick(running);
     tiler.tick();
     trials.tick(places.values(), jobContext.nowMs());

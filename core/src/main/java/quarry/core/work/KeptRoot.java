@@ -19,6 +19,7 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
+import quarry.core.cache.Lru;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.BackupDeadline;
@@ -49,6 +50,7 @@ import quarry.wire.WorkMessage;
  */
 final class KeptRoot implements LendableTask, Offering {
   private static final int MAX_FALSE_LEADS = 3;
+  private static final int MAX_FORMERS = 8;
   private static final int PART_LEVELS = 2;
   private static final int WATCHFUL_KEEPERS = 2;
   private static final long VALUE_WATCH_MS = 5_000;
@@ -93,6 +95,10 @@ final class KeptRoot implements LendableTask, Offering {
   private final SlowReasons slowReasons;
   private final RecentPace recentPace = new RecentPace();
   private final Hash rootId;
+
+  /** Those who have lost their seats. Each may name one rival. */
+  private final Lru<PeerId, Boolean> formers = new Lru<>(MAX_FORMERS);
+
   private List<PeerId> committee = List.of();
   private Consumer<Fact> certified = _ -> {};
   private Runnable changed = () -> {};
@@ -159,6 +165,7 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   void setKeepers(List<PeerId> committee, Consumer<Fact> certified) {
+    this.committee.stream().filter(it -> !committee.contains(it)).forEach(it -> formers.put(it, true));
     this.committee = committee;
     this.certified = certified;
     askGate();
@@ -176,6 +183,19 @@ final class KeptRoot implements LendableTask, Offering {
       putOnOffer();
     } else {
       tell(committee.getFirst(), ByteString.EMPTY);
+    }
+  }
+
+  /** Has the job's holder take this keeper's over, whose work a release would call off. */
+  void bequeath(List<PeerId> successors) {
+    for (Loan loan : lending.loans().stream().filter(Loan::hasSpawned).limit(1).toList()) {
+      var message = LoanMessage.newBuilder();
+      message.getRootBuilder().setJobId(job().id().bytes()).setRival(loan.asTicket());
+      successors.stream()
+          .filter(committee::contains)
+          .limit(WATCHFUL_KEEPERS)
+          .forEach(keeper -> WorkMessages.send(env, keeper, message));
+      lending.releaseAfter(loan, Timings.LATE_NEWS_MS);
     }
   }
 
@@ -271,7 +291,12 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   void receive(Identity from, LoanMessage.Root message) {
-    if (!committee.contains(from.peer()) || !(state instanceof Lending)) {
+    if (message.hasRival()) {
+      if (formers.remove(from.peer()) != null) {
+        lending.mergeWith(message.getRival());
+      }
+      return;
+    } else if (!committee.contains(from.peer()) || !(state instanceof Lending)) {
       return;
     } else if (message.getHolder().isEmpty()) {
       stirredMs = message.getHasNone() ? env.clock().nowMs() : stirredMs;

@@ -117,6 +117,14 @@ final class KeptRoots implements Roots {
   }
 
   @Override
+  public void bequeath(Hash jobId, List<PeerId> committee) {
+    KeptRoot root = roots.get(jobId);
+    if (root != null) {
+      root.bequeath(committee);
+    }
+  }
+
+  @Override
   public Progress progress(Hash jobId) {
     KeptRoot root = roots.get(jobId);
     return root == null ? Progress.getDefaultInstance() : root.progress();

@@ -22,5 +22,8 @@ public interface Roots {
   /** This keeper no longer needs the root. Work stops when none does. */
   void drop(Hash jobId);
 
+  /** This keeper ran the job without the others, and the committee has gone on without it. */
+  void bequeath(Hash jobId, List<PeerId> committee);
+
   Progress progress(Hash jobId);
 }

@@ -160,7 +160,8 @@ public final class Work {
             scrutiny,
             () -> finder().thievesWaiting(),
             () -> finder().pledgingPeers(),
-            job -> finder().isOutrun(job));
+            job -> finder().isOutrun(job),
+            certifier::isOnSmallSide);
     holdings =
         new Holdings(
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));

@@ -576,6 +576,9 @@ public final class SeatManager implements CommitteeSeat.Holder {
       unseated.put(chain.id(), past);
       watchDisk();
     } else {
+      if (!chain.hasEnded()) {
+        keeperContext.roots().bequeath(chain.id(), chain.committee().seatedPeers());
+      }
       runningJobs.stop(chain.id());
       keeperContext.gate().unseat(chain.id());
     }
