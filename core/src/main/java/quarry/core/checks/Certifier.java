@@ -75,10 +75,6 @@ public final class Certifier {
   final Payloads payloads;
   final CheckerDraws decks;
   final GridReach reach;
-
-  public boolean isOnSmallSide() {
-    return reach.hasHalved();
-  }
   final NondeterminismReports discords;
   final ItemTimes itemTimes;
   final VerdictTimes verdictTimes = new VerdictTimes();

@@ -320,12 +320,6 @@ public final class Node {
         : parents.getFirst().from.graph().getVertices(parents.getFirst().vertex).getWidth();
   }
 
-  /** How far it stands from the middle of its graph, in half places. */
-  public int offCentre() {
-    Edge edge = isRoot() || parents.isEmpty() ? null : parents.getFirst();
-    return edge == null ? 0 : Math.abs(2 * edge.vertex - edge.from.graph().getVerticesCount());
-  }
-
   /** Names its place in its join, which is the same in each round of an iterative job. */
   public long position() {
     if (isRoot() || parents.isEmpty()) {

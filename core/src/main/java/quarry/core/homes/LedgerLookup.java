@@ -65,7 +65,6 @@ public final class LedgerLookup {
 
     /** More has come since. */
     default void heardLate() {}
-    default void heardFewHomes() {}
 
     /** Once at most, before either: a holder has sent more than its homes can have kept. */
     default void heardLarge() {}
@@ -138,7 +137,6 @@ public final class LedgerLookup {
   /** The size of the fact that was read of each task, which tells it from a later one. */
   private final Map<Long, Integer> factsRead = new HashMap<>();
 
-  private final Set<PeerId> heardHomes = new HashSet<>();
   final Hash taskId;
   private List<PeerId> homes = List.of();
   private @Nullable Ledger last;
@@ -318,7 +316,6 @@ public final class LedgerLookup {
 
   private void answered(PeerId from, HomeMessage.Found found) {
     (found.getFromHolder() ? awaitedHolders : awaitedHomes).remove(from);
-    heardHomes.add(from);
     dueAnswers -= dueAnswers > 0 ? 1 : 0;
     if (found.getFromHolder()
         && found.getSerializedSize() > Home.MAX_LEDGER_BYTES
@@ -359,7 +356,6 @@ public final class LedgerLookup {
       takeRumours();
       takeNotes();
       env.monitor().count(last == null && sightings.isEmpty() ? "homes_misses" : "homes_hits", 1);
-      if (2 * heardHomes.size() < homes.size() && last == null) listener.heardFewHomes();
       listener.over(last, List.copyOf(awaitedHolders));
     }
   }

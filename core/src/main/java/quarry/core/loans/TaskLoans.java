@@ -196,7 +196,7 @@ public final class TaskLoans {
   public void mergeWith(LoanMessage.Ticket rival) {
     if (!isHeldBy(PeerId.from(rival.getHolder())) && !loans.isEmpty()) {
       lender.count("loans_rivals_named");
-      offer(loans.getLast(), lent.offer().setMerging(true).addEarlier(rival));
+      offer(loans.getLast(), lent.offer().setMerging(true).setAfterSplit(true).addEarlier(rival));
     }
   }
 

@@ -36,8 +36,7 @@ public record JobContext(
       VoteThreshold scrutiny,
       IntSupplier thievesWaiting,
       IntSupplier pledgingPeers,
-      Predicate<Job> isOutrun,
-      java.util.function.BooleanSupplier isOnSmallSide) {}
+      Predicate<Job> isOutrun) {}
 
   public Job job() {
     return jobQueue.job();

@@ -92,7 +92,6 @@ final class Place implements QueuedStep.Errand {
 
   /** See {@link NeededTaskPriority}. */
   boolean overtakes;
-  int offCentre;
 
   private final Placement placement;
   final JobContext jobContext;
@@ -133,9 +132,7 @@ final class Place implements QueuedStep.Errand {
 
       makeReady();
       return;
-    }
-    FactStore.Known heard = node.kind() == Vertex.Kind.CHECK ? null : jobContext.store().peek(node.id());
-    if (heard != null && state != State.READING && placement.rivals.unite(node, heard)) {
+    } else if (placement.rivals.unite(node)) {
       return;
     }
     FactStore.Known known =
@@ -200,7 +197,6 @@ final class Place implements QueuedStep.Errand {
 
   void makeReady() {
     become(State.READY);
-    offCentre = isMirrored() ? node.offCentre() : 0;
     if (!node.root().runs(node) || (node.isHeldBack() && unread.isEmpty())) {
       return;
     }
@@ -243,10 +239,6 @@ final class Place implements QueuedStep.Errand {
               this);
       jobContext.services().scheduler().queue(queuedStep);
     }
-  }
-
-  boolean isMirrored() {
-    return placement.taskOrder.isMirrored;
   }
 
   boolean isQueued() {

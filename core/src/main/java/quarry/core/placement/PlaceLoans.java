@@ -231,6 +231,7 @@ final class PlaceLoans implements LendableTask {
             .setTask(node.task())
             .setLongestStepMs(Math.clamp(jobContext.times().longestMs(), 0, Integer.MAX_VALUE))
             .setExhaustive(placement.graph.search().isExhaustive())
+            .setAfterSplit(placement.rivals.areMeeting())
             .setDecisive(node.isDecisive())
             .setTroubled(place.hasGivenTrouble())
             .addAllSuspects(jobContext.suspects().toTell())

@@ -86,12 +86,7 @@ public final class Placement implements Placer {
     recovery = new Recovery(this);
     rivals = new RivalTrees(this);
     tiler = new Tiler(this);
-    taskOrder.isMirrored = mirrors();
     dealer = new RangeDealer(jobContext, tiler, shelf);
-  }
-
-  private boolean mirrors() {
-    return Boolean.getBoolean("mirror") && jobContext.services().isOnSmallSide().getAsBoolean();
   }
 
   public Offering offering() {
@@ -111,9 +106,13 @@ public final class Placement implements Placer {
     recovery.read(node, earlier, ageMs);
   }
 
+  /** The holders that are about to be taken over have worked on the other side of a split. */
+  public void expectRivals() {
+    rivals.begin();
+  }
+
   /** Takes over other holders of a task that has a place here already. */
   public void merge(Node node, List<LoanMessage.Ticket> earlier, long ageMs) {
-    rivals.begin();
     if (!jobContext.services().readings().extend(node.id(), jobContext.store(), earlier)) {
       recovery.read(node, earlier, ageMs);
     }
@@ -359,10 +358,6 @@ public final class Placement implements Placer {
   }
 
   public void tick() {
-    if (taskOrder.isMirrored != mirrors()) {
-      taskOrder.isMirrored = mirrors();
-      places.values().stream().filter(it -> it.state == Place.State.READY).toList().forEach(Place::makeReady);
-    }
     taskOrder.tick(running);
     tiler.tick();
     trials.tick(places.values(), jobContext.nowMs());

@@ -1,21 +1,32 @@
 package quarry.core.placement;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
-import quarry.core.kernel.Timings;
+import quarry.core.identity.PeerId;
 import quarry.core.loans.Loan;
 import quarry.core.loans.TaskLoans;
+import quarry.model.Hash;
 import quarry.wire.LoanMessage;
+import quarry.wire.Vertex;
 
 /**
- * Unites two trees of loans that have grown below one task, as on the two sides of a split. A task
- * that is open in one and lent in the other is taken over here, where both ledgers then meet.
+ * Unites the trees of loans that the two sides of a split have grown below one task. Where a task
+ * is open in one tree and lent in the other, this peer takes its holders over, so that both ledgers
+ * meet here. Where it is lent in both, {@link TaskLoans} merges its holders. See journal/cuts.md.
  */
 final class RivalTrees {
-  static final boolean ON = !Boolean.getBoolean("nomerge");
+  /** Any lender can say that there was a split, so that word has an end and a budget. */
+  private static final long LASTS_MS = 30_000;
+
+  private static final int MAX_TASKS = 256;
+
   private final Placement placement;
   private final JobContext jobContext;
+  private final Set<Hash> united = new HashSet<>(0);
   private long untilMs = Long.MIN_VALUE;
 
   RivalTrees(Placement placement) {
@@ -23,46 +34,82 @@ final class RivalTrees {
     jobContext = placement.jobContext;
   }
 
-  /** A lender has told this peer to take another holder over. */
   void begin() {
-    untilMs = jobContext.nowMs() + Timings.LATE_NEWS_MS;
+    if (!areMeeting()) {
+      untilMs = jobContext.nowMs() + LASTS_MS;
+      united.clear();
+    }
   }
 
-  /** Says whether the node's holders are being taken over. */
-  boolean unite(Node node, FactStore.Known known) {
-    if (!ON || jobContext.nowMs() >= untilMs || node.isRoot() || known.hasOutcome() || node.outcome() != null) {
-      return false;
-    }
+  boolean areMeeting() {
+    return jobContext.nowMs() < untilMs;
+  }
+
+  /** Says whether it has begun to take the node's holders over, and so will get back to it. */
+  boolean unite(Node node) {
+    FactStore.Known known = areMeeting() ? jobContext.store().peek(node.id()) : null;
     Place place = placement.placeOf(node);
-    boolean isOpen = node.isOpen() || known.fact() != null || (known.cut() != null && known.holders().isEmpty());
-    if (!isOpen || (place != null && (node.isOpen() || place.state == Place.State.RUNNING || place.state == Place.State.FETCHING))) {
+    if (known == null || !mayTakeOver(node, place) || !isOpenInEither(node, known)) {
       return false;
     }
+    // An open node has no place, and needs one only for its tickets.
     TaskLoans lending = (place == null ? new Place(placement, node, 0) : place).loans.lending();
     for (FactStore.Holder holder : known.holders()) {
       if (holder.title() == FactStore.Title.LENT
           && !lending.isHeldBy(holder.peer())
-          && !holder.peer().equals(jobContext.env().self().peer())
-          && !jobContext.suspects().bars(holder.peer())
-          && !jobContext.services().standing().isGone(jobContext.job(), holder.peer())) {
+          && isRival(holder.peer())) {
         lending.adopt(holder, false);
       }
     }
     if (lending.loans().isEmpty()) {
       return false;
     }
+    united.add(node.id());
     known.holders().clear();
-    jobContext.env().monitor().count(place == null ? "loans_united_a" : "loans_united_b", 1);
-    // A holder must know the ticket before it is shown.
+    jobContext.env().monitor().count("loans_united", 1);
+    // A holder must know its ticket before that is shown, and until then.
     lending.press();
     jobContext.services().lender().flush();
     List<LoanMessage.Ticket> tickets = lending.loans().stream().map(Loan::asTicket).toList();
     if (place != null) {
       place.become(Place.State.READING);
     }
-    begin();
     placement.recovery.read(node, tickets, jobContext.nowMs() - lending.sinceMs());
     lending.close(true);
     return true;
+  }
+
+  private boolean mayTakeOver(Node node, @Nullable Place place) {
+    if (node.isRoot()
+        || node.outcome() != null
+        || node.kind() == Vertex.Kind.CHECK
+        || node.task().getSeat()
+        || united.size() >= MAX_TASKS
+        || united.contains(node.id())) {
+      return false;
+    }
+    return place == null
+        || (!node.isOpen()
+            && place.state != Place.State.RUNNING
+            && place.state != Place.State.FETCHING
+            && place.loans.all().stream().noneMatch(it -> it.isChecking() || isGone(it.holder())));
+  }
+
+  /** A ledger may give the cut of a task that is lent, too. */
+  private static boolean isOpenInEither(Node node, FactStore.Known known) {
+    return !known.hasOutcome()
+        && (node.isOpen()
+            || known.fact() != null
+            || (known.cut() != null && known.holders().isEmpty()));
+  }
+
+  private boolean isRival(PeerId peer) {
+    return !peer.equals(jobContext.env().self().peer())
+        && !jobContext.suspects().bars(peer)
+        && !isGone(peer);
+  }
+
+  private boolean isGone(PeerId peer) {
+    return jobContext.services().standing().isGone(jobContext.job(), peer);
   }
 }

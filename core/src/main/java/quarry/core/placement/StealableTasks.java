@@ -27,7 +27,6 @@ final class StealableTasks implements Offering {
    */
   private static final Comparator<Place> SHALLOW_FIRST =
       Comparator.<Place>comparingInt(place -> place.node.task().getDepth())
-          .thenComparingInt(place -> place.offCentre)
           .thenComparingLong(
               place -> place.node.kind() == Vertex.Kind.SPAWN ? -place.serial : place.serial);
 

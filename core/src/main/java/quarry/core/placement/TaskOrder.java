@@ -21,7 +21,6 @@ final class TaskOrder {
   /** No node has a greater one. */
   private long greatestLead;
 
-  boolean isMirrored;
   private long lastStartMs;
   private @Nullable Place longestWaiting;
 
@@ -44,11 +43,6 @@ final class TaskOrder {
     // A loop is never deep at first, and the trees to its right may be needless.
     int depth = place.queuedAs.isLink() ? Integer.MAX_VALUE : place.queuedAs.task().getDepth();
     long lead = place.node.lead() + (place.node.root().isUnderDoubted(place.node) ? 1 : 0);
-    if (place.isMirrored() && !place.isQueuedLast && !place.queuedAs.isLink()) {
-      Node parent = place.node.isRoot() ? null : place.node.parent();
-      long openedMs = parent == null ? place.node.bornMs() : parent.openedMs();
-      return -(openedMs << 20) + ((long) Math.min(depth, 1023) << 10) + Math.min(1023, place.offCentre);
-    }
     return -(lead << Integer.SIZE) + (place.isQueuedLast ? Integer.MAX_VALUE : 0) - depth;
   }
 
@@ -69,9 +63,6 @@ final class TaskOrder {
   /** Notes how long the root has been passed over. {@code nodes} are its own. */
   void review(Root root, List<Node> nodes, Collection<Place> running) {
     nodes.forEach(this::advanceIfReached);
-    if (isMirrored) {
-      return;
-    }
     Node leftmost = root.leftmost(this::wantsCore);
     Place first = leftmost == null ? null : placement.placeOf(leftmost);
     if (first == null || !first.isQueued()) {

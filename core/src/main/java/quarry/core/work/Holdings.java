@@ -150,6 +150,9 @@ final class Holdings {
           && !takeOvers.isSpent(lender.owner())
           && held.claims.mayMerge(lender.owner(), lend.getTicket())) {
         takeOvers.charge(lender.owner(), lend.getEarlierCount());
+        if (lend.getAfterSplit()) {
+          held.share.placement.expectRivals();
+        }
         merge(held, lend.getEarlierList());
       }
       return;

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.core.cache.Lru;
 import quarry.core.checks.NondeterminismTally;
 import quarry.core.cores.JobQueue;
 import quarry.core.cores.Slots;
@@ -19,7 +20,6 @@ import quarry.core.identity.Identity;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Env;
-import quarry.core.cache.Lru;
 import quarry.core.kernel.Timings;
 import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.BackupDeadline;
@@ -59,6 +59,9 @@ final class KeptRoot implements LendableTask, Offering {
 
   /** Keepers speak of a root one step more seldom for each such time without a loss. */
   private static final long STIRRED_MS = 15_000;
+
+  /** A keeper that was cut off has learnt by then what became of its seat. */
+  private static final long REJOINING_MS = 120_000;
 
   /** In this order, except that an outcome which is unserved or discredited is sought again. */
   private sealed interface State {}
@@ -123,6 +126,9 @@ final class KeptRoot implements LendableTask, Offering {
   /** When this keeper or another last had no holder for it. */
   private long stirredMs;
 
+  /** When it last found half of the keepers gone. */
+  private long cutOffMs = Long.MIN_VALUE;
+
   private long askAgainMs = Long.MAX_VALUE;
   private int vacantTicks;
 
@@ -165,7 +171,11 @@ final class KeptRoot implements LendableTask, Offering {
   }
 
   void setKeepers(List<PeerId> committee, Consumer<Fact> certified) {
-    this.committee.stream().filter(it -> !committee.contains(it)).forEach(it -> formers.put(it, true));
+    for (PeerId keeper : this.committee) {
+      if (!committee.contains(keeper)) {
+        formers.put(keeper, true);
+      }
+    }
     this.committee = committee;
     this.certified = certified;
     askGate();
@@ -186,8 +196,13 @@ final class KeptRoot implements LendableTask, Offering {
     }
   }
 
-  /** Has the job's holder take this keeper's over, whose work a release would call off. */
+  /**
+   * After a split, has the others' holder take this keeper's over. A release would end its work.
+   */
   void bequeath(List<PeerId> successors) {
+    if (!wasCutOff()) {
+      return;
+    }
     for (Loan loan : lending.loans().stream().filter(Loan::hasSpawned).limit(1).toList()) {
       var message = LoanMessage.newBuilder();
       message.getRootBuilder().setJobId(job().id().bytes()).setRival(loan.asTicket());
@@ -292,7 +307,7 @@ final class KeptRoot implements LendableTask, Offering {
 
   void receive(Identity from, LoanMessage.Root message) {
     if (message.hasRival()) {
-      if (formers.remove(from.peer()) != null) {
+      if (formers.remove(from.peer()) != null && state instanceof Lending) {
         lending.mergeWith(message.getRival());
       }
       return;
@@ -395,9 +410,15 @@ final class KeptRoot implements LendableTask, Offering {
       return;
     }
     unannouncedTicks = 0;
+    long gone = committee.stream().filter(it -> services.standing().isGone(job(), it)).count();
+    cutOffMs = 2 * gone >= committee.size() ? env.clock().nowMs() : cutOffMs;
     if ((lacksFollower || rank() == 0) && newest.isConfirmed()) {
       tellOthers(newest.holder().bytes());
     }
+  }
+
+  private boolean wasCutOff() {
+    return cutOffMs > env.clock().nowMs() - REJOINING_MS;
   }
 
   /** How many times more seldom keepers speak of a root whose one holder nobody misses. */
@@ -471,6 +492,7 @@ final class KeptRoot implements LendableTask, Offering {
         LoanMessage.Lend.newBuilder()
             .setTask(job().body().getRoot())
             .addAllUnserved(unserved)
+            .setAfterSplit(wasCutOff())
             .setTroubled(!retries.reason().isEmpty());
     return origin == null ? lend : lend.setOrigin(origin);
   }

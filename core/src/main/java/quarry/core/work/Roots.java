@@ -22,7 +22,7 @@ public interface Roots {
   /** This keeper no longer needs the root. Work stops when none does. */
   void drop(Hash jobId);
 
-  /** This keeper ran the job without the others, and the committee has gone on without it. */
+  /** This keeper is about to drop the root of a job that goes on with that committee. */
   void bequeath(Hash jobId, List<PeerId> committee);
 
   Progress progress(Hash jobId);

@@ -160,8 +160,7 @@ public final class Work {
             scrutiny,
             () -> finder().thievesWaiting(),
             () -> finder().pledgingPeers(),
-            job -> finder().isOutrun(job),
-            certifier::isOnSmallSide);
+            job -> finder().isOutrun(job));
     holdings =
         new Holdings(
             services, library, job -> new JobShare(services, certifier, selfTest, provenance, job));
