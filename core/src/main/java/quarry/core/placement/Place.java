@@ -132,7 +132,7 @@ final class Place implements QueuedStep.Errand {
 
       makeReady();
       return;
-    } else if (placement.rivals.unite(node)) {
+    } else if (placement.recovery.unite(node)) {
       return;
     }
     FactStore.Known known =

@@ -84,7 +84,7 @@ public final class Placement implements Placer {
     sinceMs = jobContext.nowMs();
     shelf = new StealableTasks(jobContext.jobQueue(), graph.search(), this::isBusy);
     recovery = new Recovery(this);
-    rivals = new RivalTrees(this);
+    rivals = new RivalTrees(jobContext);
     tiler = new Tiler(this);
     dealer = new RangeDealer(jobContext, tiler, shelf);
   }

@@ -2,8 +2,9 @@ package quarry.core.placement;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import quarry.core.facts.FactStore;
 import quarry.core.graph.Node;
 import quarry.core.identity.PeerId;
@@ -24,14 +25,12 @@ final class RivalTrees {
 
   private static final int MAX_TASKS = 256;
 
-  private final Placement placement;
   private final JobContext jobContext;
   private final Set<Hash> united = new HashSet<>(0);
   private long untilMs = Long.MIN_VALUE;
 
-  RivalTrees(Placement placement) {
-    this.placement = placement;
-    jobContext = placement.jobContext;
+  RivalTrees(JobContext jobContext) {
+    this.jobContext = jobContext;
   }
 
   void begin() {
@@ -45,15 +44,25 @@ final class RivalTrees {
     return jobContext.nowMs() < untilMs;
   }
 
-  /** Says whether it has begun to take the node's holders over, and so will get back to it. */
-  boolean unite(Node node) {
+  /** Whether the task is open in one of two trees that are meeting, and is yet to be united. */
+  boolean mayUnite(Node node) {
     FactStore.Known known = areMeeting() ? jobContext.store().peek(node.id()) : null;
-    Place place = placement.placeOf(node);
-    if (known == null || !mayTakeOver(node, place) || !isOpenInEither(node, known)) {
+    return known != null
+        && isOpenInEither(node, known)
+        && !node.isRoot()
+        && node.outcome() == null
+        && node.kind() != Vertex.Kind.CHECK
+        && !node.task().getSeat()
+        && united.size() < MAX_TASKS
+        && !united.contains(node.id());
+  }
+
+  /** Has {@code read} show their tickets to the holders in both trees. False if there are none. */
+  boolean takeOver(Node node, TaskLoans lending, Consumer<List<LoanMessage.Ticket>> read) {
+    if (lending.loans().stream().anyMatch(it -> it.isChecking() || isGone(it.holder()))) {
       return false;
     }
-    // An open node has no place, and needs one only for its tickets.
-    TaskLoans lending = (place == null ? new Place(placement, node, 0) : place).loans.lending();
+    FactStore.Known known = Objects.requireNonNull(jobContext.store().peek(node.id()));
     for (FactStore.Holder holder : known.holders()) {
       if (holder.title() == FactStore.Title.LENT
           && !lending.isHeldBy(holder.peer())
@@ -67,32 +76,12 @@ final class RivalTrees {
     united.add(node.id());
     known.holders().clear();
     jobContext.env().monitor().count("loans_united", 1);
-    // A holder must know its ticket before that is shown, and until then.
+    // A holder must learn its ticket before that is shown, and be released only after.
     lending.press();
     jobContext.services().lender().flush();
-    List<LoanMessage.Ticket> tickets = lending.loans().stream().map(Loan::asTicket).toList();
-    if (place != null) {
-      place.become(Place.State.READING);
-    }
-    placement.recovery.read(node, tickets, jobContext.nowMs() - lending.sinceMs());
+    read.accept(lending.loans().stream().map(Loan::asTicket).toList());
     lending.close(true);
     return true;
-  }
-
-  private boolean mayTakeOver(Node node, @Nullable Place place) {
-    if (node.isRoot()
-        || node.outcome() != null
-        || node.kind() == Vertex.Kind.CHECK
-        || node.task().getSeat()
-        || united.size() >= MAX_TASKS
-        || united.contains(node.id())) {
-      return false;
-    }
-    return place == null
-        || (!node.isOpen()
-            && place.state != Place.State.RUNNING
-            && place.state != Place.State.FETCHING
-            && place.loans.all().stream().noneMatch(it -> it.isChecking() || isGone(it.holder())));
   }
 
   /** A ledger may give the cut of a task that is lent, too. */

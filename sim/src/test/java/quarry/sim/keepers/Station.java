@@ -210,6 +210,9 @@ final class Station implements Program, Roots {
   }
 
   @Override
+  public void bequeath(Hash jobId, List<PeerId> committee) {}
+
+  @Override
   public void drop(Hash jobId) {
     roots.remove(jobId);
   }
