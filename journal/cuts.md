@@ -41,7 +41,7 @@ So for 30 s after such a meeting, a holder also takes over the holders of any ta
 That saves about 6 s of the whole grid's time, and jobs end 4 s sooner on average. The drain was longer on three seeds of four, which was not traced. The last jobs there are in rounds, which gain nothing.
 The first 15 s are no better, since the small side works on until it is taken over or rests. Larger grids were not measured.
 
-A lone job on 30 peers, of which 12 are cut off for a minute, ended sooner on all of six runs: by 4 to 9 s of 567.
+A lone job on 30 peers, of which 12 are cut off for a minute, ended 4 to 9 s sooner, of 567, on five runs of six. One ended 1 s later.
 
 Still lost: a finished task that the surviving graph does not name, since the two sides cut its parent differently. And a split so short that the keeper stays seated is united only if that keeper has found half of the others gone, and starts the merge itself.
 
