@@ -20,7 +20,7 @@ If it is silent it counts, though another machine of its member answers.
 | Have a majority of the members confirm | A member's second machine still answers for the first, and later members can be a majority |
 | Have a rotation hear every witness | Then one lost machine makes `--few-peers` a habit, and forgotten machines still do not count |
 
-**Cost.** A machine that was replaced without `quarry leave` stays a silent witness until its remembered certificate expires, or its key is revoked. Three of those make `rotate` need `--few-peers`.
+**Cost.** A machine that was replaced without `quarry leave` stays a silent witness until its remembered certificate expires, or its key is revoked. Three of those make `rotate` need `--few-peers`, and so do two of the first three always-on members, though their new machines answer.
 
 **Still open.** The three may have joined while all who now answer were off, and be of members whom the folder lacks or who answer by another machine. Then nothing that the command can reach has ever heard of them.
 A grid with over 48 such peers, and too small to save its list, may also forget one. Peers of 0.6.0 do not tell whom they remember.

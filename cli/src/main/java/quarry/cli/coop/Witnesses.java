@@ -120,8 +120,7 @@ record Witnesses(
 
   /** The first always-on members, on whom old copies of the folder agree. Some may have gone. */
   private Set<String> firstThree() {
-    return cooperative.members().stream()
-        .filter(MemberCertificate.Body::getAlwaysOn)
+    return cooperative.firstWitnesses().stream()
         .limit(areAlwaysOn() ? ENOUGH : 0)
         .map(MemberCertificate.Body::getName)
         .collect(Collectors.toCollection(HashSet::new));

@@ -105,6 +105,7 @@ class WitnessesTest {
       join(name, false, true);
     }
     assertTheFirstThreeAreMissed(cooperative);
+    assertTheFirstThreeAreMissed(cooperative, List.of());
   }
 
   @Test
@@ -126,6 +127,17 @@ class WitnessesTest {
       withExceptions = AssertionError.class)
   void andThoughNobodyElseHasEverMetThem() throws IOException {
     assertTheFirstThreeAreMissed(backUpAndInviteThreeMore(), List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the folder counts members, and no peer that answers remembers their machines",
+      withExceptions = AssertionError.class)
+  void andThoughNobodyElseHasMetThatVolunteersMachines() throws IOException {
+    for (String name : List.of("lab", "lab", "lab", "m3", "m4", "m5")) {
+      join(name, false, false);
+    }
+    assertTheFirstThreeAreMissed(cooperative, List.of());
   }
 
   private Cooperative backUpAndInviteThreeMore() throws IOException {
@@ -162,6 +174,39 @@ class WitnessesTest {
     join("m5", false, true);
     assertThat(afterABlackout(peers.subList(3, 6), cooperative).mayHaveMissedAChange()).isTrue();
     assertThat(afterABlackout(peers.subList(1, 5), cooperative).mayHaveMissedAChange()).isFalse();
+  }
+
+  /** Each name is invited again with the other right. A revoked one keeps the right. */
+  @ParameterizedTest
+  @ValueSource(strings = {"m0", "laptop", "m0 m0", "m1 laptop m1", "revoked"})
+  void andThoughRightsHaveChangedSinceAnyBackup(String changes) throws IOException {
+    for (String name : List.of("laptop", "m0", "m1", "m2", "m3", "m4", "other")) {
+      join(name, false, name.startsWith("m"));
+    }
+    List<Cooperative> backups = new ArrayList<>();
+    for (String change : changes.split(" ", -1)) {
+      boolean isRevoked = change.equals("revoked");
+      String name = isRevoked ? "m0" : change;
+      if (isRevoked) {
+        cooperative.revoke(name);
+      }
+      backups.add(Cooperative.open(dir.resolve("cooperative")));
+      join(name, false, isRevoked || !cooperative.member(name).orElseThrow().getAlwaysOn());
+    }
+    Identity third = peers.get(6);
+    int confirmed = 0;
+    for (Identity one : peers) {
+      for (Identity other : peers) {
+        List<Identity> savers = List.of(one, other, third);
+        List<Identity> rest = peers.stream().filter(it -> !savers.contains(it)).toList();
+        if (afterABlackout(savers, cooperative).countAmong(savers) >= Witnesses.ENOUGH) {
+          confirmed++;
+          assertThat(backups)
+              .allMatch(it -> afterABlackout(rest, peers, it).mayHaveMissedAChange());
+        }
+      }
+    }
+    assertThat(confirmed).isPositive();
   }
 
   private void assertTheFirstThreeAreMissed(Cooperative rotating) {

@@ -48,6 +48,7 @@ public final class Cooperative {
       new MessageFile<>("cooperative", CooperativeFile.parser(), 512 << 20);
 
   private static final String LOCK_NAME = "cooperative.lock";
+  private static final int FIRST_WITNESSES = 3;
 
   /** What a command does with the folder, while no other can change it. */
   public interface Work<T> {
@@ -126,6 +127,31 @@ public final class Cooperative {
   /** Everyone who was invited, revoked or not. */
   public List<MemberCertificate.Body> members() {
     return state.getMembersList().stream().map(MemberCertificate::getBody).toList();
+  }
+
+  /**
+   * Of the first three who were invited as always on, those who have had that right and one key
+   * ever since. Nobody takes another's place, so an older copy that had three names all of these.
+   */
+  public List<MemberCertificate.Body> firstWitnesses() {
+    List<ByteString> keys = firstWitnessesWith(List.of());
+    return members().stream().filter(it -> keys.contains(it.getOwnerKey())).toList();
+  }
+
+  /** A folder of an earlier release has no such record, and begins it in the members' order. */
+  private List<ByteString> firstWitnessesWith(List<MemberCertificate> latest) {
+    List<ByteString> keys = new ArrayList<>(state.getFirstWitnessesList());
+    for (List<MemberCertificate> members : List.of(state.getMembersList(), latest)) {
+      for (MemberCertificate member : members) {
+        ByteString key = member.getBody().getOwnerKey();
+        if (!member.getBody().getAlwaysOn()) {
+          keys.replaceAll(it -> it.equals(key) ? ByteString.EMPTY : it);
+        } else if (keys.size() < FIRST_WITNESSES && !keys.contains(key)) {
+          keys.add(key);
+        }
+      }
+    }
+    return keys;
   }
 
   /** The latest certificates of those who are neither revoked nor expired. */
@@ -263,6 +289,8 @@ public final class Cooperative {
     return state.toBuilder()
         .clearMembers()
         .addAllMembers(members.values())
+        .clearFirstWitnesses()
+        .addAllFirstWitnesses(firstWitnessesWith(latest))
         .clearOutstanding()
         .addAllOutstanding(outstanding);
   }
