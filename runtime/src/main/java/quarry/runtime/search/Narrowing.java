@@ -52,7 +52,7 @@ final class Narrowing {
     boolean isMoveFound = false;
     if (!root.bounds(start)) {
       return failure(root);
-    } else if (root.isLimitABound && !step.task.getCapped()) {
+    } else if (root.isLimitABound && !step.task.getCapped() && !step.task.getWasCapped()) {
       return passTo(step.task.toBuilder().setCapped(true));
     }
     thresholds = new Thresholds(root.least, root.most);
@@ -131,6 +131,10 @@ final class Narrowing {
   private StepReport.Builder beyondTheLimit(int score) {
     SearchTask.Builder whole = step.task.toBuilder().clearNarrow();
     whole.getNarrowBuilder().setWantsMove(round.getWantsMove());
+    if (whole.getCapped()) {
+      // Its ranks have the loser pass over a loss of exactly the limit.
+      return passTo(whole.clearCapped().clearOrigin().setWasCapped(true));
+    }
     TaskFailure failure =
         TaskFailure.mistake(
             "the game's score is %s1,000,000,000 (Minimax.MAX_SCORE): give smaller scores"
