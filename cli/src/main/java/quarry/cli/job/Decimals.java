@@ -106,6 +106,9 @@ final class Decimals {
   /** In a sweep's output, the job's values stand beside columns that were only copied. */
   private final boolean isOutput;
 
+  /** Of a module's table. Programs that quote every cell still leave a missing one bare. */
+  private final boolean quotesAll;
+
   private final List<Signs> byColumn;
   private final Signs read = new Signs();
   private final Signs all = new Signs();
@@ -118,6 +121,7 @@ final class Decimals {
       Spreadsheet.Layout layout,
       List<Column> columns,
       boolean isOutput,
+      boolean quotesAll,
       Iterator<Spreadsheet.Row> rows) {
     this.given = given;
     separator = layout.separator();
@@ -126,9 +130,15 @@ final class Decimals {
     this.isOutput = isOutput;
     byColumn = Stream.generate(Signs::new).limit(columns.size()).toList();
     isConverted = new boolean[columns.size()];
+    this.quotesAll = quotesAll;
     if (given != Mark.POINT) {
       survey(rows);
     }
+  }
+
+  static boolean quotesAll(Spreadsheet.Row row) {
+    return IntStream.range(0, row.cells().size())
+        .allMatch(it -> row.quoted().get(it) || row.cell(it).isEmpty());
   }
 
   private void survey(Iterator<Spreadsheet.Row> rows) {
@@ -166,7 +176,9 @@ final class Decimals {
       case UNREAD -> isQuotedAsText(row, at);
       // Some programs quote whatever has a comma, so the option has to tell.
       case ARGUMENT ->
-          isQuotedAsText(row, at) && !(given == Mark.COMMA && row.cell(at).contains(","));
+          !quotesAll
+              && isQuotedAsText(row, at)
+              && !(given == Mark.COMMA && row.cell(at).contains(","));
       default -> false;
     };
   }

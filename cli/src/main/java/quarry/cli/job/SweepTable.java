@@ -136,8 +136,11 @@ final class SweepTable implements Sweep.Source, AutoCloseable {
     if (columns.equals(List.of(Column.TEXT))) {
       layout.requireNoLineOfSpaces(name, text());
     }
+    boolean quotesAll =
+        columns.contains(Column.ARGUMENT) && written().allMatch(Decimals::quotesAll);
     decimals =
-        new Decimals(cellOptions.mark(), layout, columns, answers >= 0, written().iterator());
+        new Decimals(
+            cellOptions.mark(), layout, columns, answers >= 0, quotesAll, written().iterator());
     return new Sweep.Table(titles(), unlessSummedUp(rows(false)), false);
   }
 

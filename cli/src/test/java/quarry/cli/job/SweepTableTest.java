@@ -218,6 +218,12 @@ class SweepTableTest {
   }
 
   @Test
+  void anEmptyCellMakesNoLabelsWhereAllOthersAreQuoted() throws IOException {
+    assertThat(read("module", "a;b;c/\"1.100\";;\"x\"/\"3.300\";\"0,5\";\"y\""))
+        .isEqualTo("1100  x/3300 0.5 y");
+  }
+
+  @Test
   void anUnreadColumnAloneRefusesNoTable() throws IOException {
     assertThat(read("int n", "id;n/1.100;10/1.200;20")).isEqualTo("1.100 10/1.200 20");
   }
