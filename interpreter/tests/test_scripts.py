@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 from pathlib import Path
+from unittest import expectedFailure
 
 from jobs import CLIENT, PATIENCE_S, JobCase, side_by_side
 
@@ -44,10 +45,17 @@ class ScriptsTest(JobCase):
             words, env=environment, capture_output=True, text=True, timeout=PATIENCE_S
         )
 
-    def test_each_script(self):
+    def assert_pass(self, file):
         profile = self.profile()
-        _, scripts = parts("===", Path(__file__).with_name("scripts.txt").read_text())
+        _, scripts = parts("===", Path(__file__).with_name(file).read_text())
         runs = side_by_side(lambda it: self.run_script(it, profile), scripts.values())
         for name, ran in zip(scripts, runs, strict=True):
             with self.subTest(name):
                 self.assertEqual(ran.returncode, 0, ran.stderr)
+
+    def test_each_script(self):
+        self.assert_pass("scripts.txt")
+
+    @expectedFailure
+    def test_the_scripts_of_known_issues(self):
+        self.assert_pass("known_scripts.txt")

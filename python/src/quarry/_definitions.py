@@ -122,3 +122,16 @@ def of_function(function: FunctionType) -> Source:
         f"{function.__qualname__} goes to the grid as its source, which is missing or has changed"
         " since it was defined: define it in a file or a notebook's cell, and run or reload that"
     )
+
+
+def called(source: Source) -> Iterator[str]:
+    """The variables and attributes that it calls. `type(x)(...)` calls `__class__`."""
+    text = source.text if source.text.startswith(("def", "async")) else f"({source.text})"
+    tree = ast.parse(f"if 1:\n{' ' * source.column}{text}" if source.column else text)
+    for callee in (it.func for it in ast.walk(tree) if isinstance(it, ast.Call)):
+        if isinstance(callee, ast.Name):
+            yield callee.id
+        elif isinstance(callee, ast.Attribute):
+            yield callee.attr
+        elif isinstance(callee, ast.Call) and getattr(callee.func, "id", None) == "type":
+            yield "__class__"

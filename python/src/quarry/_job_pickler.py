@@ -33,6 +33,9 @@ from .errors import Refused
 from .tasks import Task
 
 _NO_DATA = (*CODE, BuiltinFunctionType, *ATOMS)
+_MAY_BE_HELD = (*CODE, int, float, type(None))
+# What the library's decorators put on a function.
+_MARKS = {"__wrapped__", "__isabstractmethod__", "__override__", "__final__"}
 _MAX_NESTED = 40
 _OF_A_MODULE = ("__name__", "__package__", "__file__")
 _OF_A_FUNCTION = "name qualname module doc defaults kwdefaults dict".split()
@@ -42,8 +45,6 @@ _READ_ANNOTATIONS = {"__annotations__", "get_annotations", "get_type_hints", "si
 _LOOK_UP_METHODS = {"getattr", "attrgetter", "methodcaller", "getmembers", "__getattribute__"}
 _CONSTRUCTORS = ("__init__", "__post_init__")
 _CALLED_BY_PICKLE = ("__setstate__", "__array_finalize__")
-_CALL = re.compile(r"(\w+)\(")
-_CALL_OF_A_TYPE = re.compile(r"\btype\([^()]*\)\(|\b__class__\(")
 # By these, code may make an object of a class that it does not name.
 _FIND_CLASSES = {"type", "__class__", "__init__", *_LOOK_UP_METHODS, *_READ_ANNOTATIONS}
 # What would show less on the grid than here.
@@ -274,6 +275,9 @@ class JobPickler(Pickler):
     def _object(self, it: Any, reduced: tuple[Any, ...]) -> tuple[Any, ...]:
         """An object of the user's."""
         make, args, (names, slots, contents), *rest = reduced
+        if "__wrapped__" in (names or ()):
+            # It passes for a method, and yet holds data.
+            self._require_more(f"the data of a {type(it).__name__}", id(it))
         copier = self._common.copier(type(it))
         if copier and "__getstate__" in copier.hooks:
             # What its class keeps out of a pickle may be a secret.
@@ -338,12 +342,10 @@ class JobPickler(Pickler):
             return _shipped.attribute, ("builtins", "open")
         cells = dict(zip(it.__code__.co_freevars, it.__closure__ or (), strict=True))
         held = [each.cell_contents for each in cells.values() if each != CellType()]
-        for each in *held, *(it.__defaults__ or ()), *(it.__kwdefaults__ or {}).values():
-            if not issubclass(type(each), (*CODE, int, float, type(None))) or vars(it).keys() - {
-                "__wrapped__",
-                "__isabstractmethod__",
-            }:
-                self._require_more(f"the data of {it.__qualname__}", id(it))
+        held += [*(it.__defaults__ or ()), *(it.__kwdefaults__ or {}).values()]
+        is_bare = vars(it).keys() <= _MARKS
+        if not is_bare or not all(issubclass(type(each), _MAY_BE_HELD) for each in held):
+            self._require_more(f"the data of {it.__qualname__}", id(it))
         source, loads, names = _definitions.of_function(it), Loads.of(it), it.__globals__
         is_packages = _origins.is_librarys(names) and not _origins.is_on_the_grid(names["__name__"])
         if is_packages:
@@ -359,8 +361,7 @@ class JobPickler(Pickler):
                 self._later.append((variable, step))
         self._annotated.append(it)
         self._functions.add(id(it))
-        self._called.update(_CALL.findall(source.text))
-        self._called.update(["__class__"] if _CALL_OF_A_TYPE.search(source.text) else [])
+        self._called.update(_definitions.called(source))
         given = [each for name, each in cells.items() if name != "__class__"]
         self._common.held.search(given, it.__defaults__, it.__kwdefaults__, vars(it))
         own = {f"__{name}__": getattr(it, f"__{name}__") for name in _OF_A_FUNCTION}
