@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Programs that must end as gcc's build does. Any argument leaves out the call in question. */
 class LibraryDifferencesTest {
@@ -74,6 +75,18 @@ class LibraryDifferencesTest {
   @Test
   void theDefaultLocaleIsC() throws Exception {
     assertLikeNative("wide.c");
+  }
+
+  @Test
+  @ExpectedToFail(value = "PM is lost", withExceptions = AssertionError.class)
+  void theHalfOfTheDayMayComeBeforeTheHour() throws Exception {
+    assertLikeNative("afternoon.c");
+  }
+
+  @Test
+  @ExpectedToFail(value = "such a reference differs", withExceptions = AssertionError.class)
+  void aPatternRefersBackInAnyCaseButNotToAGroupThatIsLeftOut() throws Exception {
+    assertLikeNative("references.c");
   }
 
   private void assertLikeNative(String name) throws Exception {
