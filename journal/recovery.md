@@ -45,4 +45,4 @@ would save that much work. We also had a thief leave a note on every broken link
 itself a home.
 
 **Still open.** Both sides of a partition run every job whose keepers they have, which is safe and wasteful: 2.8 runs a
-step in `partition`. Where a task is open in one tree and lent in another, the two are merged only [after a split](cuts.md).
+step in `partition`. Where a task is open in one tree and lent in another, the two are merged only [after a split](splits.md).

@@ -568,7 +568,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A sweep forgot its job before it had reported](sweep-forgets-before-it-reports.md)
 - [Waiting for absent keepers counted as carrying the inputs](waiting-counted-as-carrying.md)
 - [One false hint cancelled finished parts of a round](false-hint-cancels-a-round.md)
-- [A job in rounds went back to an early round twice](rounds-begin-again.md)
+- [A job in rounds went back to its first round](rounds-begin-again.md)
 - [An heir's copy waited behind a newcomer's other copies](stranded-on-starved-cores.md)
 - [A deep value could not be read over HTTP](deep-value-overflows-the-peer.md)
 - [Hundreds of jobs do not end on starved keepers](crowd-on-starved-cores.md)
@@ -577,6 +577,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 
 ## Of release 0.6.0
 
+- [A keeper that was cut off called off all of its side's work](a-replaced-keeper-calls-off-its-side.md)
 - [Peers that were away kept the files that their owner had dropped](absent-peers-kept-dropped-files.md)
 - [`ftell` gave 0 on a file that was opened for appending](append-tells-zero.md)
 - [An attempt hid a write by a join's function](attempt-hid-a-write-by-a-joins-function.md)
@@ -593,16 +594,18 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A false value was delivered while both of its signers were shunned](convicted-in-another-job.md)
 - [`srand(clock())` gave every row the same numbers](cpu-clock-as-a-seed.md)
 - [After 0.6.0's `release key`, the dates of shares overfilled the charter](dates-of-shares-overfill-the-charter.md)
+- [A depot waits for its own read](depot-waits-for-itself.md)
 - [A write to a read-only descriptor succeeded](descriptors-have-no-mode.md)
 - [A doubt about a result was lost in pipelines, and stopped stages for a week](doubt-lost-in-pipelines.md)
 - [One keeper that had missed a dispute made the others vote in the middle of it](early-proposal-skips-the-quarantine.md)
 - [An emptied peer refused results that it had held](emptied-peer-refused-results.md)
 - [Memberships that ran out together stranded saved jobs](expiry-stranded-jobs.md)
+- [Jobs that had lost two keepers were handed over no sooner than the rest](exposed-jobs-wait-their-turn.md)
 - [A rerun whose rows failed replaced their good values](failed-rerun-replaced-good-values.md)
 - [A sweep's failed rows stopped being replayable](failed-rows-lost-their-files.md)
 - [Two written files became one](file-names-merge.md)
 - [A job's code could take the drive's reserve](files-took-the-drives-reserve.md)
-- [An `fstream` writes at the wrong place after a read](fstream-writes-elsewhere.md)
+- [An `fstream` wrote at the wrong place after a read](fstream-writes-elsewhere.md)
 - [A full heap gave a smaller answer](full-heap-gives-a-value.md)
 - [A generator hid behind a helper, or a default seed](generator-with-a-helper-or-a-default.md)
 - [A generator with other names gave every task the same numbers](generators-known-by-name.md)
@@ -610,13 +613,14 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`getopt` dropped the options of a sweep](getopt-drops-late-options.md)
 - [A global in a namespace named `core` escaped the check](globals-in-namespace-core.md)
 - [Hand-overs that all began at once timed out on each other](hand-overs-all-at-once.md)
-- [A win of `MAX_SCORE` does not end the search](highest-score-searches-on.md)
+- [A win of `MAX_SCORE` did not end the search](highest-score-searches-on.md)
+- [A holder that gave a task back could have all its finished work done again](holder-hides-its-ledgers.md)
 - [A volunteer's hours stayed in the zone in which the peer started](hours-keep-the-old-zone.md)
 - [List holders whose disks hung denied a saved job](hung-holders-denied-a-job.md)
-- [A job with long shared tasks begins again when its machines go (open)](inherited-call-ends-the-passes.md)
+- [A job with long shared tasks began again when its machines go](inherited-call-ends-the-passes.md)
 - [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
 - [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
-- [The last peer tests itself over ten seconds after a conviction (open)](last-self-test-is-late.md)
+- [The last peer tested itself over ten seconds after a conviction](last-self-test-is-late.md)
 - [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
 - [`list --all` left running jobs out, and did not say so](list-of-all-jobs-is-cut.md)
 - [A listing repeated or skipped files, and lacked `.` and `..`](listing-shifts.md)
@@ -625,11 +629,13 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A `long` was cut to 32 bits in eleven ways that no check saw](longs-cut-past-the-checks.md)
 - [A chain whose state was lost unwound to its start, up to four times](lost-state-unwinds-a-chain.md)
 - [`map` dropped some of the script's changes to the library](map-dropped-filters-and-patches.md)
+- [`map` lost a library's constants, arrays' flags and shared memory, and took a file for absent](map-lost-constants-flags-and-views.md)
 - [`tokenize.open` read an unsent file as absent](map-other-names-of-open.md)
 - [An array and its view in one row became two arrays](map-parted-views-in-a-row.md)
 - [`map` published what only a constructor loads](map-published-constructors-globals.md)
 - [`map` published the columns that a view left out](map-published-hidden-columns.md)
 - [Python's `map` published variables that the function did not reach](map-published-secrets.md)
+- [`map` published what special methods load](map-published-special-methods-globals.md)
 - [Python's `map` ran code that only looked like the script's](map-ran-lookalikes.md)
 - [`map` pickled a notebook's shell, and with it all variables](map-reached-the-notebooks-shell.md)
 - [Under `map`, what was not sent read as absent](map-read-the-unsent-as-absent.md)
@@ -638,18 +644,18 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`map` took a reused local name for the module that it had held](map-reused-local-name.md)
 - [A file written through `mmap` came back as zeros](mapped-file-stays-zero.md)
 - [Some objects of a marked initialiser left their task unnoticed](marked-objects-went-unnoticed.md)
-- [Six more calls of the C library differ with no error](more-differences-of-libc.md)
-- [Three more calls of the C++ library differ with no error](more-differences-of-libcxx.md)
+- [Six more calls of the C library differed with no error](more-differences-of-libc.md)
+- [Three more calls of the C++ library differed with no error](more-differences-of-libcxx.md)
 - [A NaN gave one shared task two prints](nan-gave-a-task-two-prints.md)
 - [Rules that loop after a needless move stalled a team](needless-loop-stalled-a-team.md)
 - [Branch and bound never ended if a needless node filled the heap](needless-node-killed-every-host.md)
 - [Rounds and merged runs failed a job for a task that it never needed](needless-shared-task-failed-the-job.md)
 - [From a new profile, one peer still confirmed `release stop`](new-profile-stops-on-one-peer.md)
-- [A cancelled job's finished work vanishes when more machines come online (open)](newcomers-hide-finished-work.md)
+- [A cancelled job's finished work vanished when more machines came online](newcomers-hide-finished-work.md)
 - [Python's `NoAnswer` came 16 s after the patience](no-answer-came-late.md)
 - [Disputes missed a job's keepers once their members started second machines](notices-miss-the-keepers.md)
 - [An old copy of the operator's folder undid a confirmed change of shares](old-copy-undoes-shares.md)
-- [One notice holds a result twice (open)](one-notice-holds-a-result-twice.md)
+- [One notice held a result twice](one-notice-holds-a-result-twice.md)
 - [An unseeded C++ engine gave every task the same numbers](one-seed-excuses-all-engines.md)
 - [A sweep misread another's output by a factor of 1,000](output-had-two-marks.md)
 - [A stage gave parts that rested on a withheld result](parts-of-a-doubted-stage.md)
@@ -662,8 +668,9 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`replay --with` gave wrong values for a job in Python](python-replay-took-old-things.md)
 - [A sweep of a job in Python was read without its types](python-tables-had-no-types.md)
 - [Python took two files for one](python-takes-two-files-for-one.md)
-- [A quoted label reaches a C job as another number](quoted-label-becomes-a-number.md)
+- [A quoted label reached a C job as another number](quoted-label-becomes-a-number.md)
 - [`release stop` was confirmed by one peer, and lost with it](release-stop-is-lost.md)
+- [Peers of 0.6.0 and 0.7.0 read each other's messages about work](releases-read-each-others-work.md)
 - [The gravest alarms erased themselves](restart-erases-its-alarm.md)
 - [A peer that restarted itself kept the former peer in its heap](restart-keeps-the-former-peer.md)
 - [A result that a stage read counted twice against the disk](result-counted-twice.md)
@@ -671,7 +678,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`revoke` took keepers that a saved job needed, with no `--force`](revoke-takes-a-needed-keeper.md)
 - [Right results were withheld for two convicts who had never met](right-results-withheld.md)
 - [A roster's footer became a member](roster-footer-got-a-vote.md)
-- [A rotation can still miss a confirmed revocation (open)](rotation-misses-forgotten-machines.md)
+- [A rotation missed a confirmed revocation](rotation-misses-forgotten-machines.md)
 - [R's row names moved every cell by one column](row-names-shift-the-columns.md)
 - [Scratch space counted as a generator](scratch-space-counted-as-a-generator.md)
 - [A search ended before its test had looked](search-ends-before-its-test.md)
@@ -679,7 +686,12 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A marked flag excused the draws behind it](set-up-excused-draws.md)
 - [A program that started again with the same key was refused](sets-changed-a-keyed-job.md)
 - [One crash made a tiled graph run three seconds of certified work again](shortcut-drops-work-on-a-lost-hint.md)
+- [A lender that offers and never answers starves a thief](silent-lender-starves-a-thief.md)
+- [Slander keeps an honest peer from work](slander-keeps-a-peer-from-work.md)
 - [A stage failed while the keepers of its input slept](sleeping-laptops-fail-a-stage.md)
+- [Slow machines still set the pace of rounds on half of all seeds (open)](slow-machines-often-set-the-pace.md)
+- [Voters who were awake never finished a specimen](specimens-starve.md)
+- [A job's CPU time is too low after many hand-overs](spent-time-lost-in-hand-overs.md)
 - [One sponsor could get honest lenders distrusted, or take their loans over](sponsor-frames-or-robs-a-lender.md)
 - [A stage cannot read a library's object whose class it never makes](stage-lacks-a-librarys-class.md)
 - [A stage lost the identity of a constant string](stage-lost-a-strings-identity.md)
@@ -688,6 +700,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [`in >> x` stopped at a tiny number, or at a unit](stream-stops-at-a-number.md)
 - [The same command started a second sweep](sweep-did-not-go-on.md)
 - [A table of R without row names is refused for the wrong reason](table-of-r-without-row-names.md)
+- [The test of a relay that drops few envelopes did not force its trigger](test-of-dropped-envelopes-passed-by-luck.md)
 - [Tiny jobs do not begin behind their researcher's long ones](tiny-jobs-held-back.md)
 - [A total below subtotals runs as a row](total-below-subtotals.md)
 - [Two positions of a game shared a print](two-positions-shared-a-print.md)
@@ -696,9 +709,10 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A column that the job did not read made 1,333 into 1333](unread-column-set-the-mark.md)
 - [A job that failed as unrepeatable left honest members shunned for a week](unrepeatable-job-convicts.md)
 - [A column with no title was glued to its neighbour](untitled-column-glued-on.md)
-- [A third always-on invitation keeps every change from being confirmed (open)](unused-invitation-stops-confirmations.md)
+- [A third always-on invitation kept every change from being confirmed](unused-invitation-stops-confirmations.md)
 - [An upgrade in the middle of a job hid its false step](upgrade-hid-a-false-step.md)
 - [One upload took half of the volunteers off the network](upload-cuts-peers-off.md)
 - [A waiting command ignored a timely renewal](waiting-command-missed-a-renewal.md)
 - [Waiting stages held up every pipeline](waiting-stages-held-up-others.md)
 - [After a restart, too few peers confirmed a revocation or allowed a rotation](witnesses-shrink-by-forgetting.md)
+- [A peer that wakes gives begun tasks back](woken-peer-gives-begun-tasks-back.md)

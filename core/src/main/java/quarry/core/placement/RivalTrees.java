@@ -17,7 +17,7 @@ import quarry.wire.Vertex;
 /**
  * Unites the trees of loans that the two sides of a split have grown below one task. Where a task
  * is open in one tree and lent in the other, this peer takes its holders over, so that both ledgers
- * meet here. Where it is lent in both, {@link TaskLoans} merges its holders. See journal/cuts.md.
+ * meet here. Where it is lent in both, {@link TaskLoans} merges its holders. See journal/splits.md.
  */
 final class RivalTrees {
   /** Any lender can say that there was a split, so that word has an end and a budget. */
