@@ -13,6 +13,7 @@ import quarry.core.cores.LoadedJobs;
 import quarry.core.cores.Scheduler;
 import quarry.core.facts.Certified;
 import quarry.core.facts.Conviction;
+import quarry.core.facts.Defences;
 import quarry.core.facts.Facts;
 import quarry.core.facts.LieProofs;
 import quarry.core.facts.SignedNotes;
@@ -96,7 +97,8 @@ public final class Certifier {
       LoadedJobs library,
       Payloads payloads,
       VoteThreshold scrutiny,
-      LieProofs lies) {
+      LieProofs lies,
+      Defences defences) {
     this.env = env;
     this.standing = standing;
     this.scheduler = scheduler;
@@ -106,11 +108,18 @@ public final class Certifier {
     this.lies = lies;
     itemTimes = new ItemTimes(env.clock());
     mail = new KeeperMail(env.clock(), standing.members());
-    outbox = new Outbox(env, standing.members(), mail, scheduler::attainedMicrosOf);
+    reach = new GridReach(env, standing.members());
+    outbox =
+        new Outbox(
+            env,
+            standing.members(),
+            mail,
+            scheduler::attainedMicrosOf,
+            reach::peak,
+            defences.clerklessPeers());
     dissents =
         new DissentingVotes(
             env, outbox, basis -> inquiries.values().stream().anyMatch(it -> it.asksAbout(basis)));
-    reach = new GridReach(env, standing.members());
     uncomparedRuns = new UncomparedRuns(env, mail, outbox);
     foldedItems = new FoldedItems(env, standing.members());
     decks = new CheckerDraws(env, standing.members());

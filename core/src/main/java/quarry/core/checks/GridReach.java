@@ -142,7 +142,8 @@ final class GridReach {
     return (int) (counts / COUNTS_PER_MINUTE % peaks.length);
   }
 
-  private int peak() {
+  /** The grid's size, with those who may only be cut off. */
+  int peak() {
     int stayers = Arrays.stream(peaksWithLeavers).max().orElseThrow() - members.shutDown();
     return Math.max(members.size(), Math.min(Arrays.stream(peaks).max().orElseThrow(), stayers));
   }

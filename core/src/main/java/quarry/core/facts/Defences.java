@@ -10,6 +10,8 @@ package quarry.core.facts;
  * @param newcomerBatches how many of a machine's first batches get one more vote
  * @param outbreakMs for how long after a new proof of a lie all batches get one more vote
  * @param sampleShare the share of the other batches that get one more vote
+ * @param clerklessPeers up to this size of the grid, hosts tell keepers of late checks and dissents
+ *     themselves. No clerk can then withhold those, but from 5,000 peers on they fill the keepers
  */
 public record Defences(
     boolean redo,
@@ -17,9 +19,10 @@ public record Defences(
     boolean specimens,
     int newcomerBatches,
     long outbreakMs,
-    double sampleShare) {
+    double sampleShare,
+    int clerklessPeers) {
   /**
-   * The last three are off. The figures are from journal/agreeing-liars.md: wrong jobs in 40 seeds,
+   * Three are off. The figures are from journal/agreeing-liars.md: wrong jobs in 40 seeds,
    * with 10 agreeing liars among 200 peers, for each defence alone. With none they were 13 if the
    * liars lie from the start, and 7 if from mid-job. {@code redo} gives 0 and 0 for under 1% more
    * work. What one of these adds to {@code redo} was not measured.
@@ -34,5 +37,10 @@ public record Defences(
    *       removes only its own share of false certificates. Turn it on only to compare defences.
    * </ul>
    */
-  public static final Defences DEFAULT = new Defences(true, true, true, 0, 0, 0);
+  public static final Defences DEFAULT = new Defences(true, true, true, 0, 0, 0, 3000);
+
+  /** For a small simulated grid that stands for a large one. */
+  public Defences withClerks() {
+    return new Defences(redo, rollCall, specimens, newcomerBatches, outbreakMs, sampleShare, 0);
+  }
 }

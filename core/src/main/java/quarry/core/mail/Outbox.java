@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
@@ -24,7 +25,7 @@ import quarry.wire.MailMessage.Receipt;
 import quarry.wire.SpecimenMessage;
 
 /**
- * A host's word for a job's keepers. In a small grid it goes straight to them. In a large one it
+ * A host's word for a job's keepers. Where they can bear that, it goes straight to them. Otherwise it
  * goes to two clerks, then to four more, and then to one keeper after another, until a quorum's
  * receipts have come.
  */
@@ -61,12 +62,19 @@ public final class Outbox {
   private final Members members;
   private final KeeperMail mail;
   private final ToLongFunction<Hash> attainedMicros;
+  private final IntSupplier gridSize;
+  private final int clerklessPeers;
 
   /** By the names of their letters. */
   private final Map<Long, Posting> awaited = new HashMap<>(0);
 
-  /** {@code attainedMicros} gives the least CPU time that a job is known to have had. */
-  public Outbox(Env env, Members members, KeeperMail mail, ToLongFunction<Hash> attainedMicros) {
+  /**
+   * @param attainedMicros gives the least CPU time that a job is known to have had
+   * @param gridSize does not shrink in a cut, which is when keepers get the most word
+   */
+  public Outbox(Env env, Members members, KeeperMail mail, ToLongFunction<Hash> attainedMicros, IntSupplier gridSize, int clerklessPeers) {
+    this.gridSize = gridSize;
+    this.clerklessPeers = clerklessPeers;
     this.attainedMicros = attainedMicros;
     this.env = env;
     this.members = members;
@@ -75,7 +83,8 @@ public final class Outbox {
 
   /** How long keepers wait for word that is on its way, once the job has an outcome. */
   public long graceMs(Job job, long cpuMicros) {
-    return members.mayOmitPeers() && job.collusion() > 0
+    // A host may take the grid for larger than this keeper does.
+    return isLargerThan(clerklessPeers / 2) && job.collusion() > 0
         ? Math.min(
             JobPace.of(job, cpuMicros, env.clock().wallMs()).spareMs(),
             patienceMs() + Clerks.roundMs(members))
@@ -84,7 +93,11 @@ public final class Outbox {
 
   /** How much earlier a host tells of what it sees coming, so that clerks make that no later. */
   public long leadMs() {
-    return members.mayOmitPeers() ? LEAD_MS : 0;
+    return isLargerThan(clerklessPeers) ? LEAD_MS : 0;
+  }
+
+  private boolean isLargerThan(int peers) {
+    return members.mayOmitPeers() && gridSize.getAsInt() > peers;
   }
 
   private long patienceMs() {
@@ -169,7 +182,9 @@ public final class Outbox {
     }
 
     void send() {
-      List<Member> guesses = members.mayOmitPeers() ? mail.likeliest(job.id()) : List.of();
+      // A pass that is withheld costs only time.
+      boolean needsClerks = isLargerThan(isAskedFor() ? 0 : clerklessPeers);
+      List<Member> guesses = needsClerks ? mail.likeliest(job.id()) : List.of();
       List<PeerId> clerks =
           guesses.isEmpty() ? List.of() : Clerks.of(job.id(), guesses.getFirst(), members, env);
       if (clerks.size() < Clerks.AT_ONCE) {

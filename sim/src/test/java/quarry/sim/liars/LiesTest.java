@@ -113,7 +113,7 @@ class LiesTest {
 
   @Test
   void liarsWhoAgreeWinOnlyWithoutTheDefences() {
-    assertThat(wrongJobsAmongAgreeing(new Defences(false, false, false, 0, 0, 0))).isPositive();
+    assertThat(wrongJobsAmongAgreeing(new Defences(false, false, false, 0, 0, 0, 0))).isPositive();
     assertThat(wrongJobsAmongAgreeing(Defences.DEFAULT)).isZero();
   }
 

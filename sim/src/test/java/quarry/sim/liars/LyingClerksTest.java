@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.core.facts.Conviction;
+import quarry.core.facts.Defences;
 import quarry.core.job.Job;
 import quarry.core.kernel.WorkMessages;
 import quarry.model.Hasher;
@@ -31,7 +33,7 @@ import quarry.wire.StepReport;
 
 /**
  * A faulty host gets no checks, tells of one of its runs, and is destroyed. Only the keepers can
- * catch it. The grid is just large enough to have clerks. All times are simulated.
+ * catch it. The grid is just large enough to have clerks, and uses them as a large one does. All times are simulated.
  */
 class LyingClerksTest {
   private static final int PEERS = 132;
@@ -50,6 +52,48 @@ class LyingClerksTest {
   private MailMessage.Letter letter;
   private Order order;
   private Host host;
+  private Defences defences = Defences.DEFAULT.withClerks();
+
+  /** The first that the host has sent to a keeper, if it has sent no letter. */
+  private SpecimenMessage straightNotice;
+
+  @Test
+  void keepersThatCanBearItAreToldStraight() {
+    defences = Defences.DEFAULT;
+    assertCaughtThoughAllClerksWithhold();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "in a large grid, a host that is gone cannot turn to other clerks",
+      withExceptions = AssertionError.class)
+  void aHostThatIsGoneAtOnceIsCaughtThoughAllClerksWithhold() {
+    assertCaughtThoughAllClerksWithhold();
+  }
+
+  private void assertCaughtThoughAllClerksWithhold() {
+    start();
+    network.filter((from, _, message) -> isKeeper(from) || !isBundle(message));
+    host.start();
+    await(() -> letter != null || straightNotice != null);
+    // A letter goes half a second before a notice would.
+    vanishAfter(letter == null ? 50 : 550);
+
+    assertCaught();
+  }
+
+  @Test
+  void anUnopenedLetterOutlivesABlackoutAfterWhichTheNetworkIsSlowToComeBack() {
+    start();
+    awaitLetter();
+    vanishAfter(3000);
+    faults.blackout(2000);
+    SimNetwork.Undo silence = network.filter((_, _, _) -> false);
+    grid.world().runFor(45_000);
+    silence.undo();
+
+    assertCaught();
+  }
 
   @Test
   void honestClerksDeliverForAHostThatIsGoneAtOnce() {
@@ -300,6 +344,7 @@ class LyingClerksTest {
 
   @Test
   void aDissentLeavesItsCampusAtOnceAndNobodyDialsAKeeperForIt() {
+    grid.setDefences(defences);
     grid.start();
     grid.hosts().subList(2 * ALWAYS_ON, PEERS).forEach(it -> it.peer().work().setSlots(0));
     order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 240, LEAF_MS), 1);
@@ -331,6 +376,7 @@ class LyingClerksTest {
 
   /** The host comes when the job is under way. Only the keepers and a few others have cores. */
   private void start() {
+    grid.setDefences(defences);
     grid.start();
     grid.hosts().subList(2 * ALWAYS_ON, PEERS).forEach(it -> it.peer().work().setSlots(0));
     order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 180, LEAF_MS), 1);
@@ -350,6 +396,10 @@ class LyingClerksTest {
         clerks.add(to);
       }
       return mail.getLetter().equals(letter);
+    } else if (word.hasDispute() && letter == null && defences.equals(Defences.DEFAULT)) {
+      boolean isOfALeaf = word.getDispute().getItem().getCpuMicros() >= 1000L * LEAF_MS;
+      straightNotice = straightNotice == null && isOfALeaf ? word : straightNotice;
+      return word.equals(straightNotice);
     } else if (word.hasDispute()) {
       return letter != null && word.toByteString().equals(letter.getBody()) && toldStraight.add(to);
     }

@@ -10,6 +10,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import quarry.core.identity.PeerId;
 import quarry.core.transport.LinkRules;
+import quarry.core.facts.Defences;
 import quarry.model.Hash;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Daemon;
@@ -69,6 +70,7 @@ public final class FleetRun {
   /** For {@link Demand#MAGNIFIED}: the keepers bear the load of a grid of so many peers. */
   public static Report playAsIf(int peers, FleetScript script, Consumer<String> progress) {
     FleetRun run = new FleetRun(script);
+    run.grid.setDefences(Defences.DEFAULT.withClerks());
     List<Host> alwaysOn =
         run.seated.stream().filter(it -> run.roleOf(it) == Role.DEDICATED).toList();
     double times = (double) peers / run.seated.size();
