@@ -181,7 +181,7 @@ public final class Certifier {
   /** The answer is no longer needed. It is still checked if it may be the only sign of a bug. */
   public void withdraw(Job job, PendingClaim claim, boolean isOvertaken) {
     if (isOvertaken || uncomparedRuns.has(claim)) {
-      uncomparedRuns.tellKeepers(job, claim);
+      uncomparedRuns.tellKeepers(job, claim, isOvertaken);
       claim.seeThrough(env.clock());
     } else {
       claim.withdraw();

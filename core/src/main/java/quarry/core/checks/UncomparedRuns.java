@@ -51,7 +51,7 @@ final class UncomparedRuns {
     this.outbox = outbox;
   }
 
-  void tellKeepers(Job job, PendingClaim run) {
+  void tellKeepers(Job job, PendingClaim run, boolean isOvertaken) {
     // A dissent has told them already.
     if (!run.isOpen()
         || run.isContested()
@@ -61,7 +61,8 @@ final class UncomparedRuns {
     }
     SpecimenMessage.Builder word = noticeOf(job, run);
     Hash basis = Hash.from(word.getBasis());
-    Outbox.Notice notice = outbox.tellForNow(job, word);
+    Outbox.Notice notice =
+        isOvertaken ? outbox.tellForNowUrgently(job, word) : outbox.tellForNow(job, word);
     if (!word.getDispute().hasItem()) {
       SpecimenMessage.Builder whole = word.build().toBuilder();
       whole.getDisputeBuilder().setItem(run.item);

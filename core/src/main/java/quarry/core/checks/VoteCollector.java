@@ -381,7 +381,7 @@ final class VoteCollector {
     if (isLate(nowMs + certifier.outbox.leadMs())) {
       open().stream()
           .max(Comparator.comparingLong(it -> it.item.getCpuMicros()))
-          .ifPresent(longest -> certifier.uncomparedRuns.tellKeepers(job, longest));
+          .ifPresent(longest -> certifier.uncomparedRuns.tellKeepers(job, longest, false));
     }
     missing -= engageSoonest(missing);
     if (missing <= 0 || nowMs >= checkerSearch.dueMs()) {

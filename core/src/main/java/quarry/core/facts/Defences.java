@@ -22,10 +22,10 @@ public record Defences(
     double sampleShare,
     int clerklessPeers) {
   /**
-   * Three are off. The figures are from journal/agreeing-liars.md: wrong jobs in 40 seeds,
-   * with 10 agreeing liars among 200 peers, for each defence alone. With none they were 13 if the
-   * liars lie from the start, and 7 if from mid-job. {@code redo} gives 0 and 0 for under 1% more
-   * work. What one of these adds to {@code redo} was not measured.
+   * Three are off. The figures are from journal/agreeing-liars.md: wrong jobs in 40 seeds, with 10
+   * agreeing liars among 200 peers, for each defence alone. With none they were 13 if the liars lie
+   * from the start, and 7 if from mid-job. {@code redo} gives 0 and 0 for under 1% more work. What
+   * one of these adds to {@code redo} was not measured.
    *
    * <ul>
    *   <li>{@code newcomerBatches} = 2 gives 2 and 5. It is off because it costs up to 35% more

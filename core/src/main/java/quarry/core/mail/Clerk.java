@@ -125,7 +125,11 @@ public final class Clerk {
   }
 
   public void take(Identity host, Letter letter) {
-    Malformed.unless(letter.getSerializedSize() <= Letters.MAX_BYTES, "a letter is padded");
+    Malformed.unless(
+        letter.getSerializedSize() <= Letters.MAX_BYTES
+            && letter.getRetractedCount() <= Letters.MAX_RETRACTED
+            && letter.getRetractedList().stream().allMatch(it -> it.size() == Hash.BYTES),
+        "a letter is padded");
     if (admits(host, letter.getSerializedSize())) {
       Malformed.unless(Letters.writerOf(letter, env).equals(host), "a letter is another's");
       Hash job = Hash.from(letter.getJobId());

@@ -3,6 +3,7 @@ package quarry.core.mail;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,11 +43,17 @@ public final class Inbox {
   /** Beyond so many they are opened as they come. */
   private static final int MAX_PASSES = 32_000;
 
+  /** The same for those that one member has brought, since all may be verified in one event. */
+  private static final int MAX_PER_CLERK = 2048;
+
   private static final int MAX_PASS_BYTES = 2 << 10;
   private static final int REMEMBERED = 4096;
 
   /** An honest clerk sends one full bundle a second at most. */
   private static final double MS_PER_LETTER = 500.0 / Letters.MAX_PER_BUNDLE;
+
+  /** So many secrets inside letters count as one more. */
+  private static final int SECRETS_PER_LETTER = 4;
 
   private static final long BURST_MS = 2_000;
 
@@ -65,7 +72,7 @@ public final class Inbox {
     void read(Hash jobId, Identity writer, SpecimenMessage word);
   }
 
-  private record Unopened(Hash job, Letter letter, long dueMs) {}
+  private record Unopened(Hash job, Letter letter, Person clerk, long dueMs) {}
 
   private record Opened(Hash job, Identity writer, ByteString basis) {}
 
@@ -79,6 +86,9 @@ public final class Inbox {
 
   /** They come in bursts, as when a cut heals, and are not needed before their job's outcome. */
   private final ArrayDeque<Unopened> passes = new ArrayDeque<>(0);
+
+  /** How many of both each has brought. */
+  private final Map<Person, Integer> lyingByClerk = new HashMap<>(0);
 
   private final RateLimit passTime = RateLimit.perSecond(PASSES_PER_SECOND);
 
@@ -105,7 +115,7 @@ public final class Inbox {
       for (Letter letter : row.getLettersList()) {
         long name = Letters.nameOf(letter);
         note(name);
-        putAside(name, letter);
+        putAside(env.self().person(), name, letter);
       }
     }
   }
@@ -122,13 +132,12 @@ public final class Inbox {
       env.monitor().count("mail_rationed", 1);
       return;
     }
+    count +=
+        bundle.getLettersList().stream().mapToInt(Letter::getRetractedCount).sum()
+            / SECRETS_PER_LETTER;
     ration.charge(env.clock().nowMs(), Math.max(count, bundle.getSerializedSize() >> 9));
 
-    for (ByteString secret : bundle.getSecretsList()) {
-      if (retract(Hash.from(secret).bytes()) && !stored.isFull()) {
-        stored.addSecret(secret);
-      }
-    }
+    bundle.getSecretsList().forEach(this::takeSecret);
     List<Long> taken = new ArrayList<>();
     List<Long> misdated = new ArrayList<>();
     for (Letter letter : bundle.getLettersList()) {
@@ -142,7 +151,7 @@ public final class Inbox {
         misdated.add(name);
       } else {
         taken.add(name);
-        take(job, name, letter);
+        take(clerk.person(), job, name, letter);
       }
     }
     if (bundle.getLettersCount() > 0) {
@@ -157,17 +166,27 @@ public final class Inbox {
         || letter.getDatedMs() > wallMs + MAX_DATE_ERROR_MS;
   }
 
-  private void take(Hash job, long name, Letter letter) {
+  private void takeSecret(ByteString secret) {
+    if (retract(Hash.from(secret).bytes()) && !stored.isFull()) {
+      stored.addSecret(secret);
+    }
+  }
+
+  private void take(Person clerk, Hash job, long name, Letter letter) {
     if (!note(name)) {
       return;
-    } else if (!reader.isJudging(job) && passes.size() < MAX_PASSES && isPass(letter)) {
-      passes.add(new Unopened(job, letter, 0));
+    }
+    letter.getRetractedList().forEach(this::takeSecret);
+    boolean mayWait = !reader.isJudging(job) && lyingByClerk.getOrDefault(clerk, 0) < MAX_PER_CLERK;
+    if (mayWait && passes.size() < MAX_PASSES && isPass(letter)) {
+      lyingByClerk.merge(clerk, 1, Integer::sum);
+      passes.add(new Unopened(job, letter, clerk, 0));
       openDue();
-    } else if (letter.getSeal().isEmpty() || reader.isJudging(job) || stored.isFull()) {
-      open(job, letter);
-    } else {
+    } else if (mayWait && !letter.getSeal().isEmpty() && !stored.isFull()) {
       stored.add(letter);
-      putAside(name, letter);
+      putAside(clerk, name, letter);
+    } else {
+      open(job, letter);
     }
   }
 
@@ -179,9 +198,12 @@ public final class Inbox {
     }
   }
 
-  private void putAside(long name, Letter letter) {
+  private void putAside(Person clerk, long name, Letter letter) {
     long dueMs = env.clock().nowMs() + UNOPENED_MS;
-    unopened.putIfAbsent(name, new Unopened(Hash.from(letter.getJobId()), letter, dueMs));
+    Unopened aside = new Unopened(Hash.from(letter.getJobId()), letter, clerk, dueMs);
+    if (unopened.putIfAbsent(name, aside) == null) {
+      lyingByClerk.merge(clerk, 1, Integer::sum);
+    }
     openDue();
   }
 
@@ -193,12 +215,11 @@ public final class Inbox {
         break;
       }
       oldest.remove();
-      open(next.job(), next.letter());
+      open(next);
     }
     while (!passes.isEmpty() && passTime.hasRoom(env.clock().nowMs())) {
       passTime.charge(env.clock().nowMs(), 1);
-      Unopened next = passes.removeFirst();
-      open(next.job(), next.letter());
+      open(passes.removeFirst());
     }
     if (!(unopened.isEmpty() && passes.isEmpty()) && !isPolling) {
       isPolling = true;
@@ -212,14 +233,18 @@ public final class Inbox {
 
   /** Before an outcome is judged, or another keeper is told what this one knows. */
   public void openAll(Hash jobId) {
-    List<Letter> letters =
+    List<Unopened> letters =
         Stream.concat(unopened.values().stream(), passes.stream())
             .filter(it -> it.job().equals(jobId))
-            .map(Unopened::letter)
             .toList();
     unopened.values().removeIf(it -> it.job().equals(jobId));
     passes.removeIf(it -> it.job().equals(jobId));
-    letters.forEach(letter -> open(jobId, letter));
+    letters.forEach(this::open);
+  }
+
+  private void open(Unopened aside) {
+    lyingByClerk.computeIfPresent(aside.clerk(), (_, count) -> count == 1 ? null : count - 1);
+    open(aside.job(), aside.letter());
   }
 
   private void open(Hash job, Letter letter) {

@@ -24,6 +24,9 @@ final class Letters {
 
   static final int MAX_BUNDLE_BYTES = 256 << 10;
 
+  /** In one letter. */
+  static final int MAX_RETRACTED = 16;
+
   private Letters() {}
 
   static Letter signed(Letter.Builder letter, Env env) {
@@ -36,7 +39,9 @@ final class Letters {
   }
 
   private static Hash digest(Letter letter) {
-    return Hasher.of("letter 1")
+    Hasher hasher = Hasher.of("letter 1").add(letter.getRetractedCount());
+    letter.getRetractedList().forEach(hasher::add);
+    return hasher
         .add(letter.getJobId())
         .add(letter.getBody())
         .add(letter.getDatedMs())

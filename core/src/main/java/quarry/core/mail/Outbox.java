@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
+import quarry.core.cache.Lru;
 import quarry.core.identity.PeerId;
 import quarry.core.job.Job;
 import quarry.core.kernel.Clock;
@@ -25,8 +26,8 @@ import quarry.wire.MailMessage.Receipt;
 import quarry.wire.SpecimenMessage;
 
 /**
- * A host's word for a job's keepers. Where they can bear that, it goes straight to them. Otherwise it
- * goes to two clerks, then to four more, and then to one keeper after another, until a quorum's
+ * A host's word for a job's keepers. Where they can bear that, it goes straight to them. Otherwise
+ * it goes to two clerks, then to four more, and then to one keeper after another, until a quorum's
  * receipts have come.
  */
 public final class Outbox {
@@ -69,10 +70,22 @@ public final class Outbox {
   private final Map<Long, Posting> awaited = new HashMap<>(0);
 
   /**
+   * The latest secrets for which no receipts have come, with their jobs. They go along with the
+   * next notice, since a keeper that has missed them has no room for it.
+   */
+  private final Lru<ByteString, Hash> retracted = new Lru<>(Letters.MAX_RETRACTED);
+
+  /**
    * @param attainedMicros gives the least CPU time that a job is known to have had
    * @param gridSize does not shrink in a cut, which is when keepers get the most word
    */
-  public Outbox(Env env, Members members, KeeperMail mail, ToLongFunction<Hash> attainedMicros, IntSupplier gridSize, int clerklessPeers) {
+  public Outbox(
+      Env env,
+      Members members,
+      KeeperMail mail,
+      ToLongFunction<Hash> attainedMicros,
+      IntSupplier gridSize,
+      int clerklessPeers) {
     this.gridSize = gridSize;
     this.clerklessPeers = clerklessPeers;
     this.attainedMicros = attainedMicros;
@@ -111,21 +124,20 @@ public final class Outbox {
     return posting;
   }
 
+  /** The same for word that the job's end may be just behind. */
+  public Notice tellForNowUrgently(Job job, SpecimenMessage.Builder word) {
+    Posting posting = new Posting(job, word, Kind.RETRACTABLE);
+    posting.sendBeforeTheEnd();
+    return posting;
+  }
+
   public void tell(Job job, SpecimenMessage.Builder word) {
     new Posting(job, word, Kind.PLAIN).send();
   }
 
-  /**
-   * For rare word that must be out of this campus at once, and with the keepers before the end. So
-   * it goes straight to those of a job that is too young for them to wait a clerk's round.
-   */
+  /** For rare word that must be out of this campus at once, and with the keepers before the end. */
   public void tellUrgently(Job job, SpecimenMessage.Builder word) {
-    Posting posting = new Posting(job, word, Kind.URGENT);
-    if (graceMs(job, attainedMicros.applyAsLong(job.id())) < Clerks.roundMs(members) + LEAD_MS) {
-      posting.tellStraight();
-    } else {
-      posting.send();
-    }
+    new Posting(job, word, Kind.URGENT).sendBeforeTheEnd();
   }
 
   /** For word that keepers ask for if they miss it, and believe of f + 1 others. */
@@ -152,6 +164,13 @@ public final class Outbox {
         posting.hear(receipt);
       }
     }
+  }
+
+  private List<ByteString> retractedIn(Job job) {
+    return retracted.entrySet().stream()
+        .filter(it -> it.getValue().equals(job.id()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private final class Posting implements Notice {
@@ -181,6 +200,15 @@ public final class Outbox {
       this.word = word;
     }
 
+    /** The keepers of a young job do not wait for a clerk's round. */
+    void sendBeforeTheEnd() {
+      if (graceMs(job, attainedMicros.applyAsLong(job.id())) < Clerks.roundMs(members) + LEAD_MS) {
+        tellStraight();
+      } else {
+        send();
+      }
+    }
+
     void send() {
       // A pass that is withheld costs only time.
       boolean needsClerks = isLargerThan(isAskedFor() ? 0 : clerklessPeers);
@@ -204,6 +232,7 @@ public final class Outbox {
                   .setBody(body)
                   .setDatedMs(env.clock().wallMs())
                   .setSeal(secret.isEmpty() ? secret : Letters.sealOf(secret))
+                  .addAllRetracted(secret.isEmpty() ? List.of() : retractedIn(job))
                   .setReaders((int) Math.max(seats.size(), alwaysOn))
                   .setNeeded(bench.quorum()),
               env);
@@ -282,6 +311,7 @@ public final class Outbox {
           Letters.isShort(receipt) && Letters.isSigned(receipt, env), "a receipt is forged");
       (isTaken ? holders : doubtersOfDate).add(keeper);
       if (holders.size() >= letter.getNeeded()) {
+        letter.getRetractedList().forEach(retracted::remove);
         stop();
       } else if (doubtersOfDate.size() > seats.size() - letter.getNeeded()) {
         stop();
@@ -299,6 +329,9 @@ public final class Outbox {
       isRetracted = true;
       stop();
       toldStraight.forEach(keeper -> WorkMessages.send(env, keeper, message));
+      if (!handed.isEmpty()) {
+        retracted.put(secret, job.id());
+      }
       var retraction = MailMessage.newBuilder();
       retraction
           .getRetractionBuilder()

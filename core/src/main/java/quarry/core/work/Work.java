@@ -127,7 +127,8 @@ public final class Work {
     VoteThreshold scrutiny = new VoteThreshold(env, lies, defences);
     scheduler = new Scheduler(env, payloads, this::settle);
     LoadedJobs library = new LoadedJobs(plain, blobs, this::settle);
-    certifier = new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies, defences);
+    certifier =
+        new Certifier(env, standing, scheduler, library, payloads, scrutiny, lies, defences);
     checker =
         new Checker(
             env,

@@ -75,6 +75,26 @@ class InboxTest implements Inbox.Reader {
     assertThat(read).hasSize(500);
   }
 
+  @Test
+  void oneMemberCannotHoardLettersForTheMomentOfAnOutcome() {
+    for (int second = 0; second < 12; second++) {
+      Bundle.Builder bundle = Bundle.newBuilder();
+      for (int i = 0; i < Letters.MAX_PER_BUNDLE; i++) {
+        var pass = SpecimenMessage.newBuilder();
+        pass.setBasis(Hasher.of("specimen").add(second).add(i).hash().bytes());
+        pass.getTestedBuilder().setJobId(JOB.bytes());
+        bundle.addLetters(Letters.signed(letterWith(pass), host));
+      }
+      deliver(bundle);
+      grid.world().runFor(1000);
+    }
+    int before = read.size();
+    inbox.openAll(JOB);
+
+    assertThat(read).hasSize(12 * Letters.MAX_PER_BUNDLE);
+    assertThat(read.size() - before).as("opened in one event").isLessThanOrEqualTo(2048);
+  }
+
   private Letter notice() {
     var word = SpecimenMessage.newBuilder();
     word.getDisputeBuilder().setJobId(JOB.bytes());

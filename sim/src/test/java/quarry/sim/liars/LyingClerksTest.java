@@ -33,7 +33,8 @@ import quarry.wire.StepReport;
 
 /**
  * A faulty host gets no checks, tells of one of its runs, and is destroyed. Only the keepers can
- * catch it. The grid is just large enough to have clerks, and uses them as a large one does. All times are simulated.
+ * catch it. The grid is just large enough to have clerks, and uses them as a large one does. All
+ * times are simulated.
  */
 class LyingClerksTest {
   private static final int PEERS = 132;
@@ -219,6 +220,50 @@ class LyingClerksTest {
 
     assertCaught();
     assertThat(toldStraight).isEmpty();
+  }
+
+  /** A keeper takes two notices from one member. The clerks deliver all three, with receipts. */
+  @Test
+  void clerksThatWithholdRetractionsLeaveRoomForTheHostsNextNotice() {
+    grid.setDefences(defences);
+    grid.start();
+    grid.hosts().subList(2 * ALWAYS_ON, PEERS).forEach(it -> it.peer().work().setSlots(0));
+    order = grid.newResearcher(0).submit(JobSpec.of(Shape.WIDE, 400, LEAF_MS), 1);
+    grid.world().runFor(10_000);
+    host = grid.addHost(1);
+    boolean[] isFaulty = {false};
+    Set<ByteString> told = new HashSet<>();
+    Set<ByteString> retracted = new HashSet<>();
+    Misconduct.changeReports(host, truth -> isFaulty[0] ? falsified(truth) : truth);
+    SimNetwork.Undo lateness =
+        network.filter((from, _, message) -> {
+          if (from.equals(host.machine()) && message.getWork().getMail().hasLetter()) {
+            told.add(message.getWork().getMail().getLetter().getSeal());
+          }
+          return !from.equals(host.machine())
+              || !message.getWork().getCheck().hasRequest()
+              || told.size() >= 2;
+        });
+    network.filter((from, _, message) -> {
+      MailMessage mail = message.getWork().getMail();
+      if (from.equals(host.machine()) && mail.hasRetraction()) {
+        retracted.add(mail.getRetraction().getSecret());
+      }
+      return !from.equals(host.machine()) || !mail.hasRetraction();
+    });
+    // As a checker it would dissent.
+    network.filter((_, to, it) -> !to.equals(host.machine()) || !it.getWork().getCheck().hasRequest());
+    host.start();
+    await(() -> retracted.size() >= 2);
+    lateness.undo();
+    // Its sound runs get their checks.
+    grid.world().runFor(2L * LEAF_MS);
+    isFaulty[0] = true;
+    network.filter((from, to, message) -> !from.equals(host.machine()) || isLetOut(to, message));
+    await(() -> letter != null);
+    vanishAfter(3000);
+    assertThat(clerks).as("it has had its receipts").hasSize(2);
+    assertCaught();
   }
 
   @Test
