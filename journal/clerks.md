@@ -57,7 +57,7 @@ By arithmetic, a keeper at 30,000 gets 47 bundles a second and sends 47 receipts
 
 [Trust](../docs/trust.md#clerks) has the table. A host tells of a late check half a second before it used to, which is a clerk's mean delay. It cannot foresee that a run will be overtaken, so keepers also wait up to 3.5 s before an end.
 
-**This is not the old defence in every case.** If both first clerks lie, a host that leaves within 2.5 s takes its notice with it. If all six do, that is 5 s and up to 30 s more. It matters only if no second checker has the run either.
+**This is not the old defence in every case,** so [grids of up to 3,000 peers keep the old way](bugs/lying-clerks-hide-a-host-that-leaves.md). If both first clerks lie, a host that leaves within 2.5 s takes its notice with it. If all six do, that is 5 s and up to 30 s more. It matters only if no second checker has the run either.
 With 29% of the clerks lying, the time in which a host's leaving loses its notice grows by 0.2 s on average. The early start takes half a second off it, and it was 3 s or more before.
 Falling back no later than before would take knowing 5 s ahead that a check will be late, or the old flood whenever keepers are slow.
 

@@ -252,7 +252,8 @@ class LyingClerksTest {
       return !from.equals(host.machine()) || !mail.hasRetraction();
     });
     // As a checker it would dissent.
-    network.filter((_, to, it) -> !to.equals(host.machine()) || !it.getWork().getCheck().hasRequest());
+    network.filter(
+        (_, to, it) -> !to.equals(host.machine()) || !it.getWork().getCheck().hasRequest());
     host.start();
     await(() -> retracted.size() >= 2);
     lateness.undo();
