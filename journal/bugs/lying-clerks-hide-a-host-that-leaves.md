@@ -9,7 +9,10 @@
 **Fix.** Up to 3,000 peers, late checks and dissents go straight to the keepers again. The size is the largest of the last 15 minutes, or a side of a cut would go back to the old way just when it costs most.
 Passes still go by clerks, since a withheld one costs only a repair. Keepers wait for letters from 1,500 peers on, since a host may count more peers than they do.
 
-**Cost.** Up to 3,000 peers it is what it was before clerks. By arithmetic from 5,000, that is at most 40 ms a second of a keeper when calm, and 300 in a cut. It was not run at that size. Larger grids pay nothing.
+**Cost.** Up to 3,000 peers it is what it was before clerks. By arithmetic from 5,000, that is at most 40 ms a second of a keeper when calm, and 300 in a cut. It was not run at that size. Larger grids pay nothing for it.
+
+**Young jobs.** By reading, honest clerks could be too slow as well. Keepers wait a twentieth of a job's age, and a clerk's round is a second. So an overtaken run of a job under 30 s old is now told straight at any size, as a dissent is.
+In `fleet-magnified` with 600 peers and a cut, that was 1 notice of 942 and 1 of 791, on two seeds. At 30,000 that would be under one dial a second at each keeper.
 
 | Other options, none built | Why not |
 |---|---|
