@@ -84,7 +84,9 @@ class KnownDropsTest {
     ask(grid, sender, addressee, 20);
 
     liars.add(Collections.max(envelopes.keySet(), Comparator.comparing(envelopes::get)));
+    answered[0] = 0;
     ask(grid, sender, addressee, 800);
+    SetUp.require(answered[0] < 800, "the liar drops some");
     answered[0] = 0;
     ask(grid, sender, addressee, 200);
 
