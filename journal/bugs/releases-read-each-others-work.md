@@ -8,6 +8,6 @@ That raises an alert, for which the manual suggests a revocation. `scripts/test-
 **Cause.** `Message.work` and `Message.stealing` must take [new numbers with each protocol](../mixed-releases.md), and protocol 7 had kept those of 6. The narrowed view keeps a peer from picking one of the other release,
 but an upgraded peer is still known to those who worked with it. So checks crossed, whose votes and warrants had changed in between. `MixedProtocolsTest` could not see it, since its network drops what crosses.
 
-**Fix.** New numbers. The same run then logged no such line, and its jobs took about as long.
+**Fix.** New numbers. The same run then logged no such line, and its jobs took about as long. `scripts/test-upgrade` passes, from a portable 0.6.0 built without Python.
 
 **Test.** `FieldNumbersTest` has each protocol's numbers, so it fails when the protocol is raised without them.
