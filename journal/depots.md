@@ -48,7 +48,7 @@ Only the last of each group was built. The others are judged by arithmetic.
 | The same of 500 MB, while the keepers still copy it | 7.1; 6.5 | **8.6; 8.7** |
 | 4 real peers on two shared cores, 40 files of 3 MB: the run, s. Such a grid has no depots | 7.0; 6.7; 7.5 | 6.1; 8.0; 7.5 |
 
-A first read walks the index, and each of its four steps now needs two new links. No grid of real peers has been large enough to have depots.
+A first read walks the index, and each of its four steps now needs two new links.
 `fleet` on 450 peers, with liars, a cut and the bell, drained and broke no promise.
 
 **Keepers copy segments outside the job's crowd.** I had taken the 150 ms a second of payloads at each keeper for reads. It is the keepers copying inputs, and two fifths of those messages were a crowd's polls, wrong guesses and receipts.
@@ -69,6 +69,19 @@ What is left is a request and an answer for each chunk on a full line, or about 
 | A desktop's, with what it relays | 959; 526; 517 | 510; 246; 183 |
 | One of the eight depots' | 12,100; 7,900; 6,900 | **20,200; 11,200; 10,300** |
 | Capped peers, of about 350 | 40; 17; 13 | 16; 11; **13** |
+
+## On real peers
+
+140 peers ran Java jobs on 20 shared cores and one loopback: twelve always on, twelve other steady ones, and the rest casual. So there was one row, and no slow line or relay. Every value was right.
+
+| Jobs | Fault | From saving to the end, s |
+|---|---|---|
+| 1,200 short reads of 60 MB; 200 reads of 3 MB of 80 | None | 16; 17 |
+| Two stages that read 120 results of up to 8 MB | None | 1.8; 0.3 |
+| Short reads, long reads and a stage, at once | Up to four steady peers and four hosts at a time were killed or paused | 57 to 59, on overloaded cores |
+| 200 reads of 400 KB | All twelve steady peers were paused throughout | 26 |
+
+It showed one bug: [a depot waited for its own read](bugs/depot-waits-for-itself.md).
 
 ## Liars
 
