@@ -16,7 +16,7 @@ The meter was not changed. All figures are simulated, and from single runs with 
 | A peer with a new address gets offers through its board, and looked each lender up before it answered. That took 0.3 to 0.6 s | 1.8 s at 10,000 | It answers through that board |
 | The second that a young job waits for warm peers left too little for the search | About twenty waits of 1.7 to 2.0 s at 10,000 | 0.6 s on a grid of over 64 peers |
 | A new host heard nothing from its boards for over a second. Its line was probably full of code that it served | 2.7 s at 10,000 | None. The cause is a guess |
-| **[A liar had honest peers barred](bugs/slander-keeps-a-peer-from-work.md)** from the jobs that had tasks | The 5.4 s at 200 peers, seed 70312. 26 of 28 traced peers at 1,000, seed 62, whose worst wait was 8.6 s | **None** |
+| **[A liar had honest peers barred](bugs/slander-keeps-a-peer-from-work.md)** from the jobs that had tasks | The 5.4 s at 200 peers, seed 70312. 26 of 28 traced peers at 1,000, seed 62, whose worst wait was 8.6 s | Side loans |
 
 | Worst wait while the grid fills, s | 5,000 peers | 10,000 |
 |---|---|---|

@@ -23,6 +23,7 @@ public final class Root {
 
   boolean decisive;
   private boolean isTroubled;
+  private boolean isOnTheSide;
   boolean resting;
   boolean oneStep;
   private boolean unhurried;
@@ -63,6 +64,15 @@ public final class Root {
   /** Whether only its own step is held here, and whoever takes the result runs the rest. */
   public boolean isOneStep() {
     return oneStep && node.parents.isEmpty();
+  }
+
+  /** Whether it was lent for one step. No core here would gain if that were cut short. */
+  public boolean isOnTheSide() {
+    return isOnTheSide && isOneStep();
+  }
+
+  public void setOnTheSide(boolean isOnTheSide) {
+    this.isOnTheSide = isOnTheSide;
   }
 
   /** Whether a task of its own may get a core. */

@@ -18,6 +18,11 @@ public interface LendableTask {
   /** The task, and what a new holder should know of its job. */
   LoanMessage.Lend.Builder offer();
 
+  /** Whether its holder may name a successor, and have this peer sign for loans of its parts. */
+  default boolean mayBeLentOn() {
+    return true;
+  }
+
   /** Whether it has a hint, and its holder only keeps the proof in case that is wanted. */
   boolean isParked();
 

@@ -15,7 +15,7 @@ import quarry.wire.LoanMessage;
  * The owners whose hints or claims in one job have proved false. Their hints are certified before
  * they are believed, and those who held the job up get none of its tasks for a while. That is the
  * whole penalty, so names travel with loans and results, unproven. A liar can name honest owners,
- * so only a small part of the grid can be suspected on hearsay.
+ * so only a small part of the grid can be suspected on hearsay, and those still get side loans.
  */
 public final class Suspects {
   private static final int MAX_NAMES = 128;
@@ -40,6 +40,12 @@ public final class Suspects {
   public boolean bars(PeerId peer) {
     Name name = names.isEmpty() ? null : names.get(eligibility.ownerOf(peer));
     return name != null && name.barred();
+  }
+
+  /** Whether this peer has only been told of its bar. */
+  public boolean barsOnHearsay(PeerId peer) {
+    Name name = names.isEmpty() ? null : names.get(eligibility.ownerOf(peer));
+    return name != null && name.barred() && name.heard();
   }
 
   /**

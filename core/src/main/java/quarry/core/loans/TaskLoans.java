@@ -314,7 +314,7 @@ public final class TaskLoans {
         lent.unserved();
       }
       return;
-    } else if (successor == null) {
+    } else if (successor == null || !lent.mayBeLentOn()) {
       lent.vacated(loan, back);
       return;
     }

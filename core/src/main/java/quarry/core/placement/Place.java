@@ -93,6 +93,9 @@ final class Place implements QueuedStep.Errand {
   /** See {@link NeededTaskPriority}. */
   boolean overtakes;
 
+  /** Ends its side loans. */
+  Runnable whenWithdrawn = () -> {};
+
   private final Placement placement;
   final JobContext jobContext;
   private Clock.@Nullable Timer timer;

@@ -163,6 +163,7 @@ public final class Placement implements Placer {
     }
     place.become(Place.State.NOWHERE);
     place.loans.close(handedOn);
+    place.whenWithdrawn.run();
     recovery.forget(place);
   }
 
@@ -353,7 +354,9 @@ public final class Placement implements Placer {
   public void feed() {
     speculateOnIdleCores();
     if (!running.isEmpty() && demand() > shelf.ready()) {
-      running.forEach(place -> Objects.requireNonNull(place.queuedStep).hurry());
+      running.stream()
+          .filter(place -> !place.node.root().isOnTheSide())
+          .forEach(place -> Objects.requireNonNull(place.queuedStep).hurry());
     }
   }
 
@@ -429,7 +432,7 @@ public final class Placement implements Placer {
   /** Whether a step that starts now should be cut as soon as that frees a task. */
   boolean wantsTasks(Node node) {
     boolean isYoung = jobContext.nowMs() - node.root().sinceMs() < Timings.YOUNG_MS;
-    return demand() + (isYoung ? 1 : 0) > shelf.ready();
+    return !node.root().isOnTheSide() && demand() + (isYoung ? 1 : 0) > shelf.ready();
   }
 
   /** Whether a tile has this peer's cores, and is expected to end soon. */

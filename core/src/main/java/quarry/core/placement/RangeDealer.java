@@ -60,7 +60,7 @@ final class RangeDealer {
 
   /** A cut at which the node's step only splits it, or null if it is best lent or run whole. */
   @Nullable ByteString splitting(Node node) {
-    if (node.width() <= 1 || !node.isWanted()) {
+    if (node.width() <= 1 || !node.isWanted() || node.root().isOnTheSide()) {
       return null;
     }
     int pledging = jobContext.services().pledgingPeers().getAsInt();

@@ -34,6 +34,7 @@ final class StealableTasks implements Offering {
   private static final int MAX_LENT_AHEAD = 8;
 
   private static final int MAX_TILE_HOLDERS = 256;
+  private static final int MAX_LISTED = 256;
 
   private final Locality locality = new Locality();
 
@@ -131,6 +132,11 @@ final class StealableTasks implements Offering {
 
   int ready() {
     return ready.size();
+  }
+
+  /** The first of the ready tasks that a thief may have. */
+  List<Place> onOffer() {
+    return isClosed ? List.of() : ready.stream().limit(MAX_LISTED).toList();
   }
 
   List<Place> speculative() {

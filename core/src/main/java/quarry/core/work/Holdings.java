@@ -307,8 +307,9 @@ final class Holdings {
         .heard(share.job, lend.getTask().getPayloadsList(), lender.peer(), lend.getStockList());
     heedRepair(share, lend);
     boolean isNew = share.graph.find(share.job.taskId(lend.getTask())) == null;
-    Holding holding =
-        open(share, lend.getTask(), false, Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE));
+    long ageMs = Math.clamp(lend.getAgeMs(), 0, Integer.MAX_VALUE);
+    Holding holding = open(share, lend.getTask(), lend.getOnTheSide(), ageMs);
+    holding.root.setOnTheSide(lend.getOnTheSide());
     holding.root.setDecisive(lend.getDecisive());
     holding.root.setTroubled(lend.getTroubled());
     lend.getEarlierList().forEach(ticket -> holding.root.setPredecessor(ticket.getHolder()));

@@ -19,6 +19,7 @@ import quarry.core.kernel.WorkMessages;
 import quarry.core.loans.Suspects;
 import quarry.core.placement.JobContext;
 import quarry.core.placement.Placement;
+import quarry.core.placement.SideLoans;
 import quarry.core.placement.StepTimes;
 import quarry.model.Hash;
 import quarry.wire.Lead;
@@ -30,6 +31,7 @@ final class JobShare {
   final JobContext jobContext;
   final TaskGraph graph;
   final Placement placement;
+  final SideLoans sideLoans;
   final Batcher batcher;
   final WantedPayloads wants;
   final Map<Hash, Holding> holdings = new LinkedHashMap<>();
@@ -63,6 +65,7 @@ final class JobShare {
             jobContext,
             graph,
             (root, back) -> Objects.requireNonNull(holdings.get(root.id())).fail(back));
+    sideLoans = new SideLoans(placement);
     batcher =
         new Batcher(
             env,

@@ -148,6 +148,9 @@ final class Offers implements Workload {
         !barred
             && ((jobShare != null && lend(jobShare.placement.offering(), thief, backups))
                 || (root != null && lend(root, thief, backups)));
+    if (barred && jobShare != null && isForIdleCore(backups)) {
+      lent = jobShare.sideLoans.lend(thief.peer());
+    }
     if (lent) {
       wake.run();
     }

@@ -91,6 +91,7 @@ final class Sponsor {
     if (loan == null
         || !loan.holder().equals(from.peer())
         || loan.task().terms().getResting()
+        || (demand.getHops() > 0 && !loan.task().mayBeLentOn())
         || quota.isSpent(from.owner())) {
       return;
     }

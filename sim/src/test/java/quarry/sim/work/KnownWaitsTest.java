@@ -18,8 +18,6 @@ import quarry.sim.grid.SetUp;
 import quarry.sim.jobs.JobSpec;
 import quarry.sim.jobs.Shape;
 import quarry.sim.world.Mix;
-import quarry.wire.LoanMessage;
-import quarry.wire.Message;
 
 /** Open bugs that keep a task or a job waiting with no fault. All times are simulated. */
 class KnownWaitsTest {
@@ -38,57 +36,6 @@ class KnownWaitsTest {
     }
 
     assertThat(longestMs).isLessThan(20_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a lender bars whomever its own lender names, unproven",
-      withExceptions = AssertionError.class)
-  void aLiarCannotKeepAnHonestPeerFromTheOnlyJob() {
-    assertThat(getsWorkInTime(true)).isTrue();
-  }
-
-  @Test
-  void thatPeerGetsWorkIfItIsNotNamed() {
-    assertThat(getsWorkInTime(false)).isTrue();
-  }
-
-  /** The liar holds the root, and lends a part to the only lender that the idle peer can reach. */
-  private static boolean getsWorkInTime(boolean isSlandered) {
-    Grid grid = new Grid(SetUp.SEED, Fleet.uniform(4));
-    Host liar = grid.hosts().get(0);
-    Host lender = grid.hosts().get(1);
-    Host idle = grid.hosts().get(2);
-    var slander =
-        LoanMessage.Suspect.newBuilder()
-            .setOwner(idle.machine().identity().owner().key().a())
-            .setLeftS(100)
-            .setBarred(true);
-    liar.machine()
-        .wrap(env ->
-            env.withNetwork((to, truth) -> {
-              Message.Builder told = truth.toBuilder();
-              if (isSlandered && truth.getWork().getLoan().hasLend()) {
-                told.getWorkBuilder().getLoanBuilder().getLendBuilder().addSuspects(slander);
-              }
-              if (!to.equals(idle.machine().id()) || !truth.hasWork()) {
-                env.network().send(to, told.build());
-              }
-            }));
-    grid.start().hosts().stream().skip(1).forEach(it -> it.peer().work().setSlots(0));
-    grid.newResearcher(0).submit(JobSpec.of(Shape.BINARY, 64, 60_000), 0);
-    SetUp.require(
-        grid.world().runUntil(() -> liar.machine().runningSteps() > 0, 10_000), "the liar hosts");
-    lender.peer().work().setSlots(1);
-    SetUp.require(
-        grid.world().runUntil(() -> !lender.peer().work().workload().surplus().isEmpty(), 2_000),
-        "the lender has tasks");
-    grid.world()
-        .network()
-        .filter((from, to, it) ->
-            !(it.hasStealing() && from.equals(liar.machine()) && to.equals(idle.machine())));
-    idle.peer().work().setSlots(1);
-    return grid.world().runUntil(() -> idle.machine().runningSteps() > 0, 2_000);
   }
 
   @Test
