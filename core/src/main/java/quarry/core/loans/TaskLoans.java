@@ -36,6 +36,9 @@ public final class TaskLoans {
   private final Lender lender;
   private final ArrayDeque<Long> tried = new ArrayDeque<>(1);
 
+  private @Nullable PeerId predecessor;
+  private long handedOverMs;
+
   /** When the task was first lent. */
   private long sinceMs;
 
@@ -103,6 +106,11 @@ public final class TaskLoans {
 
   public boolean hasTried(PeerId peer) {
     return tried.contains(lender.standing.ownerOf(peer));
+  }
+
+  /** If so, word that it holds the task may still be on its way. */
+  public boolean hasJustHandedOver(PeerId peer) {
+    return peer.equals(predecessor) && lender.nowMs() - handedOverMs < Timings.TICK_MS;
   }
 
   /**
@@ -301,6 +309,10 @@ public final class TaskLoans {
   void givenBack(Loan loan, LoanMessage.GiveBack back) {
     PeerId successor = back.getSuccessor().isEmpty() ? null : PeerId.from(back.getSuccessor());
     remove(loan);
+    if (successor != null) {
+      predecessor = loan.holder;
+      handedOverMs = lender.nowMs();
+    }
     if (!loans.isEmpty()) {
       // It may need longer than a step to take the ledger in, and would pass none of that on.
       loans.stream()

@@ -337,6 +337,7 @@ final class KeptRoot implements LendableTask, Offering {
       // A backup, or the other side of a split.
       boolean isSenior = committee.indexOf(from.peer()) < committee.indexOf(env.self().peer());
       if (lending.isFull()
+          || lending.hasJustHandedOver(holder)
           || !((isSenior && holders.mayReplace(holder)) || lending.isLate(pace(0)))) {
         return;
       }

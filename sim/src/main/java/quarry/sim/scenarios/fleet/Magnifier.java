@@ -19,9 +19,19 @@ final class Magnifier {
   private static final double SPREAD_MS = 10_000;
   private static final String BORNE = "magnified";
 
-  /** Uploads go at the pace of the lines, so more of them only last longer. */
+  /**
+   * Uploads go at the pace of the lines, so more of them only last longer. The others do not grow
+   * with the grid: a keeper's neighbours, its own search for work, and the clerks' bundles.
+   */
   private static final List<String> UNSCALED =
-      List.of(BORNE, "keepers.segment.", "payloads.want", "payloads.answer", "members.beat");
+      List.of(
+          BORNE,
+          "keepers.segment.",
+          "payloads.want",
+          "payloads.answer",
+          "members.",
+          "stealing.",
+          "work.mail.");
 
   private static final class Keeper {
     final Machine machine;

@@ -41,9 +41,7 @@ final class ThreadWatch {
   }
 
   void addTo(Report report) {
-    Map<String, Spread> byPhase = new LinkedHashMap<>();
-    keepersBusy.forEach((phase, busy) -> byPhase.put(phase, Spread.of(busy)));
-    report.put("keepers_busy", byPhase);
+    keepersBusy.forEach((phase, busy) -> report.put("keepers_busy_" + phase, Spread.of(busy)));
   }
 
   private String phaseAt(long atMs) {
