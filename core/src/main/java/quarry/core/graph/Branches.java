@@ -72,6 +72,9 @@ final class Branches implements Join.Listener {
   /** Whether its join takes only sound outcomes, since on others it {@link #wouldCancelOnHints}. */
   boolean refusesHints;
 
+  /** Whether its tasks have gone to another peer, so that its join will hear no more. */
+  boolean isHandedOn;
+
   final GraphMemory.Share memory;
   private long listBytes;
 

@@ -60,6 +60,9 @@ final class KeptRoot implements LendableTask, Offering {
   /** Keepers speak of a root one step more seldom for each such time without a loss. */
   private static final long STIRRED_MS = 15_000;
 
+  /** With so few peers that saves little, and cost chains work: see lone-checker-leaves-gaps.md. */
+  private static final int SMALL_GRID = 64;
+
   /** A keeper that was cut off has learnt by then what became of its seat. */
   private static final long REJOINING_MS = 120_000;
 
@@ -425,7 +428,8 @@ final class KeptRoot implements LendableTask, Offering {
   /** How many times more seldom keepers speak of a root whose one holder nobody misses. */
   private int stretch() {
     long quietMs = lending.loans().size() == 1 ? env.clock().nowMs() - stirredMs : 0;
-    return Math.clamp(quietMs / STIRRED_MS, 1, Timings.QUIET_ROOT_STRETCH);
+    boolean pays = services.standing().members().size() > SMALL_GRID;
+    return pays ? Math.clamp(quietMs / STIRRED_MS, 1, Timings.QUIET_ROOT_STRETCH) : 1;
   }
 
   @Override

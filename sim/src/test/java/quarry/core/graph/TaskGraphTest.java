@@ -60,6 +60,19 @@ class TaskGraphTest {
   }
 
   @Test
+  void aStepThatWasKeptForItsCheckGoesOnIfItsParentComesBack() {
+    Node kept = graph.hold(LEFT, true, () -> {}).node();
+    spawn(LEFT, Vertex.Kind.ALL, SHARED);
+    graph.handOnChildren(kept);
+    assertThat(node(SHARED)).isNull();
+
+    spawn(TOP, Vertex.Kind.ALL, LEFT);
+    assertThat(node(SHARED)).isNotNull();
+    step(SHARED, StepReport.newBuilder().setOutcome(X));
+    assertThat(top.outcome()).isEqualTo(list(list(X)));
+  }
+
+  @Test
   void aQuickJoinOfLargeValuesIsWorthItsOwnCertificate() {
     Payload large = Payload.newBuilder().setHash(node(TOP).id().bytes()).setSize(4 << 20).build();
     spawn(TOP, Vertex.Kind.ALL, LEFT);

@@ -81,7 +81,7 @@ class CrowdedKeepersTest {
 
   @Test
   void laterKeepersRenewAQuietRootSeldomAndStillOutliveItsHolderAndTheFirstTwo() {
-    grid = new Grid(1, Fleet.uniform(16)).start();
+    grid = new Grid(1, Fleet.uniform(80)).start();
     Order order = submit(1).getFirst();
     grid.world().runFor(90_000);
     List<Sent> renewals = record(48_000, it -> renewsRoot(it, order));

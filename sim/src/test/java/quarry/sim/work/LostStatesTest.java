@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.sim.faults.Faults;
 import quarry.sim.grid.Fleet;
 import quarry.sim.grid.Grid;
@@ -26,12 +27,8 @@ class LostStatesTest {
   private static final long STEP_US = 1_000_000;
   private static final JobSpec CHAIN = JobSpec.of(Shape.SEGMENTS, STEPS, 1000).withDepth(1);
 
-  /**
-   * From the loss on: the steps and checks that ran again, and the time to the end.
-   *
-   * @param uncheckedS the steps that had no check yet, which no checkpoint can save
-   */
-  private record Cost(long extraS, long uncheckedS, long restS) {}
+  /** From the loss on: the steps and checks that ran again, and the time to the end. */
+  private record Cost(long extraS, long restS) {}
 
   private Grid grid = new Grid(0, Fleet.uniform(PEERS));
 
@@ -55,26 +52,20 @@ class LostStatesTest {
     assertThat(cost.restS()).isLessThan(STEPS * 2 / 3);
   }
 
-  /** No checkpoint gets through until they are going. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void peersThatShutDownPassTheStateOn(int seed) {
-    grid = new Grid(seed, Fleet.uniform(PEERS));
-    AtomicBoolean areGoing = new AtomicBoolean();
-    grid.world()
-        .network()
-        .filter((_, _, message) -> areGoing.get() || !message.getWork().getHome().hasCheckpoint());
-    Cost cost =
-        play(
-            CHAIN,
-            1,
-            (pair, faults) -> {
-              areGoing.set(true);
-              pair.forEach(it -> it.peer().leave(() -> faults.destroy(it, false)));
-              grid.world().runUntil(() -> pair.stream().allMatch(Host::isGone), 20_000);
-            });
-    // A lone checker falls behind once its host has used its ration up.
-    assertThat(cost.extraS()).isLessThanOrEqualTo(cost.uncheckedS());
+    assertThat(shutDown(seed).extraS()).isLessThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a lone checker falls behind and skips links, and a checkpoint ends at the first gap",
+      withExceptions = AssertionError.class)
+  void andDoSoOnEverySeed() {
+    for (int seed = 1; seed <= 48; seed++) {
+      assertThat(shutDown(seed).extraS()).isLessThan(10);
+    }
   }
 
   @ParameterizedTest
@@ -107,6 +98,23 @@ class LostStatesTest {
     assertThat(cost.extraS()).as("both runs of a fifth of the steps").isBetween(40L, 70L);
   }
 
+  /** No checkpoint gets through until they are going. */
+  private Cost shutDown(int seed) {
+    grid = new Grid(seed, Fleet.uniform(PEERS));
+    AtomicBoolean areGoing = new AtomicBoolean();
+    grid.world()
+        .network()
+        .filter((_, _, message) -> areGoing.get() || !message.getWork().getHome().hasCheckpoint());
+    return play(
+        CHAIN,
+        1,
+        (pair, faults) -> {
+          areGoing.set(true);
+          pair.forEach(it -> it.peer().leave(() -> faults.destroy(it, false)));
+          grid.world().runUntil(() -> pair.stream().allMatch(Host::isGone), 20_000);
+        });
+  }
+
   private static void crash(List<Host> hosts, Faults faults) {
     hosts.forEach(host -> faults.destroy(host, true));
   }
@@ -128,7 +136,6 @@ class LostStatesTest {
                 .runUntil(() -> grid.engine().totals().firstUs() > 0.7 * STEPS * STEP_US, 600_000))
         .isTrue();
     long beforeUs = grid.engine().totals().extraUs();
-    long uncheckedUs = grid.engine().totals().firstUs() - grid.engine().totals().checkUs();
     long lostMs = grid.world().nowMs();
     loss.accept(hosts.subList(0, 2), faults);
     pauses.heal();
@@ -136,7 +143,6 @@ class LostStatesTest {
     assertThat(grid.report("lost states").violations()).isEmpty();
     return new Cost(
         (grid.engine().totals().extraUs() - beforeUs) / STEP_US,
-        uncheckedUs / STEP_US,
         (grid.world().nowMs() - lostMs) / 1000);
   }
 }
