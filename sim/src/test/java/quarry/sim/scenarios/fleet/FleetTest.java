@@ -114,6 +114,21 @@ class FleetTest {
     assertThat(report.spread("small_job_s_in_bell").p50()).isPositive();
   }
 
+  @Test
+  void aDozenKeepersBearTenThousandPeersThroughACut() {
+    FleetOptions options =
+        FleetOptions.lasting(90_000)
+            .withCutAt(40_000)
+            .leavingOut(Set.of(Ingredient.BELL, Ingredient.DRAIN));
+    Report report =
+        FleetRun.playAsIf(10_000, FleetScript.write(Demand.MAGNIFIED, 450, 1, 1, options), _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.spread("keepers_busy_calm").max()).isBetween(0.05, 0.6);
+    assertThat(report.spread("keepers_busy_cut").p50()).isBetween(0.05, 0.6);
+    assertThat(report.spread("keepers_busy_cut").max()).isLessThan(0.9);
+  }
+
   private static Research usual(int peers) {
     return FleetScript.write(Demand.USUAL, peers, 1, 1, HOUR).research();
   }
