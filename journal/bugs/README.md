@@ -585,6 +585,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A peer with one core ran two long tasks, while others idled](begun-task-starts-without-a-slot.md)
 - [Fortran trapped on a string assignment](calls-with-another-prototype.md)
 - [`cancel` and HTTP's status gave a value that `result` withheld](cancel-gave-a-withheld-value.md)
+- [A game that is lost by exactly `MAX_SCORE` failed](capped-search-blamed-an-avoidable-loss.md)
 - [A Cargo folder ran another program than `src/main.rs`](cargo-runs-another-binary.md)
 - [A battery at its charge limit counted as one on a weak charger](charge-limit-looks-like-a-weak-charger.md)
 - [A second pass over `cin` read nothing](cin-cannot-go-back.md)
@@ -593,18 +594,21 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A colleague was told to try again, for ever](colleagues-sweep-never-went-on.md)
 - [A false value was delivered while both of its signers were shunned](convicted-in-another-job.md)
 - [`srand(clock())` gave every row the same numbers](cpu-clock-as-a-seed.md)
+- [Some formats of dates, and some back-references, differ from glibc's (open)](dates-and-references-differ.md)
 - [After 0.6.0's `release key`, the dates of shares overfilled the charter](dates-of-shares-overfill-the-charter.md)
 - [A depot waits for its own read](depot-waits-for-itself.md)
 - [A write to a read-only descriptor succeeded](descriptors-have-no-mode.md)
 - [A doubt about a result was lost in pipelines, and stopped stages for a week](doubt-lost-in-pipelines.md)
 - [One keeper that had missed a dispute made the others vote in the middle of it](early-proposal-skips-the-quarantine.md)
 - [An emptied peer refused results that it had held](emptied-peer-refused-results.md)
+- [An empty cell turned a row's quoted numbers into labels](empty-cell-made-labels.md)
 - [Memberships that ran out together stranded saved jobs](expiry-stranded-jobs.md)
 - [Jobs that had lost two keepers were handed over no sooner than the rest](exposed-jobs-wait-their-turn.md)
 - [A rerun whose rows failed replaced their good values](failed-rerun-replaced-good-values.md)
 - [A sweep's failed rows stopped being replayable](failed-rows-lost-their-files.md)
 - [Two written files became one](file-names-merge.md)
 - [A job's code could take the drive's reserve](files-took-the-drives-reserve.md)
+- [A changed right let a rotation undo a confirmed revocation](first-three-witnesses-shifted.md)
 - [An `fstream` wrote at the wrong place after a read](fstream-writes-elsewhere.md)
 - [A full heap gave a smaller answer](full-heap-gives-a-value.md)
 - [A generator hid behind a helper, or a default seed](generator-with-a-helper-or-a-default.md)
@@ -614,25 +618,32 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [A global in a namespace named `core` escaped the check](globals-in-namespace-core.md)
 - [Hand-overs that all began at once timed out on each other](hand-overs-all-at-once.md)
 - [A win of `MAX_SCORE` did not end the search](highest-score-searches-on.md)
+- [One member could hoard letters that a keeper then verified in one event](hoarded-letters-stall-keepers.md)
 - [A holder that gave a task back could have all its finished work done again](holder-hides-its-ledgers.md)
 - [A volunteer's hours stayed in the zone in which the peer started](hours-keep-the-old-zone.md)
 - [List holders whose disks hung denied a saved job](hung-holders-denied-a-job.md)
 - [A job with long shared tasks began again when its machines go](inherited-call-ends-the-passes.md)
 - [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
+- [A keeper took the root's former holder for a backup](keeper-adopts-the-former-holder.md)
+- [A chain stood still for 70 s when its root came back](kept-step-has-no-children.md)
 - [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
 - [The last peer tested itself over ten seconds after a conviction](last-self-test-is-late.md)
 - [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
 - [`list --all` left running jobs out, and did not say so](list-of-all-jobs-is-cut.md)
 - [A listing repeated or skipped files, and lacked `.` and `..`](listing-shifts.md)
 - [`localtime` and `ctime` trap](localtime-traps.md)
+- [A shutdown can lose checked links of a chain that has only one checker (open)](lone-checker-leaves-gaps.md)
 - [After a conviction, a job with one keeper left gave no outcome](lone-keeper-gives-no-outcome.md)
 - [A `long` was cut to 32 bits in eleven ways that no check saw](longs-cut-past-the-checks.md)
 - [A chain whose state was lost unwound to its start, up to four times](lost-state-unwinds-a-chain.md)
+- [Lying clerks hide a faulty host that leaves (open above 3,000 peers)](lying-clerks-hide-a-host-that-leaves.md)
 - [`map` dropped some of the script's changes to the library](map-dropped-filters-and-patches.md)
 - [`map` lost a library's constants, arrays' flags and shared memory, and took a file for absent](map-lost-constants-flags-and-views.md)
+- [`map` misses some changes of the library, and can inflate two views (open)](map-misses-some-changes-of-the-library.md)
 - [`tokenize.open` read an unsent file as absent](map-other-names-of-open.md)
 - [An array and its view in one row became two arrays](map-parted-views-in-a-row.md)
 - [`map` published what only a constructor loads](map-published-constructors-globals.md)
+- [`map` published a function's attributes, a decorator's data, and what a comment calls](map-published-functions-attributes.md)
 - [`map` published the columns that a view left out](map-published-hidden-columns.md)
 - [Python's `map` published variables that the function did not reach](map-published-secrets.md)
 - [`map` published what special methods load](map-published-special-methods-globals.md)
@@ -714,5 +725,6 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [One upload took half of the volunteers off the network](upload-cuts-peers-off.md)
 - [A waiting command ignored a timely renewal](waiting-command-missed-a-renewal.md)
 - [Waiting stages held up every pipeline](waiting-stages-held-up-others.md)
+- [Clerks that withheld retractions hid a later notice](withheld-retractions-hide-a-notice.md)
 - [After a restart, too few peers confirmed a revocation or allowed a rotation](witnesses-shrink-by-forgetting.md)
 - [A peer that wakes gives begun tasks back](woken-peer-gives-begun-tasks-back.md)
