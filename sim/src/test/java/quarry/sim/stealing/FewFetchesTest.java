@@ -129,11 +129,18 @@ class FewFetchesTest {
     return fetched.stream().map(it -> small.contains(it.job()));
   }
 
+  /** Strangers fetch by chance, so one grid's count differs from the next's by about three. */
   @Test
   void aStarvedJobWithMuchCodeIsFetchedByFewStrangers() {
-    Order order = runWithMuchCode(4);
-    assertThat(order.isClosed()).isTrue();
-    assertThat(loads).filteredOn(it -> it.job().equals(order.id())).hasSizeLessThan(PEERS / 5);
+    LongSummaryStatistics fetchers = new LongSummaryStatistics();
+    for (int seed = 1; seed <= 4; seed++) {
+      grid = new Grid(seed, Fleet.uniform(PEERS));
+      loads.clear();
+      Order order = runWithMuchCode(4);
+      assertThat(order.isClosed()).isTrue();
+      fetchers.accept(loads.stream().filter(it -> it.job().equals(order.id())).count());
+    }
+    assertThat(fetchers.getAverage()).isLessThan(PEERS / 5 - 1);
   }
 
   @Test
