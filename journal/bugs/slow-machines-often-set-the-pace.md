@@ -11,4 +11,4 @@ Of 24 seeds, 10 were under 12 s at `597da343`, with a mean of 12.3 s. At `1cc164
 
 `LiesTest.auditsOfAnHonestGridCostLittleAndAllPass` also passed by its seed. Audits are drawn, and one seed in twelve cost over the bound of 1.06, at both commits. The means were 1.054 and 1.052. It now bounds the mean of eight seeds, by 1.058.
 
-So did `FewFetchesTest.aStarvedJobWithMuchCodeIsFetchedByFewStrangers`, which allowed 18 peers to fetch a job. Ten seeds gave 8 to 18 at `597da343` and 9 to 19 at `27de441b`, with means of 14.4 and 14.3. The mean of four seeds must now be under 18.
+So did `FewFetchesTest.aStarvedJobWithMuchCodeIsFetchedByFewStrangers`, which allowed 18 peers to fetch a job. Ten seeds gave 8 to 18 at `597da343` and 9 to 19 at `27de441b`, with means of 14.4 and 14.3. The mean of four seeds must now be under 18, and each under 24.

@@ -141,6 +141,7 @@ class FewFetchesTest {
       fetchers.accept(loads.stream().filter(it -> it.job().equals(order.id())).count());
     }
     assertThat(fetchers.getAverage()).isLessThan(PEERS / 5 - 1);
+    assertThat(fetchers.getMax()).isLessThan(PEERS / 4);
   }
 
   @Test
