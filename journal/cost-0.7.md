@@ -25,3 +25,27 @@ The scoreboard has no row for these, which were measured on a busy machine:
 - Kernels in C take [1.14 times the CPU time](linux-sizes.md).
 - A table of a million rows with decimal commas takes [23 to 25 s, where it took 19 to 20](reading-tables.md).
 - Preparing a `map` over 100,000 objects takes 2.6 to 3.3 s since it looks for hidden secrets, where it took 2.1.
+
+## With the changes for scale
+
+0.6.0 and `27de441b` ran in turn as above, with the seeds 70421 to 70423. No run had a wrong, lost or changed job.
+
+| | 0.6.0 | `27de441b` | Target |
+|---|---|---|---|
+| `real`: goodput | 0.366, 0.357, 0.405 | 0.346, 0.385, 0.424 | 0.47 |
+| `real`: median slowdown | 5.2, 5.3, 5.3 | 6.7, 4.6, 5.6 | 2 |
+| 30 researchers: a small job, s | 0.69, 0.60, 0.70 | 0.61, 0.70, 0.58 | 1.5 |
+| 200 researchers: last end, s | 68, 61, 68 | 58, 62, 62 | 1.5 times one's |
+| One researcher: last end, s | 52, 49, 54 | 40, 43, 43 | |
+| A volunteer's memory, MB | 611, 572, 598 | 603, 615, 613 | 600 |
+| A job alone, over its target | 0.88, 0.79, 0.88 | 0.94, 0.84, 0.93 | 1 |
+| The short game's speed-up | 0.91, 1.12, 0.68 | 0.72, 1.19, 0.67 | |
+| `fleet`: goodput while full | 0.470, 0.470, 0.452 | 0.471, 0.454, 0.455 | 0.48 |
+| `fleet`: MiB a day | 5,243, 2,215, 13,502 | 2,142, 2,011, 20,400 | 500 |
+| `fleet`: worst wait, s | 1.3, 1.3, 1.5 | 1.4, 1.4, 1.3 | 2 |
+| `fleet`: drain, s | 148, 160, 236 | 148, 168, 162 | 300 |
+| `fleet`: the poorest job's share | 0.66, 0.51, 0.11 | 0.48, 0.48, 0.14 | 0.7 |
+
+`real` did not measurably change. A job alone is about 6% slower on each seed, and a volunteer's memory is now just over its target. Neither was traced.
+
+In three other pairs, `597da343` and `af128a8b` had goodputs of 0.365, 0.405 and 0.360 against 0.337, 0.409 and 0.344. Repeated steps rose from 60, 46 and 60 core-seconds to 73, 69 and 84. Sixteen simulated seeds showed a rise of a tenth, and no commit was found.

@@ -34,7 +34,7 @@ At `03330083`, all 200 jobs were open after 19 s, and goodput was 0.42 after 34 
 Warrants come from keepers that hold young roots, or sponsor their holders. They fall to a third or less once the jobs have spread.
 
 **It was stopped there.** The machine's host took a fifth of its time, and the next 15 s had not ended after six minutes. Before that, a simulated second took 7 s on 32 cores.
-So ten minutes of load and as long a drain need over two hours. 10,000 peers keep 16 to 21 GB alive, so 30,000 need about all of 64 GB or more.
+So ten minutes of load and as long a drain need over two hours. 10,000 peers keep up to 14 GB alive under load, and 30 GB in the drain, so 30,000 need well over 64 GB.
 
 ## Where the time goes
 
@@ -69,7 +69,7 @@ Those three are now left out, so **the scenario cannot see a growth in them.** I
 
 ## What stands in the way
 
-- **The drain of a large grid.** See [scale](../docs/scale.md#the-fleet-simulated). Keepers are under half busy then, so it is no congestion. I suspect that an idle grid spreads each job over thousands of peers, so that it meets liar after liar, and each brings a roll call and a repair. That was not traced.
+- **The drain of a large grid.** [Half of the jobs were open](bugs/large-drain-does-not-end.md) after eight minutes, when the simulator ran out of memory. Keepers are mostly under half busy then, so it is no congestion. I suspect that an idle grid spreads each job over thousands of peers, so that it meets liar after liar, and each brings a roll call and a repair. That was not traced.
 - **Keepers pass on envelopes,** although they are excused from duty: 80 to 100 ms a second in that drain, which is their largest item.
 - **Traffic.** [Periodic messages](signs-of-life.md) are a tenth of the bytes. Code and inputs are most, and depots moved the inputs from the keepers to steady volunteers.
 - **[A cut](splits.md)** has both sides run the same tasks.

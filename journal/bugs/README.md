@@ -626,6 +626,7 @@ Each file says how a bug showed, its cause, its fix, its test and its cost. See 
 - [Two empty strings, joined, were the literal `""`](joined-empty-strings-were-the-literal.md)
 - [A keeper took the root's former holder for a backup](keeper-adopts-the-former-holder.md)
 - [A chain stood still for 70 s when its root came back](kept-step-has-no-children.md)
+- [The drain of 10,000 peers is slow, and filled the simulator's memory (open)](large-drain-does-not-end.md)
 - [Scores beyond a billion were cut without a word](large-scores-were-cut.md)
 - [The last peer tested itself over ten seconds after a conviction](last-self-test-is-late.md)
 - [Further calls of the libraries silently differed from Linux](libraries-differ-from-linux.md)
